@@ -1,0 +1,20 @@
+package org.deskfarm.core.env;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread on which a process decides, with its clocks and its dice. Only {@link #execute}
+ * may be called from other threads. The simulator supplies its own.
+ */
+public interface Loop extends Executor {
+  /** Milliseconds on a clock that never goes back, and that may stand still while the PC sleeps. */
+  long now();
+
+  /** Milliseconds since 1970. It may jump, so it dates things but never times them. */
+  long wallClock();
+
+  void after(long millis, Runnable action);
+
+  RandomGenerator random();
+}

@@ -1,0 +1,18 @@
+package org.deskfarm.core.env;
+
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
+
+/** Control messages between processes. */
+public interface Network {
+  /** The link to a peer: an open one if there is one, else a new one that connects by itself. */
+  Link to(Contact peer);
+
+  /** Takes what arrives. It is called on the {@link Loop}. */
+  interface Receiver {
+    void receive(Link from, Message message);
+
+    /** The link closed or could not connect. A silent peer never causes this. */
+    void broken(Link link);
+  }
+}

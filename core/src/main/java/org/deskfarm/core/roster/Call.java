@@ -1,0 +1,24 @@
+package org.deskfarm.core.roster;
+
+import java.util.function.Supplier;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+
+/** A request that the leader owes one answer. A handler may instead throw {@link Refused}. */
+public interface Call {
+  Identity caller();
+
+  /** Answers at once, from what the leader believes. For hints, such as locations. */
+  void answer(Reply.Builder reply);
+
+  /** Answers with a linearizable read. The supplier may throw {@link Refused}. */
+  void read(Supplier<Reply.Builder> read);
+
+  /**
+   * Logs the record in the caller's name, and answers with what applying it gave. However often the
+   * request is repeated, the record takes effect once.
+   */
+  void change(LogRecord.Builder record);
+}

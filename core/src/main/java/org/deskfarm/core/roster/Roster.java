@@ -1,0 +1,176 @@
+package org.deskfarm.core.roster;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.Dismissal;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Report;
+import org.jspecify.annotations.Nullable;
+
+/** Who is present. It lives in the leader's memory, so heartbeats cost no log writes. */
+public final class Roster {
+  /** Hears of sessions. Each has one {@code joined}, then reports, then at most one {@code left}. */
+  public interface Listener {
+    void joined(Session peer);
+
+    void reported(Session peer, Report report);
+
+    void left(Session peer);
+  }
+
+  /** Long enough for every running peer to find a new leader. */
+  private static final long SETTLING_MILLIS = 3_000;
+
+  /** A gap this long between ticks means that the leader itself was stopped. */
+  private static final long PAUSE_MILLIS = 1_000;
+
+  private final Loop loop;
+  private final Replica.Log log;
+  private final Listener listener;
+  private final Map<String, Session> present = new LinkedHashMap<>();
+  private final Map<Link, Session> byLink = new HashMap<>();
+  private final Set<Session> unflushed = new LinkedHashSet<>();
+  private long attentiveSince;
+  private long tickedAt;
+
+  public Roster(Loop loop, Replica.Log log, Listener listener) {
+    this.loop = loop;
+    this.log = log;
+    this.listener = listener;
+    attentiveSince = loop.now();
+    tickedAt = attentiveSince;
+  }
+
+  public Collection<Session> present() {
+    return Collections.unmodifiableCollection(present.values());
+  }
+
+  public @Nullable Session session(String name) {
+    return present.get(name);
+  }
+
+  /** False while this leader is new, or was itself paused: a peer's absence then proves nothing. */
+  public boolean settled() {
+    long now = loop.now();
+    return now - tickedAt < PAUSE_MILLIS && now - attentiveSince >= SETTLING_MILLIS;
+  }
+
+  public void hello(Link link, Hello hello) {
+    String name = link.remote().name();
+    if (!name.equals(hello.getInfo().getContact().getName())) {
+      dismiss(link, hello.getBoot(), hello.getSession(), "its certificate names " + name);
+      return;
+    }
+    Session old = present.get(name);
+    if (old != null) {
+      if (old.boot != hello.getBoot()) {
+        dismiss(link, hello.getBoot(), hello.getSession(), "another process runs as " + name);
+        return;
+      }
+      if (hello.getSession() <= old.number) {
+        return;
+      }
+      end(old);
+    }
+    var session = new Session(this, link, hello);
+    present.put(name, session);
+    byLink.put(link, session);
+    flushSoon(session);
+    listener.joined(session);
+    accept(session, hello.getReport());
+  }
+
+  public void report(Link link, Report report) {
+    Session session = present.get(link.remote().name());
+    if (session == null
+        || session.boot != report.getBoot()
+        || session.number != report.getSession()) {
+      dismiss(link, report.getBoot(), report.getSession(), "");
+    } else if (report.getNumber() > session.nextReport || report.getLeaving()) {
+      evict(session);
+    } else if (report.getNumber() == session.nextReport) {
+      accept(session, report);
+    }
+  }
+
+  public void broken(Link link) {
+    Session session = byLink.get(link);
+    if (session != null) {
+      end(session);
+    }
+  }
+
+  /** Sends heartbeats, and ends the sessions of silent peers. */
+  public void tick() {
+    long now = loop.now();
+    if (now - tickedAt >= PAUSE_MILLIS) {
+      attentiveSince = now;
+    }
+    tickedAt = now;
+    for (Session session : List.copyOf(present.values())) {
+      long silence = now - Math.max(session.heardAt, attentiveSince);
+      if (silence > session.beatMillis + Timing.PATIENCE_MILLIS) {
+        evict(session);
+      } else if (now - session.sentAt >= session.beatMillis) {
+        flushSoon(session);
+      }
+    }
+  }
+
+  /** Tells every peer to look for another leader. */
+  public void close() {
+    present.values().forEach(session -> dismiss(session.link, session.boot, session.number, ""));
+    present.clear();
+    unflushed.clear();
+  }
+
+  void flushSoon(Session session) {
+    if (unflushed.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    unflushed.add(session);
+  }
+
+  private void flush() {
+    for (Session session : unflushed) {
+      if (session.equals(present.get(session.name()))) {
+        session.flush(log.position(), log.seating(), loop.now());
+      }
+    }
+    unflushed.clear();
+  }
+
+  private void accept(Session session, Report report) {
+    session.nextReport++;
+    session.heardAt = loop.now();
+    session.disk = report.getDisk();
+    session.beatMillis = report.getBusy() ? Timing.BUSY_BEAT_MILLIS : Timing.IDLE_BEAT_MILLIS;
+    listener.reported(session, report);
+  }
+
+  private void evict(Session session) {
+    dismiss(session.link, session.boot, session.number, "");
+    end(session);
+  }
+
+  private void end(Session session) {
+    present.remove(session.name());
+    byLink.remove(session.link, session);
+    listener.left(session);
+  }
+
+  private static void dismiss(Link link, long boot, long session, String reason) {
+    var dismissal = Dismissal.newBuilder().setBoot(boot).setSession(session).setReason(reason);
+    link.send(Message.newBuilder().setDismissal(dismissal).build());
+  }
+}

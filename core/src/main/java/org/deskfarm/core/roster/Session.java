@@ -1,0 +1,92 @@
+package org.deskfarm.core.roster;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Orders;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.StoreOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stay of a present peer, as the leader sees it. While it lasts, the peer gets orders, and the
+ * leader gets reports, once each and in order. An order that is given after it ends goes nowhere.
+ */
+public final class Session {
+  final Link link;
+  final long boot;
+  final long number;
+  long nextReport;
+  long heardAt;
+  long sentAt;
+  long beatMillis;
+  DiskState disk;
+
+  private final PeerInfo info;
+  private final Roster roster;
+  private final List<StoreOrder> storeOrders = new ArrayList<>();
+  private final List<JobOrder> jobOrders = new ArrayList<>();
+  private long nextOrders;
+  private @Nullable Seating toldSeating;
+
+  Session(Roster roster, Link link, Hello hello) {
+    this.roster = roster;
+    this.link = link;
+    boot = hello.getBoot();
+    number = hello.getSession();
+    info = hello.getInfo();
+    disk = hello.getReport().getDisk();
+  }
+
+  public String name() {
+    return info.getContact().getName();
+  }
+
+  public String floor() {
+    return info.getContact().getFloor();
+  }
+
+  public PeerInfo info() {
+    return info;
+  }
+
+  /** As of the last report. */
+  public DiskState disk() {
+    return disk;
+  }
+
+  public void order(StoreOrder order) {
+    storeOrders.add(order);
+    roster.flushSoon(this);
+  }
+
+  public void order(JobOrder order) {
+    jobOrders.add(order);
+    roster.flushSoon(this);
+  }
+
+  void flush(Position position, Seating seating, long now) {
+    var orders =
+        Orders.newBuilder()
+            .setBoot(boot)
+            .setSession(number)
+            .setNumber(nextOrders++)
+            .setSeen(position)
+            .addAllStore(storeOrders)
+            .addAllJobs(jobOrders);
+    if (!seating.equals(toldSeating)) {
+      orders.setSeating(seating);
+      toldSeating = seating;
+    }
+    storeOrders.clear();
+    jobOrders.clear();
+    sentAt = now;
+    link.send(Message.newBuilder().setOrders(orders).build());
+  }
+}

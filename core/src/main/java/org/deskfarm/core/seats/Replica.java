@@ -1,0 +1,64 @@
+package org.deskfarm.core.seats;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Seating;
+
+/** The state machine that a seat keeps, as consensus sees it. Everything runs on the loop. */
+public interface Replica {
+  /** Applies a committed record. Deterministic, and never throws: a refusal is a reply. */
+  Reply apply(LogRecord record);
+
+  /** The whole state, in parts of about a megabyte at most. */
+  List<ByteString> snapshot();
+
+  /** Replaces the whole state. */
+  void restore(List<ByteString> snapshot);
+
+  /** Called after {@link #restore} when an operator starts a new epoch from an old copy. */
+  void recovered();
+
+  /** This seat now leads, and has applied every record of earlier terms. */
+  Leadership lead(Log log);
+
+  /** What a leader may do with the log. Once it is deposed, no callback is called. */
+  interface Log {
+    /**
+     * Records are applied in the order in which they were appended, and none is skipped while this
+     * leadership lasts. {@code applied} runs straight after the record's {@link Replica#apply}.
+     */
+    void append(LogRecord record, Consumer<Reply> applied);
+
+    /** Runs {@code read} once the state holds everything that was committed before this call. */
+    void read(Runnable read);
+
+    /** The last record applied. */
+    Position position();
+
+    /** The same instance until the seating changes. */
+    Seating seating();
+  }
+
+  /** One spell of leading. */
+  interface Leadership {
+    /** Takes a Request, a Hello or a Report. */
+    void receive(Link from, Message message);
+
+    void broken(Link link);
+
+    /** Present peers that may hold a seat, those that tend to stay first. */
+    List<PeerInfo> candidates();
+
+    /** How many peers that may hold a seat belong to the cluster, present or away. */
+    int eligible();
+
+    void depose();
+  }
+}

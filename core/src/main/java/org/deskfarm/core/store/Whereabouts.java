@@ -1,0 +1,25 @@
+package org.deskfarm.core.store;
+
+import java.util.List;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Locations;
+
+/** What the leader's scheduler asks of, and tells, the leader's side of the store. */
+public interface Whereabouts {
+  /** Holders that are present, and whose disks have been reconciled since they came. */
+  List<Session> presentHolders(long object);
+
+  /** The names of the other holders that aren't lost. */
+  List<String> awayHolders(long object);
+
+  /** Whether a holder is present, or parity can rebuild it from what is. */
+  boolean readable(long object);
+
+  Locations locate(List<Long> objects);
+
+  /** Whether this peer's copies count yet. */
+  boolean reconciled(Session peer);
+
+  /** While a job is shuffling, repair keeps to a smaller share of each link. */
+  void shuffling(boolean shuffling);
+}

@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.deskfarm</groupId>
+    <artifactId>deskfarm</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>deskfarm-examples</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

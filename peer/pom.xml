@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.deskfarm</groupId>
+    <artifactId>deskfarm</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>deskfarm-peer</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-transfer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+    </dependency>
+  </dependencies>
+</project>
