@@ -1,0 +1,105 @@
+package org.deskfarm.engine;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+
+/**
+ * What a running task shares with whoever watches it. Safe to use from any thread.
+ *
+ * <p>Call {@link #alive} or {@link #progress} about once for each buffer that is read or written,
+ * not for each record. They hold off the time-out, and they are where a cancelled task stops.
+ */
+public final class TaskContext {
+  /** Counters reach the coordinator's log, so a job can't have one for each key. */
+  public static final int MAX_COUNTERS = 1000;
+
+  private static final int MAX_TEXT_LENGTH = 256;
+
+  private final long memoryBytes;
+  private final Map<String, Long> counters = new TreeMap<>();
+  private final AtomicBoolean showedLife = new AtomicBoolean();
+  private volatile double progress;
+  private volatile String status = "";
+  private volatile boolean cancelled;
+
+  public TaskContext(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+  }
+
+  /** What the engine may spend on this task's buffers. The job's own share is already taken off. */
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
+  /**
+   * Notes that the task is not hung.
+   *
+   * @throws TaskException if the task has been cancelled
+   */
+  public void alive() {
+    showedLife.setRelease(true);
+    if (cancelled) {
+      throw new TaskException(Blame.NOBODY, "The task was cancelled.");
+    }
+  }
+
+  /** As {@link #alive}, with the share of the task that is done, from 0 to 1. */
+  public void progress(double fraction) {
+    progress = fraction;
+    alive();
+  }
+
+  public double progress() {
+    return progress;
+  }
+
+  /** As {@link #alive}, with a line for the job's author about what the task is doing. */
+  public void status(String line) {
+    status = shortened(line);
+    alive();
+  }
+
+  public String status() {
+    return status;
+  }
+
+  /** As {@link #alive}, and adds to a counter. Takes a lock: add up first in a hot loop. */
+  public void count(String name, long amount) {
+    synchronized (counters) {
+      counters.merge(shortened(name), amount, Long::sum);
+      if (counters.size() > MAX_COUNTERS) {
+        throw new TaskException(
+            Blame.PROGRAM,
+            "A task may have " + MAX_COUNTERS + " counters, and '" + name + "' is one more.");
+      }
+    }
+    alive();
+  }
+
+  /** The counters so far, in name order. */
+  public Map<String, Long> counters() {
+    synchronized (counters) {
+      return new TreeMap<>(counters);
+    }
+  }
+
+  /** Makes the task's next sign of life throw. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean cancelled() {
+    return cancelled;
+  }
+
+  /** Whether the task has shown life since the last call. */
+  public boolean takeSignOfLife() {
+    return showedLife.getAndSet(false);
+  }
+
+  private static String shortened(String text) {
+    return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH);
+  }
+}
