@@ -1,0 +1,45 @@
+package org.deskfarm.api;
+
+import java.time.LocalDate;
+import java.util.List;
+
+/**
+ * A row of a CSV file that has a header.
+ *
+ * <p>The accessors are strict: a missing column, or a value that is empty or not of the type asked
+ * for, throws {@link BadRecordException}. Those that return a primitive or a {@link Text} allocate
+ * nothing for plainly written values.
+ */
+public interface Row extends InputRecord {
+  /** The names in this file's header, in order. */
+  List<String> columnNames();
+
+  /** Whether this file has the column. */
+  boolean has(Column column);
+
+  /** Whether the value is empty. */
+  boolean isEmpty(Column column);
+
+  /** The value without its quotes. Each column has its own view, valid until the next row. */
+  Text getText(Column column);
+
+  default String getString(Column column) {
+    return getText(column).toString();
+  }
+
+  /** A whole number that fits in 64 bits. */
+  long getLong(Column column);
+
+  /** A finite decimal number. */
+  double getDouble(Column column);
+
+  /** A date, as days since 1970-01-01. */
+  int getEpochDay(Column column);
+
+  /** The year of a date. The whole date is checked. */
+  int getYear(Column column);
+
+  default LocalDate getDate(Column column) {
+    return LocalDate.ofEpochDay(getEpochDay(column));
+  }
+}
