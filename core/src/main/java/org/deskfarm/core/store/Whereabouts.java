@@ -15,7 +15,8 @@ public interface Whereabouts {
   /** Whether a holder is present, or parity can rebuild it from what is. */
   boolean readable(long object);
 
-  Locations locate(List<Long> objects);
+  /** Recipes are made of what is on the reader's floor, as far as they can be. */
+  Locations locate(List<Long> objects, String readerFloor);
 
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
