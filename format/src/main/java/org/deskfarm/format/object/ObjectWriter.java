@@ -1,0 +1,221 @@
+package org.deskfarm.format.object;
+
+import com.github.luben.zstd.Zstd;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
+import java.util.Objects;
+import javax.crypto.SecretKey;
+import org.deskfarm.format.wire.ObjectRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one object, section after section, in bounded memory. For each section, call {@link
+ * #write} or {@link #writeFrame} any number of times and then {@link #endSection}; lastly {@link
+ * #finish}. The caller owns the channel. Not for several threads at once.
+ *
+ * <p>Never write different content twice under one key and id: that would reuse nonces.
+ */
+public final class ObjectWriter {
+  /** The size of the frames that {@link #write} makes. */
+  public static final int FRAME_BYTES = 256 << 10;
+
+  /** The most that {@link #writeFrame} takes. */
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+
+  public static final int MAX_SECTIONS = 1_000_000;
+
+  /** Below this size zstd's own header eats what it would save. */
+  private static final int SMALLEST_COMPRESSED = 64;
+
+  private final long id;
+  private final @Nullable SecretKey key;
+  private final WritableByteChannel out;
+  private final ObjectIndex.Builder index = new ObjectIndex.Builder();
+  private boolean compress = true;
+  private boolean finished;
+
+  /** What {@link #write} was given that doesn't yet fill a frame. */
+  private byte[] gathered = new byte[0];
+
+  private int gatheredLength;
+
+  /** Whole frames that wait to be written, up to {@code outputLength}. */
+  private byte[] output;
+
+  private int outputLength;
+  private long flushed;
+
+  /** Its body follows the whole frames, unsealed until we know whether it ends its section. */
+  private @Nullable Frame pending;
+
+  private int frameNumber;
+
+  /** {@code key} is a file's or a job's. */
+  public ObjectWriter(long id, byte[] key, WritableByteChannel out) {
+    this(id, objectKey(key, id), out);
+  }
+
+  private ObjectWriter(long id, @Nullable SecretKey key, WritableByteChannel out) {
+    this.id = id;
+    this.key = key;
+    this.out = out;
+    output = ObjectHeader.encode(id, key == null);
+    outputLength = output.length;
+  }
+
+  /** For a parity object: a sum of ciphertexts, which needs no key and doesn't compress. */
+  public static ObjectWriter parity(long id, WritableByteChannel out) {
+    return new ObjectWriter(id, (SecretKey) null, out).compress(false);
+  }
+
+  static SecretKey objectKey(byte[] key, long id) {
+    try (Workspace workspace = Workspace.borrow()) {
+      return workspace.objectKey(key, id);
+    }
+  }
+
+  /** Whether to try compressing the frames that follow. At first it is on. */
+  public ObjectWriter compress(boolean compress) {
+    this.compress = compress;
+    return this;
+  }
+
+  /** Appends to the current section, cutting frames wherever they fill. */
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    requireUnfinished();
+    while (length > 0) {
+      int count = Math.min(length, FRAME_BYTES - gatheredLength);
+      if (count == FRAME_BYTES) {
+        addFrame(bytes, offset, count);
+      } else {
+        gathered = grown(gathered, gatheredLength + count);
+        System.arraycopy(bytes, offset, gathered, gatheredLength, count);
+        gatheredLength += count;
+        if (gatheredLength == FRAME_BYTES) {
+          addGathered();
+        }
+      }
+      offset += count;
+      length -= count;
+    }
+  }
+
+  /** Appends bytes that one {@link SectionReader#read} will give back, unless there are none. */
+  public void writeFrame(byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    requireUnfinished();
+    if (length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + length + " bytes is too large");
+    }
+    addGathered();
+    if (length > 0) {
+      addFrame(bytes, offset, length);
+    }
+  }
+
+  /** Ends the current section, which may be empty, and returns its size as stored. */
+  public long endSection() throws IOException {
+    requireUnfinished();
+    if (index.sections() == MAX_SECTIONS) {
+      throw new IllegalStateException("an object has at most " + MAX_SECTIONS + " sections");
+    }
+    addGathered();
+    if (pending == null) {
+      addFrame(gathered, 0, 0);
+    }
+    sealPending(Frame.LAST);
+    frameNumber = 0;
+    return index.add(flushed + outputLength);
+  }
+
+  /** Writes the index. Every section must have been ended. */
+  public ObjectRef finish() throws IOException {
+    requireUnfinished();
+    if (pending != null || gatheredLength > 0) {
+      throw new IllegalStateException("the last section was not ended");
+    }
+    finished = true;
+    byte[] encoded = index.encode(id);
+    output = grown(output, outputLength + encoded.length);
+    System.arraycopy(encoded, 0, output, outputLength, encoded.length);
+    outputLength += encoded.length;
+    flush();
+    return ObjectRef.newBuilder().setId(id).setSize(flushed).build();
+  }
+
+  private void requireUnfinished() {
+    if (finished) {
+      throw new IllegalStateException("the object is finished");
+    }
+  }
+
+  private void addGathered() throws IOException {
+    if (gatheredLength > 0) {
+      addFrame(gathered, 0, gatheredLength);
+      gatheredLength = 0;
+    }
+  }
+
+  private void addFrame(byte[] bytes, int offset, int length) throws IOException {
+    sealPending(0);
+    boolean tryCompressing = compress && length >= SMALLEST_COMPRESSED;
+    int room = tryCompressing ? (int) Zstd.compressBound(length) : length;
+    int body = outputLength + Frame.HEADER_BYTES;
+    output = grown(output, body + room + Workspace.TAG_BYTES + Frame.CHECKSUM_BYTES);
+    int packed = length;
+    if (tryCompressing) {
+      try (Workspace workspace = Workspace.borrow()) {
+        packed = workspace.compressor.compressByteArray(output, body, room, bytes, offset, length);
+      }
+    }
+    if (packed >= length) {
+      packed = length;
+      System.arraycopy(bytes, offset, output, body, length);
+    }
+    int stored = key == null ? packed : packed + Workspace.TAG_BYTES;
+    pending = new Frame(packed < length ? Frame.COMPRESSED : 0, stored, length, index.sections());
+  }
+
+  private void sealPending(int flags) throws IOException {
+    if (pending == null) {
+      return;
+    }
+    Frame frame =
+        new Frame(
+            pending.flags() | flags,
+            pending.storedLength(),
+            pending.plainLength(),
+            pending.section());
+    pending = null;
+    frame.write(output, outputLength);
+    if (key != null) {
+      try (Workspace workspace = Workspace.borrow()) {
+        workspace.seal(key, frame, frameNumber, output, outputLength);
+      }
+    }
+    int checksum = frame.checksum(id, frameNumber++, output, outputLength);
+    outputLength += frame.totalLength();
+    ByteBuffer.wrap(output).putInt(outputLength - Frame.CHECKSUM_BYTES, checksum);
+    if (outputLength >= FRAME_BYTES) {
+      flush();
+    }
+  }
+
+  private void flush() throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(output, 0, outputLength);
+    while (bytes.hasRemaining()) {
+      out.write(bytes);
+    }
+    flushed += outputLength;
+    outputLength = 0;
+  }
+
+  private static byte[] grown(byte[] bytes, int atLeast) {
+    return bytes.length >= atLeast
+        ? bytes
+        : Arrays.copyOf(bytes, Math.max(atLeast, 2 * bytes.length));
+  }
+}

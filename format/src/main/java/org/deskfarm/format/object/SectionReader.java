@@ -1,0 +1,189 @@
+package org.deskfarm.format.object;
+
+import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import javax.crypto.SecretKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one section, frame by frame. It reports the end only after the frame that the writer sealed
+ * as the last; anything else is a {@link DamagedObjectException}. It holds no buffer and no file,
+ * so thousands may be open, and it needs no closing. See {@link ExtentFiles} to read from files.
+ */
+public final class SectionReader {
+  private final long id;
+  private final @Nullable SecretKey key;
+  private final int section;
+  private final ByteSource source;
+  private final long end;
+
+  /** Of the next frame. */
+  private long position;
+
+  private int frameNumber;
+
+  /** The next frame's header, if it has been read. */
+  private @Nullable Frame next;
+
+  private boolean ended;
+
+  /**
+   * Reads {@code section} out of consecutive sections that lie in {@code source}.
+   *
+   * @param key the file's or the job's; null for a parity object
+   */
+  public SectionReader(
+      long id, byte @Nullable [] key, int section, ByteSource source, long position, long length) {
+    this.id = id;
+    this.key = key == null ? null : ObjectWriter.objectKey(key, id);
+    this.section = section;
+    this.source = source;
+    this.position = position;
+    this.end = position + length;
+  }
+
+  /** Reads {@code section} out of consecutive sections that were fetched into memory. */
+  public static SectionReader ofSections(long id, byte[] key, int section, ByteBuffer sections) {
+    return new SectionReader(id, key, section, ByteSource.of(sections), 0, sections.remaining());
+  }
+
+  /** Reads {@code section} out of a whole object of {@code size} bytes. */
+  public static SectionReader ofObject(
+      long id, byte @Nullable [] key, int section, ByteSource object, long size)
+      throws IOException {
+    ObjectIndex index = ObjectIndex.read(id, object, size);
+    return new SectionReader(
+        id, key, section, object, index.position(section), index.length(section, 1));
+  }
+
+  /** How much room the next {@link #read} needs: at least 1, or -1 at the end of the section. */
+  public int nextLength() throws IOException {
+    while (!ended) {
+      Frame frame = nextFrame();
+      if (frame.plainLength() > 0) {
+        return frame.plainLength();
+      }
+      decode(frame, new byte[0], 0);
+    }
+    return -1;
+  }
+
+  /** Reads the next frame, and returns its length: at least 1, or -1 at the end of the section. */
+  public int read(byte[] into, int offset) throws IOException {
+    int length = nextLength();
+    if (length > 0) {
+      decode(nextFrame(), into, offset);
+    }
+    return length;
+  }
+
+  /** The rest of the section. */
+  public byte[] readAll() throws IOException {
+    byte[] all = new byte[0];
+    int total = 0;
+    for (int length = nextLength(); length > 0; length = nextLength()) {
+      if (all.length - total < length) {
+        all = Arrays.copyOf(all, Math.max(Math.addExact(total, length), 2 * all.length));
+      }
+      total += read(all, total);
+    }
+    return total == all.length ? all : Arrays.copyOf(all, total);
+  }
+
+  /** The rest of the section. A read with room for a whole frame is spared a copy. */
+  public InputStream asStream() {
+    return new SectionStream(this);
+  }
+
+  private Frame nextFrame() throws IOException {
+    while (next == null) {
+      byte[] header = new byte[Frame.HEADER_BYTES];
+      requireWithin(header.length);
+      source.readFully(id, position, header, 0, header.length);
+      Frame frame = Frame.parse(id, header, 0);
+      if (frameNumber == 0 && frame.section() < section) {
+        position += frame.totalLength();
+      } else {
+        next = frame;
+      }
+    }
+    return next;
+  }
+
+  private void requireWithin(int length) throws DamagedObjectException {
+    if (position + length > end) {
+      throw damaged("is cut short");
+    }
+  }
+
+  private void decode(Frame frame, byte[] into, int offset) throws IOException {
+    int length = frame.totalLength();
+    requireWithin(length);
+    // The following header comes along, which halves the number of reads.
+    boolean readAhead = !frame.has(Frame.LAST) && position + length + Frame.HEADER_BYTES <= end;
+    int wanted = readAhead ? length + Frame.HEADER_BYTES : length;
+    try (Workspace workspace = Workspace.borrow()) {
+      byte[] bytes = workspace.buffer(wanted);
+      source.readFully(id, position, bytes, 0, wanted);
+      int checksum = ByteBuffer.wrap(bytes).getInt(length - Frame.CHECKSUM_BYTES);
+      if (checksum != frame.checksum(id, frameNumber, bytes, 0)) {
+        throw damaged("fails its checksum");
+      }
+      if (frame.section() != section
+          || frame.has(Frame.INDEX)
+          || !frame.equals(Frame.parse(id, bytes, 0))) {
+        throw damaged("is not where it should be");
+      }
+      Objects.checkFromIndexSize(offset, frame.plainLength(), into.length);
+      unpack(workspace, frame, bytes, into, offset);
+      next = readAhead ? Frame.parse(id, bytes, length) : null;
+    }
+    position += length;
+    frameNumber++;
+    ended = frame.has(Frame.LAST);
+  }
+
+  private void unpack(Workspace workspace, Frame frame, byte[] bytes, byte[] into, int offset)
+      throws DamagedObjectException {
+    int packed = frame.storedLength() - (key == null ? 0 : Workspace.TAG_BYTES);
+    boolean compressed = frame.has(Frame.COMPRESSED);
+    if (compressed ? packed < 0 : packed != frame.plainLength()) {
+      throw damaged("has a frame of the wrong length");
+    }
+    if (key != null) {
+      byte[] target = compressed ? bytes : into;
+      int start = compressed ? Frame.HEADER_BYTES : offset;
+      if (!workspace.open(key, frame, frameNumber, bytes, target, start)) {
+        throw damaged("was altered, or sealed under another key");
+      }
+    } else if (!compressed) {
+      System.arraycopy(bytes, Frame.HEADER_BYTES, into, offset, packed);
+    }
+    if (compressed) {
+      decompress(workspace, bytes, packed, into, offset, frame.plainLength());
+    }
+  }
+
+  private void decompress(
+      Workspace workspace, byte[] bytes, int packed, byte[] into, int offset, int length)
+      throws DamagedObjectException {
+    try {
+      int unpacked =
+          workspace.decompressor.decompressByteArray(
+              into, offset, length, bytes, Frame.HEADER_BYTES, packed);
+      if (unpacked != length) {
+        throw damaged("has a frame of the wrong length");
+      }
+    } catch (ZstdException e) {
+      throw damaged("does not decompress: " + e.getMessage());
+    }
+  }
+
+  private DamagedObjectException damaged(String problem) {
+    return new DamagedObjectException(id, "section " + section + " " + problem);
+  }
+}
