@@ -1,0 +1,73 @@
+package org.deskfarm.engine.output;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.Workload;
+
+/**
+ * Writes a task's part of the job's output into the scratch folder, cut as a put would cut it, so
+ * that it can be the next job's input. It buffers, and holds no file open between calls.
+ */
+public final class PartWriter extends OutputStream {
+  private final Path scratch;
+  private final long attempt;
+  private final byte[] key;
+  private final ChunkCutter cutter;
+  private final List<Chunk> chunks = new ArrayList<>();
+
+  public PartWriter(Workload workload) {
+    this(workload, ChunkCutter.DEFAULT_CHUNK_SIZE);
+  }
+
+  public PartWriter(Workload workload, int chunkSize) {
+    scratch = Path.of(workload.getScratch());
+    attempt = workload.getTask().getAttempt();
+    key = workload.getTask().getKey().toByteArray();
+    cutter = new ChunkCutter(chunkSize, this::store);
+  }
+
+  @Override
+  public void write(int b) throws IOException {
+    cutter.write(b);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    cutter.write(bytes, offset, length);
+  }
+
+  /** Writes what is left, and returns {@code TaskOutput.chunks}: none if nothing was written. */
+  public List<Chunk> finish() throws IOException {
+    cutter.close();
+    return List.copyOf(chunks);
+  }
+
+  private void store(Cut cut) {
+    if (chunks.size() == ObjectIds.PER_ATTEMPT) {
+      throw new TaskException(
+          Blame.INPUT,
+          "One task's output is limited to " + ObjectIds.PER_ATTEMPT + " chunks; use more tasks.");
+    }
+    long id = attempt + chunks.size();
+    try (var file = FileChannel.open(scratch.resolve(ObjectIds.name(id)), CREATE_NEW, WRITE)) {
+      chunks.add(cut.seal(id, key, file));
+    } catch (IOException e) {
+      // Unchecked, so that a job which swallows an IOException can't go on without this chunk.
+      throw new TaskException(Blame.HOST, "Could not write the task's output: " + e, e);
+    }
+    cut.release();
+  }
+}

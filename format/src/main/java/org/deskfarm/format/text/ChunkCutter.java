@@ -1,0 +1,193 @@
+package org.deskfarm.format.text;
+
+import static org.deskfarm.format.wire.RecordKind.CSV_ROWS;
+import static org.deskfarm.format.wire.RecordKind.LINES;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.deskfarm.format.wire.Chunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a file's bytes into chunks, and notes in each what a reader needs to start there.
+ *
+ * <p>It doesn't know how the file will be read, so it cuts at a CSV row's end if one is near, else
+ * at a line's end, else at the chunk size. The cuts depend on the bytes and the chunk size alone,
+ * not on how the bytes arrive. An empty file has no chunks.
+ */
+public final class ChunkCutter extends OutputStream {
+  public static final int DEFAULT_CHUNK_SIZE = 22_000_000;
+  public static final int MAX_CHUNK_SIZE = 1_000_000_000;
+
+  /** How far before the last line end to look for a row's end. */
+  private static final int ROW_SEARCH_BYTES = 64 << 10;
+
+  private static final int FIRST_BUFFER_BYTES = 16 << 10;
+  private static final int GROWTH = 8;
+  private static final byte[] NO_HEAD = {};
+
+  /** Takes each cut, in order, on the thread that writes. */
+  public interface Sink {
+    void accept(Cut cut) throws IOException;
+  }
+
+  private final int chunkSize;
+  private final int capacity;
+  private final Sink sink;
+  private final RecordScanner scanner = new RecordScanner();
+  private final Queue<byte[]> spareBuffers = new ConcurrentLinkedQueue<>();
+  private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
+  private int filled;
+  private byte @Nullable [] head;
+  private boolean indivisible;
+  private boolean closed;
+
+  public ChunkCutter(int chunkSize, Sink sink) {
+    if (chunkSize < 1 || chunkSize > MAX_CHUNK_SIZE) {
+      throw new IllegalArgumentException("A chunk size must be from 1 byte to 1 GB.");
+    }
+    this.chunkSize = chunkSize;
+    // One byte past the chunk tells a lone CR from half a CRLF.
+    this.capacity = Math.max(chunkSize + 1, Head.LOOKAHEAD);
+    this.sink = sink;
+  }
+
+  @Override
+  public void write(int b) throws IOException {
+    makeRoom();
+    buffer[filled++] = (byte) b;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    for (int done = 0; done < length; ) {
+      int count = Math.min(makeRoom(), length - done);
+      System.arraycopy(bytes, offset + done, buffer, filled, count);
+      filled += count;
+      done += count;
+    }
+  }
+
+  /** Writes the rest of a stream, with one copy fewer than {@link InputStream#transferTo}. */
+  public void readFrom(InputStream input) throws IOException {
+    while (true) {
+      // The JDK reads files through a native buffer as large as the request.
+      int room = Math.min(makeRoom(), 256 << 10);
+      int count = input.read(buffer, filled, room);
+      if (count < 0) {
+        return;
+      }
+      filled += count;
+    }
+  }
+
+  /** Hands over the last cuts. */
+  @Override
+  public void close() throws IOException {
+    if (!closed) {
+      closed = true;
+      cut();
+      spareBuffers.clear();
+    }
+  }
+
+  /** The file's size, once closed. */
+  public long size() {
+    return scanner.offset();
+  }
+
+  /** Whether the file can only be read from its start, once closed. */
+  public boolean indivisible() {
+    return indivisible;
+  }
+
+  private int makeRoom() throws IOException {
+    if (closed) {
+      throw new IOException("The file has been closed.");
+    }
+    if (filled == capacity) {
+      cut();
+    } else if (filled == buffer.length) {
+      buffer = Arrays.copyOf(buffer, (int) Math.min(capacity, (long) GROWTH * filled));
+    }
+    return buffer.length - filled;
+  }
+
+  private void cut() throws IOException {
+    if (head == null) {
+      head = Head.of(buffer, filled);
+      indivisible = FileKind.of(buffer, filled) != FileKind.TEXT;
+    }
+    int start = 0;
+    while (filled - start > (closed ? 0 : chunkSize)) {
+      byte[] repeated = scanner.offset() == 0 ? NO_HEAD : head;
+      Chunk chunk = scan(start);
+      int end = start + chunk.getLength();
+      if (start == 0 && chunkSize >= Head.MAX_BYTES) {
+        sink.accept(handOverBuffer(chunk, repeated));
+      } else {
+        sink.accept(new Cut(chunk, repeated, Arrays.copyOfRange(buffer, start, end), () -> {}));
+        start = end;
+      }
+    }
+    System.arraycopy(buffer, start, buffer, 0, filled - start);
+    filled -= start;
+  }
+
+  /** A large chunk leaves with the buffer, and the few bytes after it are copied instead. */
+  private Cut handOverBuffer(Chunk chunk, byte[] repeated) {
+    byte[] full = buffer;
+    filled -= chunk.getLength();
+    byte[] spare = spareBuffers.poll();
+    buffer = spare != null ? spare : new byte[closed ? filled : capacity];
+    System.arraycopy(full, chunk.getLength(), buffer, 0, filled);
+    return new Cut(chunk, repeated, full, () -> spareBuffers.add(full));
+  }
+
+  /** Consumes the chunk that begins at {@code start}, and describes it. */
+  private Chunk scan(int start) {
+    Chunk.Builder chunk =
+        Chunk.newBuilder().setOffset(scanner.offset()).setLine(scanner.line(buffer[start]));
+    boolean last = filled - start <= chunkSize;
+    int limit = last ? filled : lastLineStart(start, start + chunkSize);
+    int firstLine = scanner.seek(LINES, buffer, start, limit);
+    int firstRow = scanner.seek(CSV_ROWS, buffer, firstLine, limit);
+    int nearLimit = Math.max(firstRow, limit - ROW_SEARCH_BYTES);
+    scanner.advance(buffer, firstRow, nearLimit);
+    int end = last ? limit : lastRowStart(start, nearLimit, limit);
+    scanner.advance(buffer, nearLimit, end);
+    return chunk
+        .setLength(end - start)
+        .setLineStart(firstLine < end ? firstLine - start : -1)
+        .setRowStart(firstRow < end ? firstRow - start : -1)
+        .build();
+  }
+
+  /** The last line start after {@code start} and up to {@code limit}, or else the limit. */
+  private int lastLineStart(int start, int limit) {
+    for (int i = limit; i > start; i--) {
+      if (RecordScanner.startsLine(buffer[i - 1], buffer[i])) {
+        return i;
+      }
+    }
+    return limit;
+  }
+
+  /** Likewise for rows, looking no further back than the scanner, which is at {@code from}. */
+  private int lastRowStart(int start, int from, int limit) {
+    RecordScanner ahead = scanner.copy();
+    int found = start;
+    for (int row = ahead.seek(CSV_ROWS, buffer, from, limit + 1);
+        row <= limit;
+        row = ahead.seekNext(CSV_ROWS, buffer, row, limit + 1)) {
+      found = row;
+    }
+    return found > start ? found : limit;
+  }
+}

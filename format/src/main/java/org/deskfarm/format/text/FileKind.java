@@ -1,0 +1,54 @@
+package org.deskfarm.format.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.regex.Pattern;
+
+/** What a file's first bytes say it is. Only {@link #TEXT} can be read from the middle. */
+public enum FileKind {
+  GZIP("gzip", "\\x1f\\x8b\\x08"),
+  UTF_16("UTF-16", "\\xfe\\xff|\\xff\\xfe(?!\\x00\\x00)"),
+  ZIP("a zip archive or an Excel workbook (xlsx)", "PK\\x03\\x04|PK\\x05\\x06"),
+  XLS("an Excel workbook (xls)", "\\xd0\\xcf\\x11\\xe0"),
+  BZIP2("compressed with bzip2", "BZh[1-9](1AY&SY|\\x17rE8P)"),
+  XZ("compressed with xz", "\\xfd7zXZ\\x00"),
+  ZSTANDARD("compressed with zstd", "\\x28\\xb5\\x2f\\xfd"),
+  LZ4("compressed with lz4", "\\x04\\x22\\x4d\\x18"),
+  SEVEN_ZIP("a 7z archive", "7z\\xbc\\xaf"),
+  RAR("a rar archive", "Rar!\\x1a\\x07"),
+  TAR("a tar archive", ".{257}ustar(\\x0000|  \\x00)"),
+  PARQUET("a Parquet file", "PAR1\\x15"),
+  PDF("a PDF document", "%PDF-\\d\\.\\d\\s"),
+  WIDE(
+      "UTF-16 without a byte order mark, or UTF-32",
+      "\\xff\\xfe\\x00\\x00|\\x00\\x00\\xfe\\xff|(\\x00{1,3}[^\\x00]){4}|([^\\x00]\\x00{1,3}){4}"),
+  TEXT("text", "");
+
+  /** How many bytes {@link #of} looks at. */
+  public static final int LOOKAHEAD = 265;
+
+  private final String description;
+
+  @SuppressWarnings("ImmutableEnumChecker") // A Pattern is immutable.
+  private final Pattern signature;
+
+  FileKind(String description, String signature) {
+    this.description = description;
+    this.signature = Pattern.compile(signature, Pattern.DOTALL);
+  }
+
+  public static FileKind of(byte[] start, int length) {
+    var text = new String(start, 0, Math.min(length, LOOKAHEAD), ISO_8859_1);
+    for (FileKind kind : values()) {
+      if (kind.signature.matcher(text).lookingAt()) {
+        return kind;
+      }
+    }
+    return TEXT;
+  }
+
+  /** Completes "the file is ...". */
+  public String description() {
+    return description;
+  }
+}
