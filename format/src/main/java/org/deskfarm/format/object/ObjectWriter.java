@@ -72,7 +72,7 @@ public final class ObjectWriter {
 
   static SecretKey objectKey(byte[] key, long id) {
     try (Workspace workspace = Workspace.borrow()) {
-      return workspace.objectKey(key, id);
+      return workspace.cipher.objectKey(key, id);
     }
   }
 
@@ -164,7 +164,7 @@ public final class ObjectWriter {
     boolean tryCompressing = compress && length >= SMALLEST_COMPRESSED;
     int room = tryCompressing ? (int) Zstd.compressBound(length) : length;
     int body = outputLength + Frame.HEADER_BYTES;
-    output = grown(output, body + room + Workspace.TAG_BYTES + Frame.CHECKSUM_BYTES);
+    output = grown(output, body + room + FrameCipher.TAG_BYTES + Frame.CHECKSUM_BYTES);
     int packed = length;
     if (tryCompressing) {
       try (Workspace workspace = Workspace.borrow()) {
@@ -175,7 +175,7 @@ public final class ObjectWriter {
       packed = length;
       System.arraycopy(bytes, offset, output, body, length);
     }
-    int stored = key == null ? packed : packed + Workspace.TAG_BYTES;
+    int stored = key == null ? packed : packed + FrameCipher.TAG_BYTES;
     pending = new Frame(packed < length ? Frame.COMPRESSED : 0, stored, length, index.sections());
   }
 
@@ -193,7 +193,7 @@ public final class ObjectWriter {
     frame.write(output, outputLength);
     if (key != null) {
       try (Workspace workspace = Workspace.borrow()) {
-        workspace.seal(key, frame, frameNumber, output, outputLength);
+        workspace.cipher.seal(key, frame, frameNumber, output, outputLength);
       }
     }
     int checksum = frame.checksum(id, frameNumber++, output, outputLength);

@@ -149,7 +149,7 @@ public final class SectionReader {
 
   private void unpack(Workspace workspace, Frame frame, byte[] bytes, byte[] into, int offset)
       throws DamagedObjectException {
-    int packed = frame.storedLength() - (key == null ? 0 : Workspace.TAG_BYTES);
+    int packed = frame.storedLength() - (key == null ? 0 : FrameCipher.TAG_BYTES);
     boolean compressed = frame.has(Frame.COMPRESSED);
     if (compressed ? packed < 0 : packed != frame.plainLength()) {
       throw damaged("has a frame of the wrong length");
@@ -157,7 +157,7 @@ public final class SectionReader {
     if (key != null) {
       byte[] target = compressed ? bytes : into;
       int start = compressed ? Frame.HEADER_BYTES : offset;
-      if (!workspace.open(key, frame, frameNumber, bytes, target, start)) {
+      if (!workspace.cipher.open(key, frame, frameNumber, bytes, target, start)) {
         throw damaged("was altered, or sealed under another key");
       }
     } else if (!compressed) {

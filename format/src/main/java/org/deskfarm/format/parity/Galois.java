@@ -1,8 +1,15 @@
 package org.deskfarm.format.parity;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** Arithmetic in GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. Elements are 0 to 255; + is XOR. */
 public final class Galois {
-  static final int POLYNOMIAL = 0x11d;
+  private static final int POLYNOMIAL = 0x11d;
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** Powers of x, twice over so that a sum of two logarithms needs no reducing. */
   private static final int[] POWERS = new int[510];
@@ -30,5 +37,38 @@ public final class Galois {
       throw new ArithmeticException("0 has no inverse");
     }
     return POWERS[255 - LOGARITHMS[a]];
+  }
+
+  /**
+   * Adds {@code coefficient} times each of the first {@code length} bytes of {@code term} to {@code
+   * sum}. It takes eight bytes at a time: each bit of a byte selects its own multiple of the
+   * coefficient, and 0 or 1 times a byte never carries into the next.
+   */
+  public static void multiplyAndAdd(int coefficient, byte[] term, byte[] sum, int length) {
+    long times1 = coefficient;
+    long times2 = multiply(coefficient, 2);
+    long times4 = multiply(coefficient, 4);
+    long times8 = multiply(coefficient, 8);
+    long times16 = multiply(coefficient, 16);
+    long times32 = multiply(coefficient, 32);
+    long times64 = multiply(coefficient, 64);
+    long times128 = multiply(coefficient, 128);
+    int wholeWords = length & -Long.BYTES;
+    for (int at = 0; at < wholeWords; at += Long.BYTES) {
+      long word = (long) WORDS.get(term, at);
+      long product =
+          ((word & LOW_BITS) * times1)
+              ^ (((word >>> 1) & LOW_BITS) * times2)
+              ^ (((word >>> 2) & LOW_BITS) * times4)
+              ^ (((word >>> 3) & LOW_BITS) * times8)
+              ^ (((word >>> 4) & LOW_BITS) * times16)
+              ^ (((word >>> 5) & LOW_BITS) * times32)
+              ^ (((word >>> 6) & LOW_BITS) * times64)
+              ^ (((word >>> 7) & LOW_BITS) * times128);
+      WORDS.set(sum, at, (long) WORDS.get(sum, at) ^ product);
+    }
+    for (int at = wholeWords; at < length; at++) {
+      sum[at] ^= (byte) multiply(coefficient, term[at] & 0xff);
+    }
   }
 }

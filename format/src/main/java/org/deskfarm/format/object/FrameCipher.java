@@ -1,0 +1,96 @@
+package org.deskfarm.format.object;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.Provider;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.conscrypt.Conscrypt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * AES-256-GCM on frames. It prefers Conscrypt's BoringSSL, which is fast from the first byte: the
+ * JDK's own runs at 35 MB/s until the JIT gets to it, which costs each new process over a second.
+ */
+final class FrameCipher {
+  static final int TAG_BYTES = 16;
+
+  private static final String CIPHER = "AES/GCM/NoPadding";
+  private static final String MAC = "HmacSHA256";
+
+  /** Null on a platform that Conscrypt has no library for. */
+  private static final @Nullable Provider NATIVE =
+      Conscrypt.isAvailable() ? Conscrypt.newProvider() : null;
+
+  private final Cipher cipher;
+  private final Mac mac;
+
+  // Given an array, Conscrypt copies all of it, however small a part is meant.
+  private ByteBuffer input = ByteBuffer.allocateDirect(0);
+  private ByteBuffer output = ByteBuffer.allocateDirect(0);
+
+  FrameCipher() {
+    try {
+      cipher = NATIVE == null ? Cipher.getInstance(CIPHER) : Cipher.getInstance(CIPHER, NATIVE);
+      mac = NATIVE == null ? Mac.getInstance(MAC) : Mac.getInstance(MAC, NATIVE);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM or HMAC-SHA-256 is missing", e);
+    }
+  }
+
+  /** Each object has its own key, so that a frame's place in it is a nonce that never repeats. */
+  SecretKey objectKey(byte[] key, long id) {
+    try {
+      mac.init(new SecretKeySpec(key, MAC));
+      return new SecretKeySpec(mac.doFinal(ByteBuffer.allocate(8).putLong(id).array()), "AES");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("not a usable key", e);
+    }
+  }
+
+  /** Encrypts in place the body of the frame whose header lies at {@code offset}. */
+  void seal(SecretKey key, Frame frame, int number, byte[] bytes, int offset) {
+    int body = offset + Frame.HEADER_BYTES;
+    try {
+      start(Cipher.ENCRYPT_MODE, key, frame, number, bytes, offset);
+      run(bytes, body, frame.storedLength() - TAG_BYTES, bytes, body);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("could not seal a frame; was its object id used twice?", e);
+    }
+  }
+
+  /** Decrypts the body of the frame at the start of {@code bytes}; false if it isn't genuine. */
+  boolean open(SecretKey key, Frame frame, int number, byte[] bytes, byte[] into, int offset) {
+    try {
+      start(Cipher.DECRYPT_MODE, key, frame, number, bytes, 0);
+      run(bytes, Frame.HEADER_BYTES, frame.storedLength(), into, offset);
+      return true;
+    } catch (AEADBadTagException e) {
+      return false;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("could not open a frame", e);
+    }
+  }
+
+  private void start(int mode, SecretKey key, Frame frame, int number, byte[] bytes, int offset)
+      throws GeneralSecurityException {
+    byte[] nonce = ByteBuffer.allocate(12).putInt(frame.section()).putLong(number).array();
+    cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+    cipher.updateAAD(bytes, offset, Frame.HEADER_BYTES);
+  }
+
+  private void run(byte[] from, int start, int length, byte[] into, int offset)
+      throws GeneralSecurityException {
+    if (input.capacity() < length + TAG_BYTES) {
+      int capacity = Math.max(length + TAG_BYTES, 2 * input.capacity());
+      input = ByteBuffer.allocateDirect(capacity);
+      output = ByteBuffer.allocateDirect(capacity);
+    }
+    int written = cipher.doFinal(input.clear().put(from, start, length).flip(), output.clear());
+    output.get(0, into, offset, written);
+  }
+}
