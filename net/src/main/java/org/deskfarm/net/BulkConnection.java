@@ -1,0 +1,294 @@
+package org.deskfarm.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Identity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries many streams over one connection. Each frame has a header of a kind (one byte), a stream
+ * and a count (four bytes each); only DATA has a body, of that many bytes. The end that connected
+ * opens the streams.
+ *
+ * <p>While streams are open each end pings twice a second from its I/O thread, so silence means a
+ * frozen or unreachable PC, never a slow disk or a slow link.
+ */
+final class BulkConnection extends ChannelInboundHandlerAdapter {
+  static final byte OPEN = 0;
+  static final byte DATA = 1;
+
+  /** The reader has taken {@code count} bytes, so the writer may send as many more. */
+  static final byte CREDIT = 2;
+
+  static final byte CLOSE = 3;
+  static final byte PING = 4;
+  static final int HEADER_BYTES = 9;
+  static final int MAX_STREAMS = 1024;
+
+  private static final int PING_MILLIS = 500;
+  private static final int IDLE_MILLIS = 10 * 60_000;
+
+  private final Identity remote;
+  private final @Nullable Consumer<BulkStream> server;
+  private final Consumer<BulkConnection> onFailure;
+  private final AtomicLong reads = new AtomicLong();
+
+  // Guarded by this.
+  private final Map<Integer, BulkStream> streams = new HashMap<>();
+  private @Nullable Channel channel;
+  private @Nullable String failure;
+  private int nextStream;
+  private boolean used;
+  private boolean pinging;
+
+  // The connection's thread alone uses these.
+  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private @Nullable BulkStream receiving;
+  private int bodyLeft;
+  private boolean owesPing;
+
+  /** {@code server} takes the streams that the other end opens, and is null if this end opens. */
+  BulkConnection(
+      Identity remote, @Nullable Consumer<BulkStream> server, Consumer<BulkConnection> onFailure) {
+    this.remote = remote;
+    this.server = server;
+    this.onFailure = onFailure;
+  }
+
+  Identity remote() {
+    return remote;
+  }
+
+  /** Changes whenever anything arrives. */
+  long reads() {
+    return reads.get();
+  }
+
+  /** Whether a stream may be opened. If so, the connection is no longer idle. */
+  synchronized boolean reserve() {
+    used = true;
+    return failure == null;
+  }
+
+  BulkStream open() throws IOException {
+    BulkStream stream;
+    synchronized (this) {
+      if (streams.size() >= MAX_STREAMS) {
+        throw new IOException(MAX_STREAMS + " streams to " + remote.name() + " are already open");
+      }
+      stream = register(nextStream++);
+      if (channel != null) {
+        signal(OPEN, stream.id(), 0);
+        stream.connected();
+      }
+      if (failure != null) {
+        stream.end(failure);
+      }
+    }
+    try {
+      stream.awaitConnection();
+      return stream;
+    } catch (IOException e) {
+      stream.close();
+      throw e;
+    }
+  }
+
+  /** A buffer with the header of a frame, and room for its body. */
+  static ByteBuf frame(byte kind, int stream, int count) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(HEADER_BYTES + (kind == DATA ? count : 0))
+        .writeByte(kind)
+        .writeInt(stream)
+        .writeInt(count);
+  }
+
+  /** Frames leave in the order of the calls, whichever threads make them. */
+  synchronized void write(ByteBuf frame) {
+    Channel to = channel;
+    if (to == null || failure != null) {
+      frame.release();
+      return;
+    }
+    to.eventLoop()
+        .execute(() -> to.writeAndFlush(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+  }
+
+  void signal(byte kind, int stream, int count) {
+    write(frame(kind, stream, count));
+  }
+
+  synchronized void close(BulkStream stream) {
+    if (streams.remove(stream.id(), stream)) {
+      signal(CLOSE, stream.id(), 0);
+    }
+  }
+
+  /** Ends the connection and all its streams. Only the first reason counts. */
+  void fail(String reason) {
+    synchronized (this) {
+      if (failure != null) {
+        return;
+      }
+      failure = reason;
+      streams.values().forEach(stream -> stream.end(reason));
+      streams.clear();
+      if (channel != null) {
+        var _ = channel.close();
+      }
+    }
+    onFailure.accept(this);
+  }
+
+  @Override
+  public synchronized void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (failure != null) {
+      var _ = context.close();
+      return;
+    }
+    for (BulkStream stream : streams.values()) {
+      signal(OPEN, stream.id(), 0);
+      stream.connected();
+    }
+    startPinging();
+    // The end that opens streams gives up first, so that it never opens one on a closing line.
+    long period = server == null ? IDLE_MILLIS / 2 : IDLE_MILLIS * 2;
+    Future<?> idleCheck =
+        context.executor().scheduleWithFixedDelay(this::closeIfIdle, period, period, MILLISECONDS);
+    context.channel().closeFuture().addListener(_ -> idleCheck.cancel(false));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("the connection closed");
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    ByteBuf in = (ByteBuf) bytes;
+    reads.incrementAndGet();
+    try {
+      while (in.isReadable()) {
+        if (bodyLeft > 0) {
+          readBody(in);
+        } else {
+          readHeader(in);
+        }
+      }
+    } catch (CorruptedFrameException e) {
+      fail("it broke the protocol");
+      throw e;
+    } finally {
+      in.release();
+    }
+  }
+
+  /** Hands on slices of what TLS decrypted, so that a body is never copied to be reassembled. */
+  private void readBody(ByteBuf in) {
+    int length = Math.min(bodyLeft, in.readableBytes());
+    bodyLeft -= length;
+    if (receiving != null) {
+      receiving.arrived(in.readSlice(length));
+      return;
+    }
+    // The stream is closed here, but the next one's OPEN may be behind this on a slow link.
+    in.skipBytes(length);
+    owesPing = true;
+    startPinging();
+  }
+
+  private void readHeader(ByteBuf in) {
+    in.readBytes(header.limit(Math.min(HEADER_BYTES, header.position() + in.readableBytes())));
+    if (header.position() == HEADER_BYTES) {
+      header.flip();
+      dispatch(header.get(), header.getInt(), header.getInt());
+      header.clear();
+    }
+  }
+
+  private synchronized void dispatch(byte kind, int id, int count) {
+    if (count < 0 || count > BulkStream.WINDOW_BYTES) {
+      throw new CorruptedFrameException(remote.name() + " sent a count of " + count);
+    }
+    // Frames may still come for a stream that this end has closed.
+    BulkStream stream = streams.get(id);
+    switch (kind) {
+      case OPEN -> {
+        if (server == null || stream != null || streams.size() >= MAX_STREAMS) {
+          throw new CorruptedFrameException(remote.name() + " may not open stream " + id);
+        }
+        if (failure == null) {
+          BulkStream opened = register(id);
+          opened.connected();
+          server.accept(opened);
+        }
+      }
+      case DATA -> {
+        receiving = stream;
+        bodyLeft = count;
+      }
+      case CREDIT -> {
+        if (stream != null) {
+          stream.credit(count);
+        }
+      }
+      case CLOSE -> {
+        if (stream != null) {
+          streams.remove(id);
+          stream.end("it closed the stream");
+        }
+      }
+      case PING -> {}
+      default -> throw new CorruptedFrameException(remote.name() + " sent a frame of kind " + kind);
+    }
+  }
+
+  private synchronized BulkStream register(int id) {
+    var stream = new BulkStream(this, id);
+    streams.put(id, stream);
+    used = true;
+    startPinging();
+    return stream;
+  }
+
+  private synchronized void startPinging() {
+    if (!pinging && channel != null) {
+      pinging = true;
+      var _ = channel.eventLoop().schedule(this::ping, PING_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private synchronized void ping() {
+    pinging = false;
+    if (failure == null && (owesPing || !streams.isEmpty())) {
+      owesPing = false;
+      signal(PING, 0, 0);
+      startPinging();
+    }
+  }
+
+  private void closeIfIdle() {
+    synchronized (this) {
+      if (used || !streams.isEmpty()) {
+        used = false;
+        return;
+      }
+    }
+    fail("the connection was idle");
+  }
+}

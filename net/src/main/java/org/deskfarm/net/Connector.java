@@ -1,0 +1,236 @@
+package org.deskfarm.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Contact;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes and accepts TLS 1.3 connections on which both ends have proved who they are. Nothing is
+ * sent or read above TLS until then. BoringSSL does the work where Netty has a build of it for the
+ * platform, and the JDK elsewhere.
+ */
+final class Connector implements AutoCloseable {
+  /** What a connection carries. The handshake settles it (ALPN), with its version. */
+  enum Protocol {
+    CONTROL("deskfarm-control/1"),
+    BULK("deskfarm-bulk/1");
+
+    private final String id;
+
+    Protocol(String id) {
+      this.id = id;
+    }
+  }
+
+  /** Takes a connection over, on its own thread, once the other end is known. */
+  interface Acceptor {
+    ChannelHandler accept(Protocol protocol, Identity remote) throws IOException;
+  }
+
+  private static final Logger log = LoggerFactory.getLogger(Connector.class);
+  private static final int CONNECT_MILLIS = 5_000;
+  private static final int HANDSHAKE_MILLIS = 15_000;
+
+  private final Credentials credentials;
+  private final Map<Protocol, SslContext> clients = new EnumMap<>(Protocol.class);
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+
+  Connector(Credentials credentials) throws IOException {
+    this.credentials = credentials;
+    for (Protocol protocol : Protocol.values()) {
+      clients.put(
+          protocol,
+          context(
+              SslContextBuilder.forClient()
+                  .keyManager(new OneKey(credentials))
+                  // A PC is known by the name in its certificate, whatever its address.
+                  .endpointIdentificationAlgorithm(null),
+              protocol.id));
+    }
+  }
+
+  /**
+   * Connects in the background, and adds {@code handler} once the other end has proved to be {@code
+   * peer}. {@code ended} hears once why the connection closed, or was never made.
+   */
+  void connect(Contact peer, Protocol protocol, ChannelHandler handler, Consumer<String> ended) {
+    var expected = new Identity(Identity.Role.PEER, peer.getName());
+    Acceptor check =
+        (agreed, remote) -> {
+          if (!remote.equals(expected)) {
+            throw new IOException("its address now belongs to " + remote.name());
+          }
+          return handler;
+        };
+    var guard = new Guard(Objects.requireNonNull(clients.get(protocol)), check);
+    // Looking a host name up can take seconds, which neither the caller nor an I/O thread has.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            ChannelFuture attempt =
+                new Bootstrap()
+                    .group(IoThreads.GROUP)
+                    .channel(NioSocketChannel.class)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                    .disableResolver()
+                    .handler(guard)
+                    .connect(new InetSocketAddress(peer.getHost(), peer.getPort()))
+                    .sync();
+            attempt.channel().closeFuture().addListener(_ -> ended.accept(guard.reason));
+          } catch (Exception e) {
+            ended.accept(describe(e));
+          }
+        });
+  }
+
+  /** Returns the port, which the system picks if {@code port} is 0. */
+  int listen(String host, int port, Acceptor acceptor) throws IOException {
+    SslContext server =
+        context(
+            SslContextBuilder.forServer(new OneKey(credentials)).clientAuth(ClientAuth.REQUIRE),
+            Protocol.CONTROL.id,
+            Protocol.BULK.id);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(IoThreads.GROUP)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new Guard(server, acceptor));
+                  }
+                })
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "can't listen on " + host + ":" + port + ": " + describe(bound.cause()), bound.cause());
+    }
+    channels.add(bound.channel());
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly(1_000);
+  }
+
+  private SslContext context(SslContextBuilder builder, String... protocols) throws SSLException {
+    return builder
+        .trustManager(credentials.authority)
+        .protocols("TLSv1.3")
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                protocols))
+        .build();
+  }
+
+  private static String describe(Throwable failure) {
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+  }
+
+  /** Last in each pipeline: admits the other end after the handshake, and closes on any error. */
+  private final class Guard extends ChannelInboundHandlerAdapter {
+    private final SslContext tls;
+    private final Acceptor acceptor;
+    private volatile String reason = "the connection closed";
+
+    Guard(SslContext tls, Acceptor acceptor) {
+      this.tls = tls;
+      this.acceptor = acceptor;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      Channel channel = context.channel();
+      channels.add(channel);
+      // Large reads are cheap for bulk data; few in a row let the thread's other connections in.
+      channel
+          .config()
+          .setRecvByteBufAllocator(
+              new AdaptiveRecvByteBufAllocator(256, 2048, 256 * 1024).maxMessagesPerRead(2));
+      SslHandler handler = tls.newHandler(context.alloc());
+      handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+      handler.setCloseNotifyFlushTimeoutMillis(500);
+      // Frames are already the right size, so TLS needn't copy them into 16 KB pieces.
+      handler.setWrapDataSize(0);
+      channel.pipeline().addFirst(handler);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
+        return;
+      }
+      if (!handshake.isSuccess()) {
+        exceptionCaught(context, handshake.cause());
+        return;
+      }
+      try {
+        SslHandler handler = context.pipeline().get(SslHandler.class);
+        var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+        ChannelHandler next =
+            acceptor.accept(protocolOf(handler), Credentials.identityOf(certificate));
+        context.pipeline().addBefore(context.name(), null, next);
+      } catch (IOException | CertificateException e) {
+        exceptionCaught(context, e);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      reason = describe(failure);
+      // PCs vanish all day, so only what isn't the network's doing deserves a warning.
+      if (failure instanceof IOException) {
+        log.debug("Closing {}: {}", context.channel(), reason);
+      } else {
+        log.warn("Closing {}: {}", context.channel(), failure.toString());
+      }
+      var _ = context.close();
+    }
+
+    private static Protocol protocolOf(SslHandler handler) throws IOException {
+      for (Protocol protocol : Protocol.values()) {
+        if (protocol.id.equals(handler.applicationProtocol())) {
+          return protocol;
+        }
+      }
+      throw new IOException("it speaks another version of the protocol");
+    }
+  }
+}

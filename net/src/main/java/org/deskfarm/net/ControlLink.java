@@ -1,0 +1,211 @@
+package org.deskfarm.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.CodedOutputStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network.Receiver;
+import org.deskfarm.format.wire.Message;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One control connection. A frame is a four-byte length and a {@link Message}. An empty frame is a
+ * receipt, sent by an end that has read something and has nothing to say.
+ *
+ * <p>A link that gets no receipt for {@link #PATIENCE_TICKS} closes. That is far too slow to detect
+ * failures, which heartbeats do; it spares a healed network the minutes of TCP's back-off.
+ */
+final class ControlLink extends ByteToMessageDecoder implements Link {
+  static final int MAX_MESSAGE_BYTES = 256_000_000;
+
+  /** With this much unsent, messages are dropped. With this much undelivered, reading pauses. */
+  static final long MAX_BACKLOG_BYTES = 64_000_000;
+
+  private static final Logger log = LoggerFactory.getLogger(ControlLink.class);
+  private static final int TICK_SECONDS = 5;
+  private static final int PATIENCE_TICKS = 4;
+  private static final int IDLE_TICKS = 600 / TICK_SECONDS;
+
+  private final Identity remote;
+  private final Loop loop;
+  private final Supplier<@Nullable Receiver> receiver;
+  private final AtomicLong unsent = new AtomicLong();
+  private final AtomicLong undelivered = new AtomicLong();
+
+  // Guarded by this.
+  private List<Message> outbox = new ArrayList<>();
+  private @Nullable Channel channel;
+  private boolean broken;
+
+  // The connection's thread alone uses these.
+  private boolean owesReceipt;
+  private boolean awaitsReceipt;
+  private int quietTicks;
+
+  ControlLink(Identity remote, Loop loop, Supplier<@Nullable Receiver> receiver) {
+    this.remote = remote;
+    this.loop = loop;
+    this.receiver = receiver;
+  }
+
+  @Override
+  public Identity remote() {
+    return remote;
+  }
+
+  @Override
+  public synchronized void send(Message message) {
+    int size = message.getSerializedSize();
+    if (size > MAX_MESSAGE_BYTES) {
+      log.error("Dropping a {} of {} bytes for {}", message.getKindCase(), size, remote.name());
+      return;
+    }
+    if (broken || unsent.get() > MAX_BACKLOG_BYTES) {
+      return;
+    }
+    unsent.addAndGet(weight(size));
+    outbox.add(message);
+    Channel ready = channel;
+    if (ready != null && outbox.size() == 1) {
+      ready.eventLoop().execute(() -> drain(ready));
+    }
+  }
+
+  synchronized boolean isBroken() {
+    return broken;
+  }
+
+  synchronized void markBroken() {
+    if (!broken) {
+      broken = true;
+      outbox.clear();
+      tell(listener -> listener.broken(this));
+    }
+  }
+
+  @Override
+  public synchronized void handlerAdded(ChannelHandlerContext context) {
+    Channel ready = context.channel();
+    channel = ready;
+    ready.eventLoop().execute(() -> drain(ready));
+    var ticks =
+        ready
+            .eventLoop()
+            .scheduleWithFixedDelay(() -> tick(ready), TICK_SECONDS, TICK_SECONDS, SECONDS);
+    ready
+        .closeFuture()
+        .addListener(
+            _ -> {
+              ticks.cancel(false);
+              markBroken();
+            });
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+      throws IOException {
+    awaitsReceipt = false;
+    quietTicks = 0;
+    if (in.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    int size = in.getInt(in.readerIndex());
+    if (size < 0 || size > MAX_MESSAGE_BYTES) {
+      in.skipBytes(in.readableBytes());
+      throw new CorruptedFrameException(remote.name() + " sent a frame of " + size + " bytes");
+    }
+    owesReceipt |= size > 0;
+    if (in.readableBytes() - Integer.BYTES >= size) {
+      ByteBuf frame = in.skipBytes(Integer.BYTES).readSlice(size);
+      if (size > 0) {
+        deliver(context.channel(), Message.parseFrom(frame.nioBuffer()), weight(size));
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "link to " + remote.name();
+  }
+
+  private void deliver(Channel from, Message message, long weight) {
+    if (undelivered.addAndGet(weight) > MAX_BACKLOG_BYTES) {
+      from.config().setAutoRead(false);
+      loop.execute(() -> from.config().setAutoRead(true));
+    }
+    loop.execute(() -> undelivered.addAndGet(-weight));
+    tell(listener -> listener.receive(this, message));
+  }
+
+  private void tell(Consumer<Receiver> event) {
+    loop.execute(
+        () -> {
+          Receiver listener = receiver.get();
+          if (listener != null) {
+            event.accept(listener);
+          }
+        });
+  }
+
+  private void drain(Channel to) {
+    List<Message> batch;
+    synchronized (this) {
+      batch = outbox;
+      outbox = new ArrayList<>();
+    }
+    try {
+      for (Message message : batch) {
+        long weight = weight(message.getSerializedSize());
+        to.write(encode(to, message)).addListener(_ -> unsent.addAndGet(-weight));
+        owesReceipt = false;
+        if (!awaitsReceipt) {
+          awaitsReceipt = true;
+          quietTicks = 0;
+        }
+      }
+      to.flush();
+    } catch (IOException | OutOfMemoryError e) {
+      to.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  private static ByteBuf encode(Channel to, Message message) throws IOException {
+    int size = message.getSerializedSize();
+    ByteBuf frame = to.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
+    var out = CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size));
+    message.writeTo(out);
+    out.flush();
+    return frame.writerIndex(Integer.BYTES + size);
+  }
+
+  /** Counts ticks, not time, so that a process that was itself asleep blames nobody. */
+  private void tick(Channel to) {
+    if (owesReceipt) {
+      owesReceipt = false;
+      var _ = to.writeAndFlush(to.alloc().directBuffer(Integer.BYTES).writeInt(0));
+    }
+    if (++quietTicks > (awaitsReceipt ? PATIENCE_TICKS : IDLE_TICKS)) {
+      var _ = to.close();
+    }
+  }
+
+  /** Tiny messages count for their overhead; a huge one leaves room for those behind it. */
+  private static long weight(int size) {
+    return Math.clamp(size, 256, MAX_BACKLOG_BYTES / 4);
+  }
+}

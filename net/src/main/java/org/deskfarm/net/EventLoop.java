@@ -1,0 +1,83 @@
+package org.deskfarm.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Loop;
+import org.slf4j.LoggerFactory;
+
+/** The real {@link Loop}: one daemon thread, on the machine's clocks. */
+public final class EventLoop implements Loop, AutoCloseable {
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("loop").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final long origin = System.nanoTime();
+  // PCs that boot in the same millisecond must not draw the same ids.
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Consumer<Throwable> onCrash;
+
+  /** A loop that halts the process if an action throws: its state can no longer be trusted. */
+  public EventLoop() {
+    this(EventLoop::halt);
+  }
+
+  EventLoop(Consumer<Throwable> onCrash) {
+    this.onCrash = onCrash;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    thread.execute(() -> run(action));
+  }
+
+  @Override
+  public void after(long millis, Runnable action) {
+    var _ = thread.schedule(() -> run(action), millis, MILLISECONDS);
+  }
+
+  @Override
+  public long now() {
+    return NANOSECONDS.toMillis(System.nanoTime() - origin);
+  }
+
+  @Override
+  public long wallClock() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** Drops whatever has not run yet, and whatever is handed in later. */
+  @Override
+  public void close() {
+    thread.shutdown();
+    thread.getQueue().clear();
+  }
+
+  private void run(Runnable action) {
+    try {
+      action.run();
+    } catch (Throwable crash) {
+      onCrash.accept(crash);
+    }
+  }
+
+  private static void halt(Throwable crash) {
+    try {
+      LoggerFactory.getLogger(EventLoop.class).error("Stopping on an internal error", crash);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package org.deskfarm.net;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+
+/** The few threads that move all of this process's bytes. They start when first needed. */
+public final class IoThreads {
+  static final EventLoopGroup GROUP =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          new DefaultThreadFactory("io", true),
+          NioIoHandler.newFactory());
+
+  private IoThreads() {}
+
+  /**
+   * Acts as a pulled network cable until {@code end} completes: the process runs on, but no byte
+   * leaves or reaches it, and no connection closes.
+   */
+  public static void stallUntil(CompletableFuture<?> end) {
+    GROUP.forEach(thread -> thread.execute(end::join));
+  }
+}

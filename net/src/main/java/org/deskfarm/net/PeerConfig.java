@@ -1,0 +1,86 @@
+package org.deskfarm.net;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.deskfarm.format.wire.Contact;
+
+/**
+ * A peer's settings, kept in its folder.
+ *
+ * @param contact its name, its floor, the host that others connect to, and the port it listens on
+ * @param listenHost the local address to listen on
+ * @param machine peers that share a machine fail together
+ * @param diskAllowanceBytes the most that it may store
+ * @param diskReserveBytes the free space that it leaves to the PC's owner
+ * @param portBitsPerSecond the speed of its network port
+ * @param trunkBitsPerSecond the speed of the link between its floor and the others
+ * @param peers some other peers, to find the cluster through
+ * @param founder this peer starts a new cluster, as its only seat, unless its disk has been part of
+ *     one already
+ */
+public record PeerConfig(
+    Contact contact,
+    String listenHost,
+    String switchName,
+    String machine,
+    int slots,
+    boolean mayHoldSeat,
+    long diskAllowanceBytes,
+    long diskReserveBytes,
+    long portBitsPerSecond,
+    long trunkBitsPerSecond,
+    List<Contact> peers,
+    boolean founder) {
+
+  /** The file's name in a peer's folder. */
+  public static final String FILE = "peer.properties";
+
+  public String name() {
+    return contact.getName();
+  }
+
+  public static PeerConfig read(Path folder) throws IOException {
+    Settings settings = Settings.read(folder.resolve(FILE));
+    return new PeerConfig(
+        Contact.newBuilder()
+            .setName(settings.string("name"))
+            .setHost(settings.string("host"))
+            .setPort((int) settings.number("port", 1, 0xFFFF))
+            .setFloor(settings.string("floor"))
+            .build(),
+        settings.string("listen_host"),
+        settings.string("switch"),
+        settings.string("machine"),
+        (int) settings.number("slots", 0, 1024),
+        settings.flag("may_hold_seat"),
+        settings.number("disk_allowance_bytes", 0, Long.MAX_VALUE),
+        settings.number("disk_reserve_bytes", 0, Long.MAX_VALUE),
+        settings.number("port_bits_per_second", 1, Long.MAX_VALUE),
+        settings.number("trunk_bits_per_second", 1, Long.MAX_VALUE),
+        settings.contacts("peers"),
+        settings.flag("founder"));
+  }
+
+  public void write(Path folder) throws IOException {
+    PrivateFiles.write(
+        folder.resolve(FILE),
+        new Settings.Writer()
+            .add("name", name())
+            .add("host", contact.getHost())
+            .add("port", contact.getPort())
+            .add("listen_host", listenHost)
+            .add("floor", contact.getFloor())
+            .add("switch", switchName)
+            .add("machine", machine)
+            .add("slots", slots)
+            .add("may_hold_seat", mayHoldSeat)
+            .add("disk_allowance_bytes", diskAllowanceBytes)
+            .add("disk_reserve_bytes", diskReserveBytes)
+            .add("port_bits_per_second", portBitsPerSecond)
+            .add("trunk_bits_per_second", trunkBitsPerSecond)
+            .addContacts("peers", peers)
+            .add("founder", founder)
+            .toString());
+  }
+}

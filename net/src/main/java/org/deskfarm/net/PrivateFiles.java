@@ -1,0 +1,27 @@
+package org.deskfarm.net;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Writes keys and settings: whole or not at all, and for their owner's eyes only. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Creates or replaces {@code file}. On Windows it gets the access rights of its folder. */
+  public static void write(Path file, String text) throws IOException {
+    Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+    // The JDK makes a temporary file readable by its owner alone.
+    Path draft = Files.createTempFile(folder, ".", ".tmp");
+    try {
+      Files.writeString(draft, text, WRITE, SYNC);
+      Files.move(draft, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+}

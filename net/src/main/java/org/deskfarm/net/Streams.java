@@ -1,0 +1,94 @@
+package org.deskfarm.net;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.net.Connector.Protocol;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and serves {@link BulkStream}s. All streams to one peer share one connection, which is kept
+ * for some minutes, so a stream costs neither a handshake nor a round trip.
+ */
+public final class Streams {
+  /** Serves one stream, on a virtual thread of its own. The stream is closed when it returns. */
+  public interface Handler {
+    void serve(BulkStream stream) throws IOException, InterruptedException;
+  }
+
+  private static final Logger log = LoggerFactory.getLogger(Streams.class);
+
+  private final Connector connector;
+  private final Map<Contact, BulkConnection> outgoing = new HashMap<>();
+  private final Set<BulkConnection> all = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Handler handler;
+
+  Streams(Connector connector) {
+    this.connector = connector;
+  }
+
+  /** Names who serves streams. Those that arrive before this call are closed. */
+  public void serveWith(Handler handler) {
+    this.handler = handler;
+  }
+
+  /** Waits for a connection if there is none yet, and fails if the peer is gone or silent. */
+  public BulkStream open(Contact peer) throws IOException {
+    return connectionTo(peer.toBuilder().clearFloor().build()).open();
+  }
+
+  /** Fails every stream to or from a peer at once, without blocking. New ones may be opened. */
+  public void abort(String peer) {
+    var identity = new Identity(Identity.Role.PEER, peer);
+    for (BulkConnection connection : all) {
+      if (connection.remote().equals(identity)) {
+        connection.fail("transfers were called off");
+      }
+    }
+  }
+
+  BulkConnection accept(Identity remote) {
+    var connection = new BulkConnection(remote, this::serve, all::remove);
+    all.add(connection);
+    return connection;
+  }
+
+  private synchronized BulkConnection connectionTo(Contact address) {
+    BulkConnection connection = outgoing.get(address);
+    if (connection == null || !connection.reserve()) {
+      var remote = new Identity(Identity.Role.PEER, address.getName());
+      connection = new BulkConnection(remote, null, ended -> forget(address, ended));
+      outgoing.put(address, connection);
+      all.add(connection);
+      connector.connect(address, Protocol.BULK, connection, connection::fail);
+    }
+    return connection;
+  }
+
+  private synchronized void forget(Contact address, BulkConnection connection) {
+    outgoing.remove(address, connection);
+    all.remove(connection);
+  }
+
+  private void serve(BulkStream stream) {
+    Thread.startVirtualThread(
+        () -> {
+          try (stream) {
+            Handler current = handler;
+            if (current != null) {
+              current.serve(stream);
+            }
+          } catch (IOException | InterruptedException e) {
+            log.debug("A stream from {} ended early: {}", stream.remote().name(), e.toString());
+          } catch (RuntimeException e) {
+            log.error("Failed to serve {}", stream.remote().name(), e);
+          }
+        });
+  }
+}
