@@ -1,0 +1,53 @@
+package org.deskfarm.api;
+
+import java.time.LocalDate;
+
+/**
+ * Where a map sends its records: set the fields, then {@link #emit}. A field that is not set is
+ * zero, empty or 1970-01-01. Text is copied when it is set.
+ */
+public abstract class Emitter {
+  protected Emitter() {}
+
+  protected abstract void setNumber(int field, long value);
+
+  protected abstract void setText(int field, Text value);
+
+  /**
+   * Sends the record on and starts a new one. In a run with no reducers, the record becomes a line
+   * of the job's output, with tabs between its fields.
+   */
+  public abstract void emit();
+
+  /** The job's output, which a map may write only if the job runs with no reducers. */
+  public abstract Output output();
+
+  public final Emitter set(LongField field, long value) {
+    setNumber(field.index, value ^ field.flip);
+    return this;
+  }
+
+  public final Emitter set(DoubleField field, double value) {
+    setNumber(field.index, Field.ordered(Double.doubleToLongBits(value)) ^ field.flip);
+    return this;
+  }
+
+  public final Emitter set(DateField field, LocalDate value) {
+    return setEpochDay(field, value.toEpochDay());
+  }
+
+  public final Emitter set(TextField field, Text value) {
+    setText(field.index, value);
+    return this;
+  }
+
+  public final Emitter set(TextField field, String value) {
+    return set(field, Text.of(value));
+  }
+
+  /** Sets a date from its days since 1970-01-01, as {@link Row#getEpochDay} gives them. */
+  public final Emitter setEpochDay(DateField field, long epochDay) {
+    setNumber(field.index, epochDay ^ field.flip);
+    return this;
+  }
+}

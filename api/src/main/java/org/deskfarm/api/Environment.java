@@ -1,0 +1,25 @@
+package org.deskfarm.api;
+
+import java.util.Map;
+
+/** The engine's side of a job. A job reaches it through {@link Job}'s own methods. */
+public abstract class Environment {
+  protected Environment() {}
+
+  protected abstract Map<String, String> parameters();
+
+  /** Shows that the task is not hung, and what it is doing. */
+  protected abstract void status(String line);
+
+  /** Sets a new job up, and returns the fields that it has declared. */
+  protected final Schema start(Job job) throws Exception {
+    job.environment = this;
+    job.setUp();
+    job.schema.close();
+    return job.schema;
+  }
+
+  protected static Map<String, Counter> counters(Job job) {
+    return job.counters;
+  }
+}

@@ -1,0 +1,96 @@
+package org.deskfarm.api;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The fields that a job has declared, in order. For the engine: a job has no need of it. */
+public final class Schema {
+  /** The most fields that a job may declare. */
+  public static final int MAX_FIELDS = 1000;
+
+  enum Role {
+    PARTITION,
+    GROUP,
+    SORT,
+    VALUE
+  }
+
+  private final List<Field> fields = new ArrayList<>();
+  private final List<Role> roles = new ArrayList<>();
+  private boolean closed;
+
+  Schema() {}
+
+  <F extends Field> F add(Role role, F field) {
+    if (closed) {
+      throw new IllegalStateException("Declare fields when the job is constructed, or in setUp.");
+    }
+    if (!roles.isEmpty() && role.compareTo(roles.getLast()) < 0) {
+      throw new IllegalStateException(
+          "Declare fields in this order: partitionBy, groupBy, sortBy, value.");
+    }
+    if (fields.size() == MAX_FIELDS) {
+      throw new IllegalStateException("A job may declare " + MAX_FIELDS + " fields at most.");
+    }
+    fields.add(field);
+    roles.add(role);
+    return field;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  public int size() {
+    return fields.size();
+  }
+
+  public Field field(int index) {
+    return fields.get(index);
+  }
+
+  /** How many leading fields choose a record's reducer. */
+  public int partitionFields() {
+    int declared = countUpTo(Role.PARTITION);
+    return declared > 0 ? declared : groupFields();
+  }
+
+  /** How many leading fields are equal in the records of one group. */
+  public int groupFields() {
+    return countUpTo(Role.GROUP);
+  }
+
+  /** How many leading fields records are sorted by. */
+  public int sortFields() {
+    return countUpTo(Role.SORT);
+  }
+
+  /** What the engine holds for a number field that has not been set: zero, as it is stored. */
+  public long unset(int index) {
+    return fields.get(index).flip;
+  }
+
+  /** Writes a record as a line, with tabs between its fields. */
+  public void write(Tuple record, Output out) {
+    for (int index = 0; index < fields.size(); index++) {
+      if (index > 0) {
+        out.tab();
+      }
+      switch (fields.get(index)) {
+        case LongField field -> out.append(record.get(field));
+        case DoubleField field -> out.append(record.get(field));
+        case DateField field -> out.append(record.get(field));
+        case TextField field -> out.append(record.get(field));
+      }
+    }
+    out.endLine();
+  }
+
+  private int countUpTo(Role last) {
+    int count = 0;
+    while (count < roles.size() && roles.get(count).compareTo(last) <= 0) {
+      count++;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,28 @@
+package org.deskfarm.api;
+
+import java.time.LocalDate;
+
+/** The record that a {@link Combiner} folds others into. Only its values can be set. */
+public abstract class Total extends Tuple {
+  protected Total() {}
+
+  protected abstract void setNumber(int field, long value);
+
+  protected abstract void setText(int field, Text value);
+
+  public final void set(LongField field, long value) {
+    setNumber(field.index, value);
+  }
+
+  public final void set(DoubleField field, double value) {
+    setNumber(field.index, Field.ordered(Double.doubleToLongBits(value)));
+  }
+
+  public final void set(DateField field, LocalDate value) {
+    setNumber(field.index, value.toEpochDay());
+  }
+
+  public final void set(TextField field, Text value) {
+    setText(field.index, value);
+  }
+}

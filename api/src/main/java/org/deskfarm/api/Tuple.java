@@ -1,0 +1,34 @@
+package org.deskfarm.api;
+
+import java.time.LocalDate;
+
+/** One record on its way from a map to a reducer. The engine reuses it: keep values, not it. */
+public abstract class Tuple {
+  protected Tuple() {}
+
+  protected abstract long number(int field);
+
+  protected abstract Text text(int field);
+
+  public final long get(LongField field) {
+    return number(field.index) ^ field.flip;
+  }
+
+  public final double get(DoubleField field) {
+    return Double.longBitsToDouble(Field.ordered(number(field.index) ^ field.flip));
+  }
+
+  public final LocalDate get(DateField field) {
+    return LocalDate.ofEpochDay(epochDay(field));
+  }
+
+  /** A view that is valid until the next record. Call {@code toString()} to keep it. */
+  public final Text get(TextField field) {
+    return text(field.index);
+  }
+
+  /** The date as days since 1970-01-01, with no object made. */
+  public final long epochDay(DateField field) {
+    return number(field.index) ^ field.flip;
+  }
+}

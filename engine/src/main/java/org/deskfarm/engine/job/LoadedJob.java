@@ -1,0 +1,107 @@
+package org.deskfarm.engine.job;
+
+import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.api.CsvJob;
+import org.deskfarm.api.Environment;
+import org.deskfarm.api.GeneratorJob;
+import org.deskfarm.api.IndependentKeys;
+import org.deskfarm.api.Job;
+import org.deskfarm.api.Schema;
+import org.deskfarm.api.TextField;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.shuffle.Layout;
+import org.deskfarm.format.wire.RecordKind;
+
+/** One task's instance of a job, set up and ready. */
+final class LoadedJob extends Environment {
+  final Job job;
+  final Schema schema;
+
+  private final Map<String, String> parameters;
+  private final TaskContext context;
+
+  private LoadedJob(Job job, Map<String, String> parameters, TaskContext context) throws Exception {
+    this.job = job;
+    this.parameters = parameters;
+    this.context = context;
+    schema = start(job);
+  }
+
+  static LoadedJob load(
+      ClassLoader loader, String className, Map<String, String> parameters, TaskContext context)
+      throws InvalidJobException {
+    Job job = construct(loader, className);
+    try {
+      return new LoadedJob(job, parameters, context);
+    } catch (TaskException e) {
+      throw e;
+    } catch (Exception | LinkageError e) {
+      throw new InvalidJobException(className + ".setUp threw " + Thrown.describe(e), e);
+    }
+  }
+
+  JobShape shape() {
+    return new JobShape(
+        job instanceof CsvJob ? RecordKind.CSV_ROWS : RecordKind.LINES,
+        !(job instanceof GeneratorJob),
+        schema.size() > 0,
+        job instanceof IndependentKeys);
+  }
+
+  Layout layout() {
+    List<Layout.Type> types = new ArrayList<>();
+    for (int index = 0; index < schema.size(); index++) {
+      types.add(schema.field(index) instanceof TextField ? Layout.Type.TEXT : Layout.Type.NUMBER);
+    }
+    return new Layout(types, schema.partitionFields(), schema.sortFields());
+  }
+
+  void reportCounters() {
+    counters(job).forEach((name, counter) -> context.count(name, counter.value()));
+  }
+
+  @Override
+  protected Map<String, String> parameters() {
+    return parameters;
+  }
+
+  @Override
+  protected void status(String line) {
+    context.status(line);
+  }
+
+  private static Job construct(ClassLoader loader, String name) throws InvalidJobException {
+    try {
+      Class<?> type = Class.forName(name, false, loader);
+      if (!Job.class.isAssignableFrom(type)) {
+        throw new InvalidJobException(
+            name + " is not a job: it must extend LineJob, CsvJob or GeneratorJob.", null);
+      }
+      return type.asSubclass(Job.class).getConstructor().newInstance();
+    } catch (ClassNotFoundException e) {
+      throw new InvalidJobException("The job's jar has no class " + name + ".", e);
+    } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw new InvalidJobException(
+          "Constructing " + name + " threw " + Thrown.describe(cause), cause);
+    } catch (ReflectiveOperationException e) {
+      throw new InvalidJobException(
+          name
+              + " must be public and not abstract, with a public constructor that takes no"
+              + " arguments. If it is nested, it must be static.",
+          e);
+    } catch (LinkageError e) {
+      throw new InvalidJobException(
+          name
+              + " can't be loaded: "
+              + e
+              + ". Build it for Java 25 or older, in one jar with the"
+              + " libraries that it uses.",
+          e);
+    }
+  }
+}

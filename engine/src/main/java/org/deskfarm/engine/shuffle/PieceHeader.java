@@ -1,0 +1,37 @@
+package org.deskfarm.engine.shuffle;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * Starts a piece: one partition of one map's output, or of a spill. It tells a reader how much
+ * memory the piece needs, before any of it is decoded.
+ *
+ * @param largestText the most text in any one record
+ */
+record PieceHeader(long rows, int largestText) {
+  private static final int VERSION = 1;
+
+  /** A block ends at this many rows, or with the row that takes its text past the limit below. */
+  static final int BLOCK_ROWS = 256;
+
+  static final int BLOCK_TEXT_BYTES = 16 << 10;
+
+  /** A reader holds one frame of each piece that it merges. Smaller frames compress worse. */
+  static final int FRAME_BYTES = 64 << 10;
+
+  static PieceHeader read(DataInput in) throws IOException {
+    int version = in.readUnsignedByte();
+    if (version != VERSION) {
+      throw new IOException("map output has format " + version + "; this PC reads " + VERSION);
+    }
+    return new PieceHeader(in.readLong(), in.readInt());
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeByte(VERSION);
+    out.writeLong(rows);
+    out.writeInt(largestText);
+  }
+}

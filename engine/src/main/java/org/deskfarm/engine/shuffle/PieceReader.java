@@ -1,0 +1,101 @@
+package org.deskfarm.engine.shuffle;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import org.deskfarm.format.object.SectionReader;
+
+/** Decodes a piece a block at a time, and hands its rows over in order. */
+final class PieceReader {
+  final PieceHeader header;
+
+  /** The current block. Rows before {@link #taken} have been handed over. */
+  final Rows block;
+
+  private final DataInputStream in;
+  private int taken;
+  private long rowsLeft;
+
+  PieceReader(Layout layout, SectionReader section) throws IOException {
+    in = new DataInputStream(section.asStream());
+    header = PieceHeader.read(in);
+    block = new Rows(layout);
+    rowsLeft = header.rows();
+  }
+
+  /** The most that merging this piece holds at once: a frame, a block, and its part of a batch. */
+  long memoryBytes() {
+    long rows = Math.min(header.rows(), PieceHeader.BLOCK_ROWS);
+    long text =
+        Math.min(rows * header.largestText(), PieceHeader.BLOCK_TEXT_BYTES + header.largestText());
+    long blockBytes = rows * (block.width * Long.BYTES + RowSorter.BYTES_PER_ROW) + text;
+    long blocks = Math.min(header.rows(), PieceHeader.FRAME_BYTES) / Math.max(rows, 1) + 1;
+    return Math.min(blocks * blockBytes, PieceHeader.FRAME_BYTES) + 3 * blockBytes + 1024;
+  }
+
+  /** Decodes the next block. Returns false only once the section's sealed end has been read. */
+  boolean nextBlock(ColumnCodec codec, Bits bits) throws IOException {
+    block.clear();
+    taken = 0;
+    if (rowsLeft <= 0) {
+      if (rowsLeft < 0 || in.read() >= 0) {
+        throw new IOException("a piece of map output holds more than its header says");
+      }
+      return false;
+    }
+    int count = in.readUnsignedShort();
+    int length = in.readInt();
+    in.readFully(bits.bytes(), 0, length);
+    bits.load(length);
+    block.reserveRows(count);
+    for (int field = 0; field < block.width; field++) {
+      codec.read(bits, count, block.cells, field, block.width);
+    }
+    block.size = count;
+    rowsLeft -= count;
+    if (block.textFields.length > 0) {
+      readText();
+    }
+    return true;
+  }
+
+  /** Compares the last keys of two current blocks. */
+  int compareEnds(PieceReader other) {
+    return block.compare(block.size - 1, other.block, other.block.size - 1, 0, block.keyFields);
+  }
+
+  void moveRest(Rows batch) {
+    batch.append(block, taken, block.size);
+    taken = block.size;
+  }
+
+  /** Hands over the current block's rows whose keys are below that of row {@code bound}. */
+  void moveBelow(Rows batch, int bound) {
+    int low = taken;
+    int high = block.size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (block.compare(middle, batch, bound, 0, block.keyFields) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    batch.append(block, taken, low);
+    taken = low;
+  }
+
+  /** Turns the lengths that were decoded into text cells, and reads the bytes. */
+  private void readText() throws IOException {
+    int total = 0;
+    for (int row = 0; row < block.size; row++) {
+      for (int field : block.textFields) {
+        int length = (int) block.cell(row, field);
+        block.setNumber(row, field, Rows.textCell(total, length));
+        total += length;
+      }
+    }
+    block.reserveText(total);
+    in.readFully(block.text, 0, total);
+    block.textSize = total;
+  }
+}

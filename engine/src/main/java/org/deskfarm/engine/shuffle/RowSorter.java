@@ -1,0 +1,198 @@
+package org.deskfarm.engine.shuffle;
+
+import java.util.Arrays;
+
+/**
+ * Sorts row numbers by their rows' keys, mostly without comparing them. Stable.
+ *
+ * <p>A key is read as a string of 64-bit digits: one for a number, and one for every seven bytes of
+ * a text. Each digit is cut down to the bits in which the rows at hand differ, and as many as fit
+ * are packed into one word, above the row's position. Those words are radix sorted. Rows that still
+ * tie are sorted again, on the bits that did not fit.
+ */
+final class RowSorter {
+  /** Working memory for each row that is sorted at once. */
+  static final int BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final int COMPARISON_LIMIT = 8;
+  private static final int TEXT_DIGIT_BYTES = 7;
+
+  /** The low byte of a text's digit is how many bytes were left, or this if more digits follow. */
+  private static final int MORE_TEXT = 8;
+
+  private final Rows rows;
+  private final RadixSort radix = new RadixSort();
+  private long[] words = new long[0];
+  private long[] digits = new long[0];
+  private int[] unsorted = new int[0];
+
+  /** Ranges still to sort, four ints each. Not recursion: long keys would overflow the stack. */
+  private int[] pending = new int[64];
+
+  private int pendingSize;
+
+  // The digit that the range at hand has reached, and what the last load found there.
+  private int field;
+  private int textOffset;
+  private long smallest;
+  private long largest;
+  private int rowsWithMoreText;
+
+  RowSorter(Rows rows) {
+    this.rows = rows;
+  }
+
+  void sort(int[] order, int from, int to) {
+    if (words.length < to - from) {
+      int capacity = (to - from) + (to - from) / 8;
+      words = new long[capacity];
+      digits = new long[capacity];
+      unsorted = new int[capacity];
+    }
+    field = 0;
+    textOffset = 0;
+    schedule(order, from, to);
+    while (pendingSize > 0) {
+      pendingSize -= 4;
+      field = pending[pendingSize + 2];
+      textOffset = pending[pendingSize + 3];
+      sortRange(order, pending[pendingSize], pending[pendingSize + 1]);
+    }
+  }
+
+  private void schedule(int[] order, int from, int to) {
+    if (to - from <= COMPARISON_LIMIT) {
+      insertionSort(order, from, to);
+      return;
+    }
+    if (pendingSize == pending.length) {
+      pending = Arrays.copyOf(pending, 2 * pendingSize);
+    }
+    pending[pendingSize++] = from;
+    pending[pendingSize++] = to;
+    pending[pendingSize++] = field;
+    pending[pendingSize++] = textOffset;
+  }
+
+  private void sortRange(int[] order, int from, int to) {
+    int count = to - from;
+    int positionBits = Bits.length(count - 1);
+    System.arraycopy(order, from, unsorted, 0, count);
+    int keyBits = packKeys(count, Long.SIZE - positionBits);
+    if (keyBits == 0) {
+      return;
+    }
+    addPositions(count, positionBits);
+    long[] sorted = radix.sort(words, digits, count, positionBits, keyBits);
+    reorder(sorted, count, (1 << positionBits) - 1, order, from);
+    if (field < rows.keyFields) {
+      scheduleTies(sorted, count, positionBits, order, from);
+    }
+  }
+
+  /** Packs digits into words while they fit, and stops at the first that is not used up. */
+  private int packKeys(int count, int room) {
+    Arrays.fill(words, 0, count, 0);
+    int used = 0;
+    while (field < rows.keyFields && used < room) {
+      if (rows.isText[field]) {
+        loadTextDigits(count);
+      } else {
+        loadNumbers(count);
+      }
+      int differing = Bits.length(largest - smallest);
+      int taken = Math.min(differing, room - used);
+      if (taken > 0) {
+        appendDigits(count, taken, differing - taken);
+        used += taken;
+      }
+      if (taken < differing || (rowsWithMoreText > 0 && rowsWithMoreText < count)) {
+        break;
+      }
+      if (rowsWithMoreText > 0) {
+        textOffset += TEXT_DIGIT_BYTES;
+      } else {
+        field++;
+        textOffset = 0;
+      }
+    }
+    return used;
+  }
+
+  private void loadNumbers(int count) {
+    long[] cells = rows.cells;
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      long digit = cells[unsorted[i] * rows.width + field];
+      digits[i] = digit;
+      low = Math.min(low, digit);
+      high = Math.max(high, digit);
+    }
+    smallest = low;
+    largest = high;
+    rowsWithMoreText = 0;
+  }
+
+  private void loadTextDigits(int count) {
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    int more = 0;
+    for (int i = 0; i < count; i++) {
+      long cell = rows.cell(unsorted[i], field);
+      int left = Math.min(Rows.length(cell) - textOffset, MORE_TEXT);
+      long bytes = rows.word(Rows.offset(cell) + textOffset, Math.min(left, TEXT_DIGIT_BYTES));
+      // Flipping the top bit turns the bytes' unsigned order into the signed order of numbers.
+      long digit = (bytes | left) ^ Long.MIN_VALUE;
+      digits[i] = digit;
+      low = Math.min(low, digit);
+      high = Math.max(high, digit);
+      more += left / MORE_TEXT;
+    }
+    smallest = low;
+    largest = high;
+    rowsWithMoreText = more;
+  }
+
+  private void appendDigits(int count, int taken, int dropped) {
+    for (int i = 0; i < count; i++) {
+      words[i] = words[i] << taken | (digits[i] - smallest) >>> dropped;
+    }
+  }
+
+  private void addPositions(int count, int positionBits) {
+    for (int i = 0; i < count; i++) {
+      words[i] = words[i] << positionBits | i;
+    }
+  }
+
+  private void reorder(long[] sorted, int count, int positionMask, int[] order, int from) {
+    for (int i = 0; i < count; i++) {
+      order[from + i] = unsorted[(int) sorted[i] & positionMask];
+    }
+  }
+
+  private void scheduleTies(long[] sorted, int count, int positionBits, int[] order, int from) {
+    int start = 0;
+    for (int i = 1; i <= count; i++) {
+      if (i == count || (sorted[i] ^ sorted[start]) >>> positionBits != 0) {
+        if (i - start > 1) {
+          schedule(order, from + start, from + i);
+        }
+        start = i;
+      }
+    }
+  }
+
+  private void insertionSort(int[] order, int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      int row = order[i];
+      int at = i;
+      while (at > from && rows.compare(order[at - 1], rows, row, field, rows.keyFields) > 0) {
+        order[at] = order[at - 1];
+        at--;
+      }
+      order[at] = row;
+    }
+  }
+}
