@@ -1,5 +1,7 @@
 package org.deskfarm.engine;
 
+import java.io.IOException;
+import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,13 @@ public final class TaskException extends RuntimeException {
             .setDamagedObject(object)
             .build(),
         cause);
+  }
+
+  /** Trouble with the engine's own files: a damaged object, or else this PC's disk. */
+  public static TaskException of(IOException e) {
+    return e instanceof DamagedObjectException damage
+        ? damaged(damage.object(), String.valueOf(e.getMessage()), e)
+        : new TaskException(Blame.HOST, "This PC's disk failed the task: " + e, e);
   }
 
   public TaskFailure failure() {

@@ -1,0 +1,108 @@
+package org.deskfarm.engine.process;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringTokenizer;
+
+/** Reads /proc, and makes two calls into the C library. */
+final class LinuxPlatform implements Platform {
+  private static final int PR_SET_CHILD_SUBREAPER = 36;
+  private static final int WNOHANG = 1;
+  private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
+
+  private final OtherPlatform portable = new OtherPlatform();
+
+  @Override
+  public List<String> atLowPriority(List<String> command) {
+    return portable.atLowPriority(command);
+  }
+
+  @Override
+  public List<String> jvmFlags() {
+    return List.of("-XX:+UseTransparentHugePages");
+  }
+
+  @Override
+  public void adoptOrphans() {
+    call("prctl", PR_SET_CHILD_SUBREAPER, 1, 0, Linker.Option.firstVariadicArg(1));
+  }
+
+  @Override
+  public void reap(ProcessHandle orphan) {
+    call("waitpid", (int) orphan.pid(), 0, WNOHANG);
+  }
+
+  /** The JDK reads every process on the machine to answer this, which takes milliseconds. */
+  @Override
+  public List<ProcessHandle> children(ProcessHandle parent) {
+    if (!LISTS_CHILDREN) {
+      return portable.children(parent);
+    }
+    List<ProcessHandle> children = new ArrayList<>();
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(proc(parent, "task"))) {
+      for (Path thread : threads) {
+        StringTokenizer ids = new StringTokenizer(read(thread.resolve("children")));
+        while (ids.hasMoreTokens()) {
+          ProcessHandle.of(Long.parseLong(ids.nextToken())).ifPresent(children::add);
+        }
+      }
+    } catch (IOException | DirectoryIteratorException parentHasEnded) {
+      return children;
+    }
+    return children;
+  }
+
+  /**
+   * Anonymous memory only: mapped files can be dropped, and untouched reservations cost nothing.
+   * Pages shared after a fork are divided among the sharers.
+   */
+  @Override
+  public long privateBytes(ProcessHandle process) {
+    StringTokenizer words = new StringTokenizer(read(proc(process, "smaps_rollup")));
+    while (words.hasMoreTokens()) {
+      if (words.nextToken().equals("Pss_Anon:")) {
+        return Long.parseLong(words.nextToken()) * 1024;
+      }
+    }
+    return 0;
+  }
+
+  private static Path proc(ProcessHandle process, String entry) {
+    return Path.of("/proc", Long.toString(process.pid()), entry);
+  }
+
+  private static String read(Path entry) {
+    try {
+      return Files.readString(entry, ISO_8859_1);
+    } catch (IOException processHasEnded) {
+      return "";
+    }
+  }
+
+  private static void call(
+      String function, int first, long second, long third, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle handle =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow(function),
+            FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG),
+            options);
+    try {
+      handle.invokeExact(first, second, third);
+    } catch (Throwable e) {
+      throw new IllegalStateException(function + " could not be called", e);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.deskfarm.engine.process;
+
+import java.io.File;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What the JDK alone can do: orphans escape, and a script's memory isn't measured. */
+final class OtherPlatform implements Platform {
+  @Override
+  public List<String> atLowPriority(List<String> command) {
+    boolean windows = File.separatorChar == '\\';
+    // On Windows a child inherits a below-normal priority class, so the peer's own setting holds.
+    return windows
+        ? command
+        : Stream.concat(Stream.of("nice", "-n", "10"), command.stream()).toList();
+  }
+
+  @Override
+  public List<String> jvmFlags() {
+    return List.of();
+  }
+
+  @Override
+  public void adoptOrphans() {}
+
+  @Override
+  public void reap(ProcessHandle orphan) {}
+
+  @Override
+  public List<ProcessHandle> children(ProcessHandle parent) {
+    return parent.children().toList();
+  }
+
+  @Override
+  public long privateBytes(ProcessHandle process) {
+    return 0;
+  }
+}

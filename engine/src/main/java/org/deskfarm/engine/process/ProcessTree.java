@@ -1,0 +1,54 @@
+package org.deskfarm.engine.process;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A process together with everything that it started. */
+public final class ProcessTree {
+  /** How the JDK reports a process that SIGTERM ended. */
+  private static final int TERMINATED = 128 + 15;
+
+  private static final long DEPARTURE_MILLIS = 3000;
+
+  private ProcessTree() {}
+
+  /** Parents come before their children. */
+  public static List<ProcessHandle> descendants(ProcessHandle root) {
+    List<ProcessHandle> found = new ArrayList<>(Platform.CURRENT.children(root));
+    for (int next = 0; next < found.size(); next++) {
+      found.addAll(Platform.CURRENT.children(found.get(next)));
+    }
+    return found;
+  }
+
+  public static long privateBytes(ProcessHandle root) {
+    long bytes = Platform.CURRENT.privateBytes(root);
+    for (ProcessHandle descendant : descendants(root)) {
+      bytes += Platform.CURRENT.privateBytes(descendant);
+    }
+    return bytes;
+  }
+
+  public static void kill(ProcessHandle root) {
+    List<ProcessHandle> descendants = descendants(root);
+    root.destroyForcibly();
+    descendants.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  /** Kills all that this process started. Several rounds, as they may be starting more. */
+  public static void killDescendants() {
+    for (int round = 0; round < 3; round++) {
+      descendants(ProcessHandle.current()).forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /**
+   * A leaving PC sends SIGTERM to the peer and its tasks at once, and that is no failure of theirs.
+   * So before a terminated process is blamed, the peer gets time to go, or to cancel the task.
+   */
+  public static void allowForDeparture(int exitStatus) throws InterruptedException {
+    if (exitStatus == TERMINATED) {
+      Thread.sleep(DEPARTURE_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.deskfarm.engine.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.WorkerReport;
+import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
+
+/** One task inside a worker: its thread, its log and its context. */
+final class RunningTask {
+  /** Inherited, so that what a job's own threads print reaches its log too. */
+  private static final InheritableThreadLocal<@Nullable LogTail> LOG =
+      new InheritableThreadLocal<>();
+
+  private final Workload workload;
+  private final TaskContext context;
+  private final LogTail log = new LogTail();
+  private @Nullable Thread thread;
+
+  RunningTask(Workload workload) {
+    this.workload = workload;
+    // The other half is for the job's own objects and the collector's elbow room.
+    context = new TaskContext(workload.getTask().getProgram().getMemoryBytes() / 2);
+  }
+
+  /** Sends System.out and System.err to the log of the task that prints. */
+  static void captureStandardStreams() {
+    PrintStream outsideTasks = System.err;
+    OutputStream router =
+        new OutputStream() {
+          @Override
+          public void write(int oneByte) throws IOException {
+            write(new byte[] {(byte) oneByte}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            LogTail log = LOG.get();
+            (log == null ? outsideTasks : log).write(bytes, offset, length);
+          }
+        };
+    PrintStream stream =
+        new PrintStream(router, true, UTF_8) {
+          @Override
+          public void close() {
+            // One task must not silence the rest.
+          }
+        };
+    System.setOut(stream);
+    System.setErr(stream);
+  }
+
+  TaskResult run(TaskRunner runner) {
+    TaskResult.Builder result = TaskResult.newBuilder();
+    LOG.set(log);
+    runOn(Thread.currentThread());
+    try {
+      context.alive();
+      result.setOutput(runner.run(workload, context, log));
+    } catch (TaskException e) {
+      result.setFailure(e.failure());
+    } catch (IOException e) {
+      result.setFailure(TaskException.of(e).failure());
+    } catch (Throwable e) {
+      e.printStackTrace();
+      result.getFailureBuilder().setBlame(Blame.PROGRAM).setMessage(e.toString());
+    } finally {
+      runOn(null);
+      LOG.remove();
+    }
+    return result.setLog(log.text()).build();
+  }
+
+  /** The interrupt is for a task that sleeps or waits, and so never asks its context. */
+  synchronized void cancel() {
+    context.cancel();
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  WorkerReport.Builder report() {
+    return WorkerReport.newBuilder()
+        .setAttempt(workload.getTask().getAttempt())
+        .setAlive(context.takeSignOfLife())
+        .setProgress(context.progress())
+        .setStatus(context.status())
+        .setLog(log.text());
+  }
+
+  private synchronized void runOn(@Nullable Thread thread) {
+    this.thread = thread;
+  }
+}

@@ -1,0 +1,171 @@
+package org.deskfarm.engine.worker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.deskfarm.format.wire.Task;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which worker a task runs in, and when a worker is let go. */
+final class WorkerPool {
+  /** A worker and what it has been used for. Guarded by the pool. */
+  static final class Member {
+    final WorkerProcess process;
+    private final long heapBytes;
+    private final Set<List<String>> unpackedCode = new HashSet<>();
+
+    /** Null in a spare, which has seen nobody's code or keys. */
+    private @Nullable Tenant tenant;
+
+    private boolean exclusive;
+    private boolean retired;
+    private int tasks;
+    private long lastUsedNanos = System.nanoTime();
+    private volatile boolean wasShared;
+
+    private Member(WorkerProcess process, long heapBytes) {
+      this.process = process;
+      this.heapBytes = heapBytes;
+    }
+
+    /** Whether two tasks ever ran in it at once, so that its death can't be laid on one. */
+    boolean wasShared() {
+      return wasShared;
+    }
+  }
+
+  /** A worker keeps the files that it unpacked, so it is replaced after this many sets. */
+  private static final int MAX_UNPACKED = 32;
+
+  /** A spare's heap suits jobs whose memory cap is at most this. */
+  private static final long SPARE_TASK_BYTES = 2L << 30;
+
+  private final Path folder;
+  private final int slots;
+  private final Duration idleLimit;
+  private final List<Member> members = new ArrayList<>();
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("workers").factory());
+  private boolean sweepScheduled;
+  private boolean closed;
+
+  WorkerPool(Path folder, int slots, Duration idleLimit) {
+    this.folder = folder;
+    this.slots = slots;
+    this.idleLimit = idleLimit;
+  }
+
+  /** A worker for the task; if {@code alone}, one that runs nothing else meanwhile. */
+  synchronized Member acquire(Task task, boolean alone) throws IOException {
+    Member member = find(task, alone);
+    member.wasShared |= member.tasks > 0;
+    member.tasks++;
+    member.unpackedCode.add(Tenant.code(task));
+    member.retired |= member.unpackedCode.size() >= MAX_UNPACKED;
+    return member;
+  }
+
+  /** A worker that is not {@code reusable} ends as soon as its other tasks have. */
+  synchronized void release(Member member, boolean reusable) {
+    member.tasks--;
+    member.retired |= !reusable;
+    member.lastUsedNanos = System.nanoTime();
+    sweep();
+  }
+
+  synchronized void warm(Task task) throws IOException {
+    find(task, false).lastUsedNanos = System.nanoTime();
+    sweep();
+  }
+
+  /** Starts a spare, unless there is a worker of any kind. */
+  synchronized void warm() throws IOException {
+    if (members.isEmpty()) {
+      start(slots * SPARE_TASK_BYTES);
+    }
+    for (Member member : members) {
+      if (member.tenant == null) {
+        member.lastUsedNanos = System.nanoTime();
+      }
+    }
+    sweep();
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Kills every worker, and returns them. */
+  synchronized List<WorkerProcess> close() {
+    closed = true;
+    timer.shutdownNow();
+    List<WorkerProcess> processes = members.stream().map(member -> member.process).toList();
+    processes.forEach(WorkerProcess::kill);
+    members.clear();
+    return processes;
+  }
+
+  private Member find(Task task, boolean alone) throws IOException {
+    members.removeIf(member -> !member.process.isAlive());
+    Tenant tenant = Tenant.of(task);
+    long heapBytes = tenant.memoryBytes() * (alone ? 1 : slots);
+    Member spare = null;
+    for (Member member : members) {
+      if (tenant.equals(member.tenant)
+          && !member.retired
+          && member.exclusive == alone
+          && (!alone || member.tasks == 0)) {
+        return member;
+      } else if (member.tenant == null && member.heapBytes >= heapBytes) {
+        spare = member;
+      }
+    }
+    Member member = spare != null ? spare : start(heapBytes);
+    member.tenant = tenant;
+    member.exclusive = alone;
+    return member;
+  }
+
+  private Member start(long heapBytes) throws IOException {
+    if (closed) {
+      throw new IOException("the peer is stopping");
+    }
+    Member member = new Member(WorkerProcess.start(folder, heapBytes), heapBytes);
+    members.add(member);
+    return member;
+  }
+
+  /** Ends idle workers that are retired, have waited long, or are too many: oldest first. */
+  private void sweep() {
+    long now = System.nanoTime();
+    List<Member> idle = new ArrayList<>(members);
+    idle.removeIf(member -> member.tasks > 0);
+    idle.sort(Comparator.comparingLong(member -> now - member.lastUsedNanos));
+    int kept = 0;
+    for (Member member : idle) {
+      boolean expired = now - member.lastUsedNanos >= idleLimit.toNanos();
+      if (member.retired || expired || !member.process.isAlive() || kept > slots) {
+        member.process.kill();
+        members.remove(member);
+      } else {
+        kept++;
+      }
+    }
+    if (kept > 0 && !sweepScheduled) {
+      sweepScheduled = true;
+      var _ = timer.schedule(this::sweepOnTimer, idleLimit.toMillis() / 8, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private synchronized void sweepOnTimer() {
+    sweepScheduled = false;
+    sweep();
+  }
+}

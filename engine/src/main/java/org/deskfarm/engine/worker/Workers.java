@@ -1,0 +1,218 @@
+package org.deskfarm.engine.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.engine.worker.WorkerPool.Member;
+import org.deskfarm.engine.worker.WorkerProcess.Death;
+import org.deskfarm.engine.worker.WorkerProcess.News;
+import org.deskfarm.engine.worker.WorkerProcess.Report;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.WorkerReport;
+import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a peer's tasks in child JVMs, so that nothing a job does can harm the peer.
+ *
+ * <p>A job's tasks share one worker, a thread each, so that its code is compiled once. If a shared
+ * worker dies nobody is blamed: each of its tasks runs again in a worker of its own.
+ */
+public final class Workers implements AutoCloseable {
+  /** Hears from a running task a few times a second, on the thread that called {@link #run}. */
+  @FunctionalInterface
+  public interface Listener {
+    void progress(double fraction, String status);
+  }
+
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
+  private static final long TICK_MILLIS = 250;
+
+  /** How long a cancelled task has to stop before its worker is given up. */
+  private static final long STOP_MILLIS = 2000;
+
+  private final WorkerPool pool;
+
+  /** The last job that killed a shared worker. Its tasks now run alone from the start. */
+  private volatile long suspectJob = -1;
+
+  /** The folder is for workers alone: whatever an earlier run left there is deleted. */
+  public Workers(Path folder, int slots) {
+    this(folder, slots, IDLE_LIMIT);
+  }
+
+  Workers(Path folder, int slots, Duration idleLimit) {
+    Folders.delete(folder);
+    pool = new WorkerPool(folder.toAbsolutePath(), slots, idleLimit);
+  }
+
+  /**
+   * Runs a task to its end. Up to {@code slots} threads may call at once. The workload's paths must
+   * be absolute.
+   *
+   * @throws InterruptedException if the thread is interrupted, which cancels the task
+   */
+  public TaskResult run(Workload workload, Listener listener) throws InterruptedException {
+    Task task = workload.getTask();
+    try {
+      TaskResult result =
+          runIn(pool.acquire(task, task.getJob() == suspectJob), workload, listener);
+      if (result == null) {
+        suspectJob = task.getJob();
+        Folders.empty(Path.of(workload.getScratch()));
+        result = runIn(pool.acquire(task, true), secondRun(workload), listener);
+      }
+      return Objects.requireNonNull(result);
+    } catch (IOException e) {
+      Blame blame = pool.isClosed() ? Blame.NOBODY : Blame.HOST;
+      return failure(blame, "A worker could not be started: " + e.getMessage(), "");
+    }
+  }
+
+  /** Takes the upper half of the attempt's object ids: nothing is sealed twice under one id. */
+  private static Workload secondRun(Workload workload) {
+    Workload.Builder again = workload.toBuilder();
+    again.getTaskBuilder().setAttempt(workload.getTask().getAttempt() + ObjectIds.PER_ATTEMPT / 2);
+    return again.build();
+  }
+
+  /**
+   * A hint that some job may come soon: starts a spare worker if there is no worker. It goes again
+   * after two minutes without a task or another hint. Takes a few milliseconds if it starts one.
+   */
+  public void warm() {
+    try {
+      pool.warm();
+    } catch (IOException e) {
+      // Only a hint. A task that meets the same trouble reports it.
+    }
+  }
+
+  /** A hint that this task will run once its input is local: starts its worker meanwhile. */
+  public void warm(Task task) {
+    try {
+      pool.warm(task);
+    } catch (IOException e) {
+      // As above.
+    }
+  }
+
+  /** Kills every worker. Tasks that are running fail, and nobody is blamed. */
+  @Override
+  public void close() {
+    try {
+      for (WorkerProcess process : pool.close()) {
+        process.awaitCleanUp();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Null if the worker died and another task may have killed it. */
+  private @Nullable TaskResult runIn(Member worker, Workload workload, Listener listener)
+      throws InterruptedException {
+    Task task = workload.getTask();
+    long limitNanos = MILLISECONDS.toNanos(task.getProgram().getTimeoutMillis());
+    BlockingQueue<News> inbox = worker.process.run(workload);
+    boolean ended = false;
+    try {
+      String log = "";
+      long silentNanos = 0;
+      while (limitNanos == 0 || silentNanos <= limitNanos + MILLISECONDS.toNanos(TICK_MILLIS)) {
+        long before = System.nanoTime();
+        News news = inbox.poll(TICK_MILLIS, MILLISECONDS);
+        // A wait that took far longer means that the whole PC stood still, and the task with it.
+        silentNanos += Math.min(System.nanoTime() - before, MILLISECONDS.toNanos(2 * TICK_MILLIS));
+        ended = isLast(news);
+        switch (news) {
+          case Report(WorkerReport report) when report.hasResult() -> {
+            return report.getResult();
+          }
+          case Report(WorkerReport report) -> {
+            silentNanos = report.getAlive() ? 0 : silentNanos;
+            log = report.getLog();
+            listener.progress(report.getProgress(), report.getStatus());
+          }
+          case Death death -> {
+            ProcessTree.allowForDeparture(death.exitStatus());
+            return worker.wasShared() ? null : explain(death, task.getProgram(), log);
+          }
+          case null -> {}
+        }
+      }
+      return failure(Blame.PROGRAM, timedOut(task.getProgram()), log);
+    } finally {
+      boolean reusable = ended || stop(worker.process, task.getAttempt(), inbox);
+      worker.process.forget(task.getAttempt());
+      pool.release(worker, reusable);
+    }
+  }
+
+  private static boolean isLast(@Nullable News news) {
+    return news instanceof Death
+        || (news instanceof Report(WorkerReport report) && report.hasResult());
+  }
+
+  /** Cancels a task, and says whether it stopped in time. */
+  private static boolean stop(WorkerProcess process, long attempt, BlockingQueue<News> inbox) {
+    process.cancel(attempt);
+    long deadline = System.nanoTime() + MILLISECONDS.toNanos(STOP_MILLIS);
+    while (System.nanoTime() - deadline < 0) {
+      try {
+        if (isLast(inbox.poll(deadline - System.nanoTime(), NANOSECONDS))) {
+          return true;
+        }
+      } catch (InterruptedException cancelledAgain) {
+        // That is what this method is doing already.
+      }
+    }
+    return false;
+  }
+
+  private TaskResult explain(Death death, Program program, String taskLog) {
+    LogTail log = new LogTail();
+    log.append(taskLog + death.output());
+    if (pool.isClosed()) {
+      return failure(Blame.NOBODY, "The peer is stopping.", log.text());
+    } else if (!death.greeted()) {
+      return failure(Blame.HOST, "A worker did not start: " + death.output().strip(), log.text());
+    } else if (death.output().contains(OutOfMemoryError.class.getName())) {
+      return failure(
+          Blame.PROGRAM,
+          "The task ran out of memory. Its cap is %d MB; --memory raises it."
+              .formatted(program.getMemoryBytes() / 1_000_000),
+          log.text());
+    }
+    return failure(
+        Blame.PROGRAM,
+        "The task's process ended with status %d: it called System.exit, crashed or was killed."
+            .formatted(death.exitStatus()),
+        log.text());
+  }
+
+  private static String timedOut(Program program) {
+    return "The task read, wrote and reported nothing for %s s. --task-timeout allows it longer."
+        .formatted(program.getTimeoutMillis() / 1000.0);
+  }
+
+  private static TaskResult failure(Blame blame, String message, String log) {
+    return TaskResult.newBuilder()
+        .setFailure(TaskFailure.newBuilder().setBlame(blame).setMessage(message))
+        .setLog(log)
+        .build();
+  }
+}
