@@ -29,7 +29,7 @@ public final class Roster {
   }
 
   /** Long enough for every running peer to find a new leader. */
-  private static final long SETTLING_MILLIS = 3_000;
+  private static final long SETTLING_MILLIS = 2_000;
 
   /** A gap this long between ticks means that the leader itself was stopped. */
   private static final long PAUSE_MILLIS = 1_000;

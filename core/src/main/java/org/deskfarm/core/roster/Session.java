@@ -61,6 +61,11 @@ public final class Session {
     return disk;
   }
 
+  /** Whether it has missed two heartbeats: it may be asleep, though it still counts as present. */
+  public boolean quiet(long now) {
+    return now - heardAt > beatMillis + 2 * Timing.BUSY_BEAT_MILLIS;
+  }
+
   public void order(StoreOrder order) {
     storeOrders.add(order);
     roster.flushSoon(this);

@@ -1,0 +1,62 @@
+package org.deskfarm.core.jobs;
+
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+
+/** One try at a task, in the leader's memory. */
+final class Attempt {
+  final long id;
+  final long job;
+  final TaskName task;
+  final long startedAt;
+
+  /** The winning attempt that this one is to replace, or 0. */
+  final long replaces;
+
+  Hand hand;
+  Stage stage = Stage.FETCHING;
+  float fraction;
+  long stageSince;
+  long advancedAt;
+
+  /** Its result is on the way into the log, and no longer depends on its host. */
+  boolean reported;
+
+  Attempt(long id, long job, TaskName task, Hand hand, long replaces, long now) {
+    this.id = id;
+    this.job = job;
+    this.task = task;
+    this.hand = hand;
+    this.replaces = replaces;
+    startedAt = now;
+    stageSince = now;
+    advancedAt = now;
+  }
+
+  void update(AttemptProgress progress, long now) {
+    if (progress.getStage() != stage) {
+      stageSince = now;
+    }
+    if (progress.getStage() != stage || progress.getFraction() != fraction) {
+      advancedAt = now;
+    }
+    stage = progress.getStage();
+    fraction = progress.getFraction();
+  }
+
+  /** How much of its computing is done, from 0 to 1. */
+  double computed() {
+    return switch (stage) {
+      case COMPUTING -> fraction;
+      case STORING -> 1;
+      case FETCHING, QUEUED, UNRECOGNIZED -> 0;
+    };
+  }
+
+  boolean overlaps(TaskName other) {
+    return task.hasPartition() || other.hasPartition()
+        ? task.equals(other)
+        : task.getSplitsList().stream().anyMatch(other.getSplitsList()::contains);
+  }
+}

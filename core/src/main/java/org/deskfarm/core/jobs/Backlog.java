@@ -1,0 +1,242 @@
+package org.deskfarm.core.jobs;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.function.IntPredicate;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.Whereabouts;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/** A job's splits that nobody has won or is working on, and which of them suit which peer. */
+final class Backlog {
+  /** How many splits one survey, and one choice, may look at, whatever the job's size. */
+  private static final int SURVEY_STEP = 5_000;
+
+  private static final int CHOICE = 1_000;
+
+  /** Even an empty file costs about as much as this many bytes. */
+  private static final long LEAST_WEIGHT = 64_000;
+
+  /** Bigger maps make fewer objects and bigger pieces; smaller ones lose less to a departure. */
+  private static final long USUAL_MAP_BYTES = 64_000_000;
+
+  private static final int MOST_USUAL_MAPS = 9_000;
+
+  private final Job job;
+  private final Whereabouts store;
+  private final BitSet pending = new BitSet();
+  private final int[] claims;
+  private final Map<String, IntSet> byHolder = new HashMap<>();
+  private final IntSet orphans = new IntLinkedOpenHashSet();
+  private final IntSet stranded = new IntLinkedOpenHashSet();
+  private long totalWeight;
+  private long pendingWeight;
+  private int cursor;
+
+  Backlog(Job job, Whereabouts store) {
+    this.job = job;
+    this.store = store;
+    claims = new int[job.splits.count()];
+    for (int split = 0; split < claims.length; split++) {
+      totalWeight += weight(split);
+      setPending(split, !job.winners.won(split));
+    }
+    survey();
+  }
+
+  boolean isEmpty() {
+    return pending.isEmpty();
+  }
+
+  /** Splits that can be neither read nor rebuilt. */
+  IntSet stranded() {
+    return stranded;
+  }
+
+  void claim(TaskName task) {
+    for (int split : task.getSplitsList()) {
+      claims[split]++;
+      setPending(split, false);
+    }
+  }
+
+  void release(TaskName task) {
+    for (int split : task.getSplitsList()) {
+      claims[split]--;
+      setPending(split, claims[split] == 0 && !job.winners.won(split));
+      if (pending.get(split)) {
+        locate(split);
+      }
+    }
+  }
+
+  /** Whether more than one attempt is working on some split of this task. */
+  boolean contested(TaskName task) {
+    return task.getSplitsList().stream().anyMatch(split -> claims[split] > 1);
+  }
+
+  /** Looks up where the next few pending splits are now. */
+  void survey() {
+    int step = 0;
+    cursor = pending.nextSetBit(cursor);
+    for (; cursor >= 0 && step < SURVEY_STEP; cursor = pending.nextSetBit(cursor + 1), step++) {
+      locate(cursor);
+    }
+    cursor = Math.max(cursor, 0);
+  }
+
+  /** Whether so much is left that peers may be handed maps before they have a slot for them. */
+  boolean plentiful(int slots) {
+    return pendingWeight > slots * mapWeight(slots);
+  }
+
+  /** A split with no holder present. It must be rebuilt first, so it should start early. */
+  @Nullable TaskName orphan() {
+    IntList found = first(orphans.iterator(), split -> holders(split).isEmpty() && readable(split));
+    return found.isEmpty() ? null : TaskName.newBuilder().addSplits(found.getInt(0)).build();
+  }
+
+  /** A map of splits that this peer holds, those with the fewest other holders first. */
+  @Nullable TaskName local(Session peer, int slots, boolean crossFloors) {
+    IntSet held = byHolder.get(peer.name());
+    if (held == null) {
+      return null;
+    }
+    IntList found = new IntArrayList();
+    for (IntIterator each = held.iterator(); each.hasNext() && found.size() < CHOICE; ) {
+      int split = each.nextInt();
+      if (!pending.get(split) || !holders(split).contains(peer)) {
+        each.remove();
+      } else if (readable(split)) {
+        found.add(split);
+      }
+    }
+    found.sort(Comparator.comparingInt(split -> holders(split).size()));
+    if (!found.isEmpty() && job.spec.getMaps() > 0 && weight(found) < mapWeight(slots)) {
+      IntList own = new IntArrayList(found);
+      found.addAll(nearby(peer, crossFloors, split -> !own.contains(split)));
+    }
+    return map(found, slots);
+  }
+
+  /** A map of splits that this peer must fetch. */
+  @Nullable TaskName remote(Session peer, int slots, boolean crossFloors) {
+    return map(nearby(peer, crossFloors, _ -> true), slots);
+  }
+
+  boolean readable(int split) {
+    return job.splits.chunks(split).stream()
+        .allMatch(chunk -> store.readable(chunk.getObject().getId()));
+  }
+
+  /** Whether the split can be read without crossing between floors. */
+  boolean near(int split, Session peer) {
+    return holders(split).stream().anyMatch(holder -> holder.floor().equals(peer.floor()));
+  }
+
+  long weight(List<Integer> splits) {
+    return splits.stream().mapToLong(this::weight).sum();
+  }
+
+  private IntList nearby(Session peer, boolean crossFloors, IntPredicate wanted) {
+    return first(
+        pending.stream().iterator(),
+        split -> wanted.test(split) && reachable(split, peer, crossFloors) && readable(split));
+  }
+
+  private boolean reachable(int split, Session peer, boolean crossFloors) {
+    return job.splits.generators() > 0
+        || near(split, peer)
+        || (!holders(split).isEmpty() && (crossFloors || !anyWorksAt(split)));
+  }
+
+  private boolean anyWorksAt(int split) {
+    return holders(split).stream().anyMatch(holder -> holder.info().getSlots() > 0);
+  }
+
+  private static IntList first(PrimitiveIterator.OfInt splits, IntPredicate wanted) {
+    IntList found = new IntArrayList();
+    for (int looked = 0; splits.hasNext() && looked < SURVEY_STEP; looked++) {
+      int split = splits.nextInt();
+      if (wanted.test(split) && found.add(split) && found.size() == CHOICE) {
+        break;
+      }
+    }
+    return found;
+  }
+
+  private @Nullable TaskName map(IntList candidates, int slots) {
+    long room = mapWeight(slots);
+    IntList splits = new IntArrayList();
+    for (int i = 0; i < candidates.size(); i++) {
+      int split = candidates.getInt(i);
+      if (!splits.isEmpty() && (weight(split) / 2 >= room || job.splits.generators() > 0)) {
+        break;
+      }
+      splits.add(split);
+      room -= weight(split);
+    }
+    splits.sort(null);
+    return splits.isEmpty() ? null : TaskName.newBuilder().addAllSplits(splits).build();
+  }
+
+  /** Maps shrink as the backlog does, so that every slot has work until the end. */
+  private long mapWeight(int slots) {
+    if (job.spec.getMaps() > 0) {
+      return totalWeight / job.spec.getMaps();
+    }
+    long usual = Math.max(USUAL_MAP_BYTES, totalWeight / MOST_USUAL_MAPS);
+    return Math.min(usual, pendingWeight / (3L * Math.max(1, slots)));
+  }
+
+  private void locate(int split) {
+    List<Session> holders = holders(split);
+    for (Session holder : holders) {
+      byHolder.computeIfAbsent(holder.name(), _ -> new IntLinkedOpenHashSet()).add(split);
+    }
+    boolean readable = readable(split);
+    mark(stranded, split, !readable);
+    mark(orphans, split, readable && holders.isEmpty() && job.splits.generators() == 0);
+  }
+
+  private List<Session> holders(int split) {
+    List<Chunk> chunks = job.splits.chunks(split);
+    return chunks.isEmpty()
+        ? List.of()
+        : store.presentHolders(chunks.getFirst().getObject().getId());
+  }
+
+  private void setPending(int split, boolean now) {
+    if (pending.get(split) != now) {
+      pending.set(split, now);
+      pendingWeight += now ? weight(split) : -weight(split);
+    }
+    if (!now) {
+      orphans.remove(split);
+      stranded.remove(split);
+    }
+  }
+
+  private long weight(int split) {
+    return Math.max(LEAST_WEIGHT, job.splits.bytes(split));
+  }
+
+  private static void mark(IntSet set, int split, boolean member) {
+    if (member) {
+      set.add(split);
+    } else {
+      set.remove(split);
+    }
+  }
+}

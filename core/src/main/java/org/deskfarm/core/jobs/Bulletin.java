@@ -1,0 +1,74 @@
+package org.deskfarm.core.jobs;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.Whereabouts;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Stall;
+
+/** A running job's status: what the log says, with what the leader sees of its attempts. */
+final class Bulletin {
+  /** The part of a job with reducers that its maps are taken to be. */
+  private static final double MAP_SHARE = 0.7;
+
+  private static final int NAMED = 10;
+
+  private Bulletin() {}
+
+  static JobStatus of(Run run, Office office) {
+    JobStatus.Builder status = run.job.story.status().toBuilder();
+    status
+        .setElapsedMillis(Math.max(0, office.loop.wallClock() - status.getSubmittedMillis()))
+        .setRunningAttempts(run.attempts().size())
+        .setProgress(progress(run))
+        .setTaskStatus(run.taskStatus());
+    Stall stall = stall(run, office.store);
+    if (stall.getChunks() > 0 && office.roster.settled()) {
+      status.setStall(stall);
+    }
+    return status.build();
+  }
+
+  private static double progress(Run run) {
+    Job job = run.job;
+    double splits = job.winners.splitsWon();
+    double partitions = job.winners.reduces().size();
+    for (Attempt attempt : run.attempts()) {
+      double part = run.planner.contested(attempt.task) ? 0.5 : 1;
+      double done = attempt.replaces == 0 ? part * attempt.computed() : 0;
+      splits += done * attempt.task.getSplitsCount();
+      partitions += attempt.task.hasPartition() ? done : 0;
+    }
+    double mapped = job.splits.count() == 0 ? 1 : splits / job.splits.count();
+    int reducers = job.spec.getReducers();
+    double progress =
+        reducers == 0 ? mapped : MAP_SHARE * mapped + (1 - MAP_SHARE) * partitions / reducers;
+    return Math.min(progress, 0.999);
+  }
+
+  private static Stall stall(Run run, Whereabouts store) {
+    record Part(String file, List<Chunk> chunks) {}
+    JobInput splits = run.job.splits;
+    List<ShippedFile> code = run.job.spec.getShippedList();
+    List<Part> parts =
+        Stream.concat(
+                run.planner.stranded().stream().map(s -> new Part(splits.path(s), splits.chunks(s))),
+                code.stream().map(f -> new Part(f.getName(), f.getManifest().getChunksList())))
+            .filter(part -> !Tasks.objects(part.chunks).stream().allMatch(store::readable))
+            .toList();
+    List<Long> missing =
+        parts.stream()
+            .flatMap(part -> Tasks.objects(part.chunks).stream())
+            .distinct()
+            .filter(object -> !store.readable(object))
+            .toList();
+    Stream<String> absent = missing.stream().flatMap(object -> store.awayHolders(object).stream());
+    return Stall.newBuilder()
+        .setChunks(missing.size())
+        .addAllFiles(parts.stream().map(Part::file).distinct().limit(NAMED).toList())
+        .addAllAbsentPeers(absent.distinct().limit(NAMED).toList())
+        .build();
+  }
+}

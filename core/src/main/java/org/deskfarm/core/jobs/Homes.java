@@ -1,0 +1,149 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Stage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which peer gathers each unfinished partition while the maps run, and so is the best place to
+ * reduce it. A peer's partitions are consecutive where they can be, so that one read fetches them.
+ */
+final class Homes {
+  private final Job job;
+  private final int[] claims;
+  private final NavigableSet<Integer> homeless = new TreeSet<>();
+  private final Map<Hand, NavigableSet<Integer>> homes = new LinkedHashMap<>();
+
+  Homes(Job job) {
+    this.job = job;
+    claims = new int[job.spec.getReducers()];
+    review();
+  }
+
+  /** Drops the partitions that have been won, and takes back those whose winner was put out. */
+  void review() {
+    var unfinished = new TreeSet<Integer>();
+    for (int partition = 0; partition < claims.length; partition++) {
+      if (job.winners.open(Tasks.reduce(partition))) {
+        unfinished.add(partition);
+      }
+    }
+    homes.values().forEach(partitions -> partitions.retainAll(unfinished));
+    homes.values().forEach(partitions -> partitions.forEach(unfinished::remove));
+    homeless.clear();
+    homeless.addAll(unfinished);
+  }
+
+  /** Shares the homeless partitions out by slots. */
+  void settle(Collection<Hand> hands) {
+    if (homeless.isEmpty() || hands.isEmpty()) {
+      return;
+    }
+    Map<Hand, Integer> extra = new LinkedHashMap<>();
+    Comparator<Hand> emptiest =
+        Comparator.comparingDouble(
+            hand -> (at(hand).size() + extra.getOrDefault(hand, 0) + 1.0) / hand.slots());
+    var queue = new PriorityQueue<>(emptiest.thenComparing(Hand::name));
+    queue.addAll(hands);
+    for (int left = homeless.size(); left > 0; left--) {
+      Hand hand = queue.remove();
+      extra.merge(hand, 1, Integer::sum);
+      queue.add(hand);
+    }
+    extra.forEach(
+        (hand, count) -> {
+          for (int i = 0; i < count; i++) {
+            homes.computeIfAbsent(hand, _ -> new TreeSet<>()).add(homeless.removeFirst());
+          }
+          tell(hand);
+        });
+  }
+
+  /** Keeps what a joining peer has gathered, where no other peer has been given it since. */
+  void adopt(Hand hand, List<Integer> partitions) {
+    for (int partition : partitions) {
+      if (homeless.remove(partition)) {
+        homes.computeIfAbsent(hand, _ -> new TreeSet<>()).add(partition);
+      }
+    }
+    tell(hand);
+  }
+
+  /** The peer has left, or is no longer trusted with this job. */
+  void evict(Hand hand) {
+    homeless.addAll(at(hand));
+    if (homes.remove(hand) != null) {
+      tell(hand);
+    }
+  }
+
+  void claim(int partition) {
+    claims[partition]++;
+  }
+
+  void release(int partition) {
+    claims[partition]--;
+  }
+
+  boolean contested(int partition) {
+    return claims[partition] > 1;
+  }
+
+  /** The largest partition that waits for this peer. */
+  @Nullable Integer own(Hand hand) {
+    return waiting(at(hand)).stream()
+        .max(Comparator.comparingLong(job::partitionBytes))
+        .orElse(null);
+  }
+
+  /**
+   * A partition that is worth fetching all over again to an idle peer: one with no home, or whose
+   * home is short of slots rather than of bandwidth.
+   *
+   * @param slow whether a reduce takes so long that even one wave is worth saving
+   */
+  @Nullable Integer spare(boolean slow) {
+    List<Integer> longest = waiting(homeless);
+    if (longest.isEmpty()) {
+      for (var home : homes.entrySet()) {
+        Hand hand = home.getKey();
+        List<Integer> queue = waiting(home.getValue());
+        if (queue.size() > Math.max(longest.size(), slow ? 0 : hand.slots()) && !fetching(hand)) {
+          longest = queue;
+        }
+      }
+    }
+    return longest.isEmpty() ? null : longest.getLast();
+  }
+
+  private boolean fetching(Hand hand) {
+    return hand.attempts.stream()
+        .anyMatch(attempt -> attempt.job == job.id() && attempt.stage == Stage.FETCHING);
+  }
+
+  private List<Integer> waiting(Collection<Integer> partitions) {
+    List<Integer> waiting = new ArrayList<>(partitions);
+    waiting.removeIf(p -> claims[p] > 0 || !job.winners.open(Tasks.reduce(p)));
+    return waiting;
+  }
+
+  private Collection<Integer> at(Hand hand) {
+    Collection<Integer> partitions = homes.get(hand);
+    return partitions == null ? List.of() : partitions;
+  }
+
+  private void tell(Hand hand) {
+    var gather = Gather.newBuilder().setJob(job.id()).addAllPartitions(at(hand));
+    hand.order(JobOrder.newBuilder().setGather(gather));
+  }
+}

@@ -1,0 +1,273 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.JobStorage;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Setback;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Victory;
+import org.deskfarm.format.wire.Winner;
+import org.deskfarm.format.wire.WinningMap;
+
+/** What the log knows of a running job, and how each of its records changes that. */
+final class Job {
+  /** A task fails its job when its failures add up to this; see {@link #strikes}. */
+  private static final int STRIKE_LIMIT = 100;
+
+  private static final int COPIES = 3;
+
+  final SubmitJob spec;
+  final JobInput splits;
+  final Winners winners;
+  final Story story;
+
+  private final JobStorage storage;
+  private final List<Integer> leases;
+  private final List<WinningMap> feed;
+  private final long[] partitionBytes;
+  private final Map<Integer, Integer> strikes;
+  private long leaseHolder;
+
+  Job(JobImage image, Story story, JobStorage storage) {
+    this.story = story;
+    this.storage = storage;
+    spec = image.getSpec();
+    splits =
+        new JobInput(
+            image.getInputsList(),
+            spec.getProgram().getRecords(),
+            image.getSliceBytes(),
+            spec.getInputsCount() == 0 ? spec.getMaps() : 0);
+    winners = new Winners(splits.count(), spec.getReducers());
+    image.getWinnersList().forEach(winners::add);
+    leases = new ArrayList<>(image.getLeasesList());
+    leaseHolder = image.getLeaseHolder();
+    feed = new ArrayList<>(image.getFeedList());
+    partitionBytes = new long[spec.getReducers()];
+    Arrays.setAll(
+        partitionBytes, p -> p < image.getPartitionBytesCount() ? image.getPartitionBytes(p) : 0);
+    strikes = new TreeMap<>(image.getStrikesMap());
+  }
+
+  JobImage.Builder image() {
+    return story
+        .image()
+        .setSpec(spec)
+        .addAllInputs(splits.files())
+        .setSliceBytes(splits.sliceBytes())
+        .addAllLeases(leases)
+        .setLeaseHolder(leaseHolder)
+        .addAllWinners(winners.maps())
+        .addAllWinners(winners.reduces())
+        .addAllFeed(feed)
+        .addAllPartitionBytes(Arrays.stream(partitionBytes).boxed().toList())
+        .putAllStrikes(strikes);
+  }
+
+  long id() {
+    return story.id();
+  }
+
+  /** Every map output that has won, in the order of the log. */
+  List<WinningMap> feed() {
+    return feed;
+  }
+
+  long partitionBytes(int partition) {
+    return partitionBytes[partition];
+  }
+
+  /** The newest lease, if the leader with this mark opened it; otherwise 0. */
+  int leaseOf(long leader) {
+    return leaseHolder == leader ? leases.getLast() : 0;
+  }
+
+  /** The chunks of input and code that the job keeps alive. */
+  Stream<Chunk> pinned() {
+    return Stream.concat(
+            splits.files().stream().map(NamedFile::getManifest),
+            spec.getShippedList().stream().map(ShippedFile::getManifest))
+        .flatMap(manifest -> manifest.getChunksList().stream());
+  }
+
+  /** Everything that a peer needs to know to make this attempt. */
+  Task task(long attempt, TaskName name) {
+    var task =
+        Task.newBuilder()
+            .setAttempt(attempt)
+            .setJob(id())
+            .setUser(story.user())
+            .setProgram(spec.getProgram())
+            .addAllShipped(spec.getShippedList())
+            .setKey(spec.getKey())
+            .setReducers(spec.getReducers());
+    if (name.hasPartition()) {
+      task.getReduceBuilder().setPartition(name.getPartition());
+    } else {
+      task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
+      if (splits.generators() == 0) {
+        name.getSplitsList().forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
+      }
+    }
+    return task.build();
+  }
+
+  void openLease(long leader) {
+    leases.add(storage.openLease());
+    leaseHolder = leader;
+  }
+
+  /** Names the attempt its task's winner, unless it is late, stale or short of copies. */
+  void win(Victory victory, long time) {
+    AttemptDone done = victory.getAttempt();
+    TaskOutput output = done.getResult().getOutput();
+    Winner winner = asWinner(done);
+    if (!stored(done) || !winners.admits(winner, victory.getReplaces())) {
+      story.discarded(done.getTimes().getRunMillis());
+      return;
+    }
+    Purpose purpose = output.hasMap() ? Purpose.MAP_OUTPUT : Purpose.FILE;
+    done.getStoredList().forEach(object -> storage.add(object, purpose));
+    boolean first = winners.of(done.getTask()) == null;
+    for (Winner ousted : winners.add(winner)) {
+      Tasks.objects(ousted.getOutput()).forEach(storage::release);
+      story.ousted(ousted, !ousted.getTask().equals(done.getTask()));
+    }
+    if (output.hasMap()) {
+      offerToReducers(done.getTask(), output.getMap(), first);
+    }
+    long bytes = first ? done.getTask().getSplitsList().stream().mapToLong(splits::bytes).sum() : 0;
+    story.won(done, victory.getPeer(), input(done.getTask()), bytes, winners, time);
+  }
+
+  void fail(Setback setback, long time) {
+    TaskFailure failure = setback.getResult().getFailure();
+    int total = strikes.merge(Tasks.key(setback.getTask()), strikes(failure), Integer::sum);
+    story.failed(setback, input(setback.getTask()));
+    if (total >= STRIKE_LIMIT) {
+      String where = Tasks.label(setback.getTask()) + " on " + setback.getPeer();
+      end(JobState.FAILED, failure.getMessage() + " (" + where + ")", time);
+    }
+  }
+
+  /** Whether every task has a winner, and every object of the output still has three copies. */
+  boolean ready() {
+    return winners.complete() && winners.parts().stream().allMatch(this::safe);
+  }
+
+  boolean safe(Winner part) {
+    return Tasks.objects(part.getOutput()).stream().allMatch(id -> storage.copies(id) >= COPIES);
+  }
+
+  /** Publishes the whole output in this one step. */
+  void commit(long time) {
+    if (!winners.audit()) {
+      end(JobState.FAILED, "the winning tasks don't cover the input exactly once", time);
+      return;
+    }
+    List<NamedFile> files = new ArrayList<>();
+    for (Winner part : winners.parts()) {
+      String name = String.format(Locale.ROOT, "part-%05d%s", files.size(), spec.getPartSuffix());
+      files.add(file(name, part.getOutput().getChunksList()));
+    }
+    files.add(file("_SUCCESS", List.of()));
+    storage.publish(spec.getOutput(), story.user(), files);
+    end(JobState.COMMITTED, "", time);
+  }
+
+  void end(JobState state, String failure, long time) {
+    if (state != JobState.COMMITTED) {
+      storage.unreserve(spec.getOutput());
+    }
+    pinned().forEach(chunk -> storage.release(chunk.getObject().getId()));
+    Stream.concat(winners.maps().stream(), winners.reduces().stream())
+        .forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
+    leases.forEach(storage::closeLease);
+    story.ended(state, failure, time);
+  }
+
+  /** Four failures of the code, 20 of hosts or 50 accidents end a job; bad input ends it at once. */
+  private static int strikes(TaskFailure failure) {
+    return switch (failure.getBlame()) {
+      case INPUT -> STRIKE_LIMIT;
+      case PROGRAM, UNRECOGNIZED -> STRIKE_LIMIT / 4;
+      case HOST -> STRIKE_LIMIT / 20;
+      case NOBODY -> STRIKE_LIMIT / 50;
+    };
+  }
+
+  /** Whether the output has its task's shape, and lies in three copies under this job's leases. */
+  private boolean stored(AttemptDone done) {
+    TaskOutput output = done.getResult().getOutput();
+    boolean shuffles = spec.getReducers() > 0 && !done.getTask().hasPartition();
+    List<Long> ids = done.getStoredList().stream().map(each -> each.getObject().getId()).toList();
+    return output.getMap().getPartitionBytesCount() == (shuffles ? spec.getReducers() : 0)
+        && ids.equals(Tasks.objects(output))
+        && ids.stream().allMatch(id -> leases.contains(ObjectIds.lease(id)))
+        && done.getStoredList().stream().allMatch(storage::acceptable);
+  }
+
+  private void offerToReducers(TaskName task, MapOutput output, boolean first) {
+    feed.add(
+        WinningMap.newBuilder()
+            .setIndex(Tasks.key(task))
+            .setObject(output.getObject().getId())
+            .setDigest(output.getDigest())
+            .build());
+    if (first) {
+      Arrays.setAll(partitionBytes, p -> partitionBytes[p] + output.getPartitionBytes(p));
+      story.largestPartition(Arrays.stream(partitionBytes).max().orElse(0));
+    }
+  }
+
+  private static Winner asWinner(AttemptDone done) {
+    TaskOutput.Builder output = done.getResult().getOutput().toBuilder();
+    if (output.hasMap()) {
+      output.getMapBuilder().clearPartitionBytes();
+    }
+    return Winner.newBuilder()
+        .setAttempt(done.getAttempt())
+        .setTask(done.getTask())
+        .setOutput(output)
+        .setMillis(done.getTimes().getRunMillis())
+        .build();
+  }
+
+  private NamedFile file(String name, List<Chunk> chunks) {
+    var manifest =
+        Manifest.newBuilder()
+            .setKey(spec.getKey())
+            .setSize(chunks.stream().mapToLong(Chunk::getLength).sum())
+            .addAllChunks(chunks);
+    return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
+  }
+
+  /** A map's input, for people. */
+  private String input(TaskName task) {
+    List<String> paths = task.getSplitsList().stream().map(splits::path).distinct().toList();
+    return switch (paths.size()) {
+      case 0 -> "";
+      case 1 -> paths.getFirst();
+      default -> paths.getFirst() + " and " + (paths.size() - 1) + " more";
+    };
+  }
+}

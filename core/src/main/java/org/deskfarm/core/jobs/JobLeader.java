@@ -1,0 +1,205 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.roster.Roster;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Whereabouts;
+import org.deskfarm.format.wire.Cancellation;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobList;
+import org.deskfarm.format.wire.JobLogs;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobReply;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.PeerStatus;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.WatchJob;
+import org.deskfarm.format.wire.Winner;
+import org.deskfarm.format.wire.WinningMap;
+
+/** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
+public final class JobLeader implements Roster.Listener {
+  private static final long LONGEST_HOLD_MILLIS = 1_000;
+
+  /** A peer that lacks a map output asks again this often. */
+  private static final long WANTING_HOLD_MILLIS = 200;
+
+  /** A request that is answered when there is news, or at its deadline. */
+  private record Held(long deadline, BooleanSupplier news, Runnable answer) {}
+
+  private final Office office;
+  private final JobTable jobs;
+  private final Scheduler scheduler;
+  private final List<Held> held = new ArrayList<>();
+
+  public JobLeader(Loop loop, JobTable jobs, Roster roster, Whereabouts store, Replica.Log log) {
+    this.jobs = jobs;
+    office = new Office(loop, roster, store, log);
+    scheduler = new Scheduler(office, jobs, this::follow);
+  }
+
+  public void handle(JobRequest request, Call call) {
+    if ((call.caller().role() == Role.PEER) != request.hasMapOutputs()) {
+      throw new Refused(Reason.FORBIDDEN, "these credentials don't allow that request");
+    }
+    switch (request.getKindCase()) {
+      case SUBMIT -> {
+        var submission =
+            Submission.newBuilder()
+                .setJob(request.getSubmit())
+                .setSlots(office.slots())
+                .setLeader(office.mark);
+        call.change(LogRecord.newBuilder().setJob(JobRecord.newBuilder().setSubmit(submission)));
+      }
+      case CANCEL -> {
+        var record =
+            JobRecord.newBuilder()
+                .setJob(request.getCancel())
+                .setCancel(Cancellation.getDefaultInstance());
+        call.change(LogRecord.newBuilder().setJob(record));
+      }
+      case WATCH -> watch(request.getWatch(), call);
+      case LIST -> call.read(() -> reply(JobReply.newBuilder().setList(list())));
+      case LOGS -> call.read(() -> reply(logs(request.getLogs(), call)));
+      case MAP_OUTPUTS -> mapOutputs(request.getMapOutputs(), call);
+      case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
+    }
+  }
+
+  /** To be called when a job's record has been applied. */
+  public void follow() {
+    scheduler.follow();
+    answerHeld();
+  }
+
+  public void tick() {
+    scheduler.tick();
+    answerHeld();
+  }
+
+  public void close() {
+    scheduler.close();
+  }
+
+  public void describe(ClusterStatus.Builder status) {
+    status.setRunningJobs(jobs.running().size());
+    for (PeerStatus.Builder peer : status.getPeersBuilderList()) {
+      Session session = office.roster.session(peer.getInfo().getContact().getName());
+      Hand hand = session == null ? null : office.hand(session);
+      peer.setRunningAttempts(hand == null ? 0 : hand.attempts.size());
+    }
+  }
+
+  @Override
+  public void joined(Session peer) {
+    office.join(peer);
+  }
+
+  @Override
+  public void reported(Session peer, Report report) {
+    scheduler.reported(peer, report);
+  }
+
+  @Override
+  public void left(Session peer) {
+    scheduler.left(peer);
+  }
+
+  private void watch(WatchJob watch, Call call) {
+    long id = watch.getJob();
+    hold(
+        Math.min(watch.getWaitMillis(), LONGEST_HOLD_MILLIS),
+        () -> jobs.running(id) == null,
+        () -> call.read(() -> reply(JobReply.newBuilder().setStatus(status(jobs.story(id))))));
+  }
+
+  private JobStatus status(Story story) {
+    Run run = scheduler.run(story.id());
+    return run == null ? story.status() : Bulletin.of(run, office);
+  }
+
+  private JobList.Builder list() {
+    return JobList.newBuilder().addAllJobs(jobs.stories().stream().map(this::status).toList());
+  }
+
+  private JobReply.Builder logs(long job, Call call) {
+    Story story = jobs.ownStory(job, call.caller());
+    return JobReply.newBuilder().setLogs(JobLogs.newBuilder().addAllAttempts(story.logs()));
+  }
+
+  private void mapOutputs(ListMapOutputs request, Call call) {
+    Run run = scheduler.run(request.getJob());
+    if (run == null) {
+      throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
+    }
+    wanted(request, run.job).forEach(winner -> run.needed(winner, office.now()));
+    hold(
+        request.getWantedCount() > 0 ? WANTING_HOLD_MILLIS : LONGEST_HOLD_MILLIS,
+        () ->
+            run.job.feed().size() > request.getFrom()
+                || run.job.winners.mapsComplete() != request.getComplete(),
+        () -> call.answer(reply(JobReply.newBuilder().setMapOutputs(news(request, run.job)))));
+  }
+
+  private MapOutputs.Builder news(ListMapOutputs request, Job job) {
+    List<WinningMap> feed = job.feed();
+    List<WinningMap> news = feed.subList(Math.clamp(request.getFrom(), 0, feed.size()), feed.size());
+    List<Long> objects = new ArrayList<>();
+    news.forEach(map -> objects.add(map.getObject()));
+    wanted(request, job).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
+    return MapOutputs.newBuilder()
+        .addAllMaps(news)
+        .setComplete(job.winners.mapsComplete())
+        .setLocations(office.store.locate(objects));
+  }
+
+  private static List<Winner> wanted(ListMapOutputs request, Job job) {
+    List<Winner> winners = new ArrayList<>();
+    for (int index : request.getWantedList()) {
+      Winner winner = job.winners.map(index);
+      if (winner != null) {
+        winners.add(winner);
+      }
+    }
+    return winners;
+  }
+
+  private void hold(long millis, BooleanSupplier news, Runnable answer) {
+    if (millis <= 0 || news.getAsBoolean()) {
+      answer.run();
+    } else {
+      held.add(new Held(office.now() + millis, news, answer));
+    }
+  }
+
+  private void answerHeld() {
+    long now = office.now();
+    List<Held> waiting = List.copyOf(held);
+    held.clear();
+    for (Held request : waiting) {
+      if (now >= request.deadline || request.news.getAsBoolean()) {
+        request.answer.run();
+      } else {
+        held.add(request);
+      }
+    }
+  }
+
+  private static Reply.Builder reply(JobReply.Builder reply) {
+    return Reply.newBuilder().setJob(reply);
+  }
+}

@@ -1,0 +1,71 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Roster;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Whereabouts;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** What all jobs share under one leader: the peers that can work, the store, the log, the clock. */
+final class Office {
+  final Loop loop;
+  final Roster roster;
+  final Whereabouts store;
+
+  /** Tells this leader's leases from those of the leaders before it. */
+  final long mark;
+
+  private final Replica.Log log;
+  private final Map<Session, Hand> hands = new LinkedHashMap<>();
+  private int slots;
+
+  Office(Loop loop, Roster roster, Whereabouts store, Replica.Log log) {
+    this.loop = loop;
+    this.roster = roster;
+    this.store = store;
+    this.log = log;
+    mark = loop.random().nextLong();
+  }
+
+  long now() {
+    return loop.now();
+  }
+
+  int slots() {
+    return slots;
+  }
+
+  Collection<Hand> hands() {
+    return hands.values();
+  }
+
+  @Nullable Hand hand(Session session) {
+    return hands.get(session);
+  }
+
+  void join(Session session) {
+    if (session.info().getSlots() > 0) {
+      hands.put(session, new Hand(session));
+      slots += session.info().getSlots();
+    }
+  }
+
+  @Nullable Hand leave(Session session) {
+    Hand hand = hands.remove(session);
+    slots -= hand == null ? 0 : hand.slots();
+    return hand;
+  }
+
+  void append(JobRecord.Builder record, Consumer<Reply> applied) {
+    log.append(
+        LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setJob(record).build(), applied);
+  }
+}

@@ -1,0 +1,46 @@
+package org.deskfarm.core.jobs;
+
+import org.deskfarm.format.wire.Stage;
+
+/** How long one phase's tasks take, and so which running attempt deserves a backup. */
+final class Pace {
+  /** Below this, lateness is noise: a cold process, a slow sync. */
+  private static final long SLACK_MILLIS = 500;
+
+  private long tasks;
+  private long bytes;
+  private long millis;
+
+  void finished(long taskBytes, long runMillis) {
+    tasks++;
+    bytes += taskBytes;
+    millis += runMillis;
+  }
+
+  boolean known() {
+    return tasks > 0;
+  }
+
+  long meanMillis() {
+    return millis / Math.max(1, tasks);
+  }
+
+  /** Whether a fresh attempt would probably finish before this one. */
+  boolean straggles(Attempt attempt, long taskBytes, long now) {
+    if (!known()) {
+      return false;
+    }
+    double usual = Math.max(meanMillis(), (double) millis * taskBytes / Math.max(1, bytes));
+    long inStage = now - attempt.stageSince;
+    if (attempt.stage == Stage.QUEUED) {
+      return inStage > usual + SLACK_MILLIS;
+    }
+    if (now - attempt.advancedAt > 2 * (usual + SLACK_MILLIS)) {
+      return true;
+    }
+    double remaining = inStage * (1 - attempt.fraction) / Math.max(attempt.fraction, 0.01);
+    return attempt.stage == Stage.COMPUTING
+        && inStage > usual + SLACK_MILLIS
+        && remaining > usual + SLACK_MILLIS;
+  }
+}

@@ -1,0 +1,249 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses which of one job's tasks a peer should run next. */
+final class Planner {
+  /** What the scheduler is looking for; it tries them in this order. */
+  enum Search {
+    /** For a free slot: work that is urgent, or whose input is on the peer. */
+    LOCAL,
+    /** For a slot that found none: anything that would bring the end nearer. */
+    ANYWHERE,
+    /** For a busy peer: a short map to queue, so that its slots don't wait for the leader. */
+    AHEAD
+  }
+
+  /** Bounds the attempts that wait for input or for their copies on one peer. */
+  private static final int ATTEMPTS_PER_SLOT = 5;
+
+  private static final long SHORT_TASK_MILLIS = 1_000;
+
+  /** For tasks this slow, moving their input costs little beside waiting for a slot near it. */
+  private static final long SLOW_TASK_MILLIS = 3_000;
+
+  private static final long SMALL_INPUT_BYTES = 16_000_000;
+
+  final Backlog backlog;
+  final Homes homes;
+
+  private final Job job;
+  private final Office office;
+  private final Suspects suspects = new Suspects();
+  private final Pace mapPace = new Pace();
+  private final Pace reducePace = new Pace();
+  private final Set<TaskName> retries = new LinkedHashSet<>();
+  private final List<TaskName> reruns = new ArrayList<>();
+  private final List<Attempt> stragglers = new ArrayList<>();
+  private final boolean smallInput;
+  private long progressedAt;
+
+  Planner(Job job, Office office) {
+    this.job = job;
+    this.office = office;
+    backlog = new Backlog(job, office.store);
+    homes = new Homes(job);
+    smallInput = job.story.status().getInputBytes() < SMALL_INPUT_BYTES;
+    progressedAt = office.now();
+  }
+
+  /** False if {@link #next} is sure to find nothing, for any peer. */
+  boolean hasWork() {
+    return !backlog.isEmpty()
+        || !retries.isEmpty()
+        || !reruns.isEmpty()
+        || !stragglers.isEmpty()
+        || (job.winners.mapsComplete() && !job.winners.complete());
+  }
+
+  @Nullable TaskName next(Hand hand, Search search) {
+    long now = office.now();
+    if (search == Search.LOCAL) {
+      TaskName urgent = urgent(hand, now);
+      if (urgent != null) {
+        return urgent;
+      }
+    }
+    if (hand.attemptsOf(job.id()) >= (long) ATTEMPTS_PER_SLOT * hand.slots()
+        || !trusted(hand, now)) {
+      return null;
+    }
+    TaskName task = job.winners.mapsComplete() ? reduce(hand, search) : map(hand, search, now);
+    return task == null && search == Search.ANYWHERE ? backup(hand) : task;
+  }
+
+  void claim(TaskName task) {
+    backlog.claim(task);
+    if (task.hasPartition()) {
+      homes.claim(task.getPartition());
+    }
+    reruns.remove(task);
+    if (retries.remove(task)) {
+      release(task);
+    }
+  }
+
+  void release(TaskName task) {
+    backlog.release(task);
+    if (task.hasPartition()) {
+      homes.release(task.getPartition());
+    }
+  }
+
+  boolean contested(TaskName task) {
+    return task.hasPartition() ? homes.contested(task.getPartition()) : backlog.contested(task);
+  }
+
+  void ended(Attempt attempt) {
+    release(attempt.task);
+    stragglers.remove(attempt);
+  }
+
+  void succeeded(Attempt attempt, long runMillis) {
+    suspects.succeeded(attempt.hand.name());
+    pace(attempt.task).finished(bytes(attempt.task), runMillis);
+    progressedAt = office.now();
+  }
+
+  /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
+  void failed(Attempt attempt, Blame blame) {
+    suspects.failed(Tasks.key(attempt.task), attempt.hand.name(), blame, office.now());
+    if (!trusted(attempt.hand, office.now())) {
+      homes.evict(attempt.hand);
+    }
+    if (attempt.replaces == 0 && !retries.contains(attempt.task)) {
+      claim(attempt.task);
+      retries.add(attempt.task);
+    }
+  }
+
+  /** Looks again at where the input is, which outputs must be made again, and who is late. */
+  void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
+    long now = office.now();
+    backlog.survey();
+    homes.review();
+    homes.settle(office.hands().stream().filter(hand -> trusted(hand, now)).toList());
+    for (TaskName retry : List.copyOf(retries)) {
+      if (!job.winners.open(retry) && retries.remove(retry)) {
+        release(retry);
+      }
+    }
+    reruns.clear();
+    reruns.addAll(lost);
+    stragglers.clear();
+    for (Attempt attempt : attempts) {
+      reruns.remove(attempt.task);
+      boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
+      boolean late =
+          attempt.hand.session.quiet(now)
+              || (!excused && pace(attempt.task).straggles(attempt, bytes(attempt.task), now));
+      if (late && !attempt.reported && !contested(attempt.task)) {
+        stragglers.add(attempt);
+      }
+    }
+  }
+
+  /** The splits that the job needs and can't read. */
+  List<Integer> stranded() {
+    List<Integer> stranded = new ArrayList<>(backlog.stranded());
+    for (Collection<TaskName> tasks : List.of(retries, reruns)) {
+      for (TaskName task : tasks) {
+        task.getSplitsList().stream().filter(s -> !backlog.readable(s)).forEach(stranded::add);
+      }
+    }
+    return stranded;
+  }
+
+  private @Nullable TaskName urgent(Hand hand, long now) {
+    for (Collection<TaskName> tasks : List.of(reruns, retries)) {
+      for (TaskName task : tasks) {
+        if (runnable(task) && leastDoubted(hand, task, now)) {
+          return task;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean runnable(TaskName task) {
+    return task.getSplitsList().stream().allMatch(backlog::readable);
+  }
+
+  /** Whether no present peer has a better record for the task, or an equal one and its floor. */
+  private boolean leastDoubted(Hand hand, TaskName task, long now) {
+    int doubt = doubt(hand, task, now);
+    return doubt == 0 || office.hands().stream().allMatch(any -> doubt(any, task, now) >= doubt);
+  }
+
+  private int doubt(Hand hand, TaskName task, long now) {
+    boolean far = !task.hasPartition() && !backlog.near(task.getSplits(0), hand.session);
+    return 2 * suspects.doubt(Tasks.key(task), hand.name(), now) + (far ? 1 : 0);
+  }
+
+  /** When every peer is banned, the fault is not theirs. */
+  private boolean trusted(Hand hand, long now) {
+    return !suspects.banned(hand.name(), now)
+        || office.hands().stream().allMatch(any -> suspects.banned(any.name(), now));
+  }
+
+  private @Nullable TaskName map(Hand hand, Search search, long now) {
+    int slots = office.slots();
+    boolean crossFloors =
+        smallInput || Math.max(mapPace.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS;
+    return switch (search) {
+      case LOCAL -> {
+        TaskName orphan = office.roster.settled() ? backlog.orphan() : null;
+        yield orphan != null ? orphan : backlog.local(hand.session, slots, crossFloors);
+      }
+      case ANYWHERE -> backlog.remote(hand.session, slots, crossFloors);
+      case AHEAD ->
+          mapPace.known() && mapPace.meanMillis() < SHORT_TASK_MILLIS && backlog.plentiful(slots)
+              ? backlog.local(hand.session, slots, crossFloors)
+              : null;
+    };
+  }
+
+  private @Nullable TaskName reduce(Hand hand, Search search) {
+    boolean slow =
+        Math.max(reducePace.meanMillis(), office.now() - progressedAt) > SLOW_TASK_MILLIS;
+    Integer partition =
+        switch (search) {
+          case LOCAL -> homes.own(hand);
+          case ANYWHERE -> homes.spare(slow);
+          case AHEAD -> null;
+        };
+    return partition == null ? null : Tasks.reduce(partition);
+  }
+
+  private @Nullable TaskName backup(Hand hand) {
+    for (Attempt late : stragglers) {
+      if (!late.hand.equals(hand)
+          && !contested(late.task)
+          && runnable(late.task)
+          && (late.task.hasPartition()
+              || smallInput
+              || backlog.near(late.task.getSplits(0), hand.session))) {
+        return late.task;
+      }
+    }
+    return null;
+  }
+
+  private Pace pace(TaskName task) {
+    return task.hasPartition() ? reducePace : mapPace;
+  }
+
+  private long bytes(TaskName task) {
+    return task.hasPartition()
+        ? job.partitionBytes(task.getPartition())
+        : backlog.weight(task.getSplitsList());
+  }
+}

@@ -1,0 +1,248 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.Setback;
+import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.Tally;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.Victory;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job under one leader: its attempts, from their start until the log has their result. Nothing
+ * here is needed for a right answer, which {@link Job} guards alone.
+ */
+final class Run {
+  private static final long TALLY_MILLIS = 5_000;
+
+  final Job job;
+  final Planner planner;
+  final Losses losses;
+
+  private final Office office;
+  private final Runnable changed;
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<Long> rerun = new LinkedHashSet<>();
+  private final Tally.Builder tally = Tally.newBuilder();
+  private long nextAttempt;
+  private boolean awaitingLog;
+  private long tickedAt;
+  private long loggedAt;
+  private String taskStatus = "";
+
+  /** {@code changed} is called whenever one of the job's records has been applied. */
+  Run(Job job, Office office, Runnable changed) {
+    this.job = job;
+    this.office = office;
+    this.changed = changed;
+    planner = new Planner(job, office);
+    losses = new Losses(job, office.store);
+    tickedAt = office.now();
+    loggedAt = tickedAt;
+    nextAttempt = ObjectIds.first(job.leaseOf(office.mark));
+  }
+
+  Collection<Attempt> attempts() {
+    return attempts.values();
+  }
+
+  String taskStatus() {
+    return taskStatus;
+  }
+
+  /** Whether this leader has a lease with room to number another attempt. */
+  boolean leased() {
+    int lease = job.leaseOf(office.mark);
+    return lease != 0 && ObjectIds.lease(nextAttempt) == lease;
+  }
+
+  void start(TaskName task, Hand hand) {
+    Winner old = job.winners.of(task);
+    Attempt attempt = enter(nextAttempt, task, hand, old == null ? 0 : old.getAttempt());
+    nextAttempt += ObjectIds.PER_ATTEMPT;
+    if (planner.contested(task)) {
+      tally.setBackupAttempts(tally.getBackupAttempts() + 1);
+    }
+    if (old != null && rerun.add(old.getAttempt())) {
+      if (task.hasPartition()) {
+        tally.setFinishedReducesRerun(tally.getFinishedReducesRerun() + 1);
+      } else {
+        tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + 1);
+      }
+      append(JobRecord.newBuilder(), () -> {});
+    }
+    var start =
+        StartAttempt.newBuilder()
+            .setTask(job.task(attempt.id, task))
+            .setName(task)
+            .setPriority(job.spec.getPriority());
+    hand.order(JobOrder.newBuilder().setStart(start));
+  }
+
+  void gathered(Hand hand, Gather gather) {
+    planner.homes.adopt(hand, gather.getPartitionsList());
+  }
+
+  void progress(Hand hand, AttemptProgress progress, boolean joining) {
+    Attempt attempt = find(progress.getAttempt(), progress.getTask(), hand, joining);
+    if (attempt != null) {
+      attempt.update(progress, office.now());
+      taskStatus = progress.getStatus().isEmpty() ? taskStatus : progress.getStatus();
+    }
+  }
+
+  void done(Hand hand, AttemptDone done, boolean joining) {
+    Attempt attempt = find(done.getAttempt(), done.getTask(), hand, joining);
+    if (attempt == null) {
+      return;
+    }
+    if (done.getResult().hasOutput()) {
+      propose(attempt, done);
+    } else if (done.getResult().hasFailure()) {
+      planner.failed(attempt, done.getResult().getFailure().getBlame());
+      waste(attempt);
+      remove(attempt);
+      var setback =
+          Setback.newBuilder().setTask(attempt.task).setPeer(hand.name()).setResult(done.getResult());
+      append(JobRecord.newBuilder().setFailed(setback), () -> {});
+    } else {
+      discard(attempt);
+    }
+  }
+
+  /** A departure is nobody's failure: the tasks simply go back to the backlog. */
+  void left(Hand hand) {
+    planner.homes.evict(hand);
+    for (Attempt attempt : List.copyOf(hand.attempts)) {
+      if (attempt.job == job.id() && !attempt.reported) {
+        tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
+        discard(attempt);
+      }
+    }
+  }
+
+  void tick() {
+    long now = office.now();
+    if (job.winners.complete()) {
+      job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> needed(p, now));
+    }
+    planner.review(attempts.values(), losses.due(now), !losses.isEmpty());
+    if (attempts.isEmpty() && !planner.stranded().isEmpty()) {
+      tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
+    }
+    tickedAt = now;
+    if (awaitingLog) {
+      return;
+    }
+    if (!leased()) {
+      awaitingLog = true;
+      append(
+          JobRecord.newBuilder().setOpenLease(office.mark),
+          () -> {
+            awaitingLog = false;
+            nextAttempt = ObjectIds.first(job.leaseOf(office.mark));
+          });
+    } else if (job.ready() || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder(), () -> awaitingLog = false);
+    }
+  }
+
+  /** A leader that is new, or was paused, doesn't yet know what is out of reach. */
+  void needed(Winner winner, long now) {
+    if (office.roster.settled()) {
+      losses.needed(winner, now);
+    }
+  }
+
+  /** The job is over. */
+  void close() {
+    List.copyOf(attempts.values()).forEach(this::remove);
+    office.hands().forEach(hand -> hand.order(JobOrder.newBuilder().setForget(job.id())));
+  }
+
+  /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
+  private @Nullable Attempt find(long id, TaskName task, Hand hand, boolean joining) {
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      // One that has reported may be heard of again, in its host's next session.
+      attempt.hand = hand;
+      return attempt.reported ? null : attempt;
+    }
+    if (joining && job.winners.open(task)) {
+      return enter(id, task, hand, 0);
+    }
+    hand.retire(id);
+    return null;
+  }
+
+  private Attempt enter(long id, TaskName task, Hand hand, long replaces) {
+    var attempt = new Attempt(id, job.id(), task, hand, replaces, office.now());
+    attempts.put(id, attempt);
+    hand.attempts.add(attempt);
+    planner.claim(task);
+    return attempt;
+  }
+
+  /** The host keeps the result until it is retired, in case this leader falls before the commit. */
+  private void propose(Attempt attempt, AttemptDone done) {
+    attempt.reported = true;
+    attempt.hand.attempts.remove(attempt);
+    planner.succeeded(attempt, done.getTimes().getRunMillis());
+    if (planner.contested(attempt.task)) {
+      attempts.values().stream()
+          .filter(rival -> !rival.reported && rival.overlaps(attempt.task))
+          .toList()
+          .forEach(this::discard);
+    }
+    var victory =
+        Victory.newBuilder()
+            .setAttempt(done)
+            .setPeer(attempt.hand.name())
+            .setReplaces(attempt.replaces);
+    append(JobRecord.newBuilder().setWon(victory), () -> remove(attempt));
+  }
+
+  private void discard(Attempt attempt) {
+    tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
+    waste(attempt);
+    remove(attempt);
+  }
+
+  private void waste(Attempt attempt) {
+    tally.setWastedTaskMillis(tally.getWastedTaskMillis() + office.now() - attempt.startedAt);
+  }
+
+  private void remove(Attempt attempt) {
+    if (attempts.remove(attempt.id) == null) {
+      return;
+    }
+    attempt.hand.attempts.remove(attempt);
+    planner.ended(attempt);
+    attempt.hand.retire(attempt.id);
+  }
+
+  private void append(JobRecord.Builder record, Runnable applied) {
+    record.setJob(job.id()).setTally(tally.build());
+    tally.clear();
+    loggedAt = office.now();
+    office.append(
+        record,
+        _ -> {
+          applied.run();
+          changed.run();
+        });
+  }
+}

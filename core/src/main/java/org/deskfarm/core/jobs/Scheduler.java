@@ -1,0 +1,197 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.jobs.Planner.Search;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the office's slots between the running jobs: a free slot goes to the highest priority, and
+ * there to the job with the fewest attempts. Running attempts are never pre-empted.
+ */
+final class Scheduler {
+  /** A new leader waits this long for peers to say what they are running and have gathered. */
+  private static final long ADOPTION_MILLIS = 200;
+
+  private static final Comparator<Run> FAIR =
+      Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
+          .thenComparingInt(run -> run.attempts().size());
+
+  private final Office office;
+  private final JobTable jobs;
+  private final Runnable changed;
+  private final Map<Long, Run> runs = new LinkedHashMap<>();
+
+  /** Peers that may have room since the last pass. */
+  private final Set<Hand> stirred = new LinkedHashSet<>();
+
+  private final long startedAt;
+  private boolean passDue;
+
+  /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
+  Scheduler(Office office, JobTable jobs, Runnable changed) {
+    this.office = office;
+    this.jobs = jobs;
+    this.changed = changed;
+    startedAt = office.now();
+    follow();
+  }
+
+  @Nullable Run run(long job) {
+    return runs.get(job);
+  }
+
+  /** Catches up with the log: starts running new jobs, and stops those that have ended. */
+  void follow() {
+    for (Run run : List.copyOf(runs.values())) {
+      if (jobs.running(run.job.id()) == null) {
+        runs.remove(run.job.id());
+        run.close();
+        stirAll();
+      } else if (run.job.winners.mapsComplete()) {
+        stirAll();
+      }
+    }
+    for (Job job : jobs.running()) {
+      if (!runs.containsKey(job.id())) {
+        runs.put(job.id(), new Run(job, office, changed));
+        stirAll();
+      }
+    }
+    office.store.shuffling(runs.values().stream().anyMatch(run -> run.job.spec.getReducers() > 0));
+  }
+
+  void reported(Session session, Report report) {
+    Hand hand = office.hand(session);
+    if (hand == null) {
+      return;
+    }
+    boolean joining = report.getNumber() == 0;
+    for (Gather gather : report.getGatheringList()) {
+      Run run = runs.get(gather.getJob());
+      if (run == null) {
+        hand.order(JobOrder.newBuilder().setForget(gather.getJob()));
+      } else {
+        run.gathered(hand, gather);
+      }
+    }
+    for (AttemptProgress progress : report.getProgressList()) {
+      Run run = runOf(progress.getJob(), progress.getAttempt(), hand);
+      if (run != null) {
+        run.progress(hand, progress, joining);
+      }
+    }
+    for (AttemptDone done : report.getDoneList()) {
+      Run run = runOf(done.getJob(), done.getAttempt(), hand);
+      if (run != null) {
+        run.done(hand, done, joining);
+      }
+    }
+    stir(hand);
+  }
+
+  void left(Session session) {
+    Hand hand = office.leave(session);
+    if (hand != null) {
+      stirred.remove(hand);
+      runs.values().forEach(run -> run.left(hand));
+    }
+  }
+
+  void tick() {
+    if (!runs.isEmpty() && adopted()) {
+      runs.values().forEach(Run::tick);
+      stirAll();
+    }
+  }
+
+  /** This leader is deposed. */
+  void close() {
+    runs.clear();
+  }
+
+  private @Nullable Run runOf(long job, long attempt, Hand hand) {
+    Run run = runs.get(job);
+    if (run == null) {
+      hand.retire(attempt);
+    }
+    return run;
+  }
+
+  private boolean adopted() {
+    return office.now() - startedAt >= ADOPTION_MILLIS;
+  }
+
+  private void stirAll() {
+    office.hands().forEach(this::stir);
+  }
+
+  /** However many events arrive together, they cause one pass. */
+  private void stir(Hand hand) {
+    stirred.add(hand);
+    if (!passDue) {
+      passDue = true;
+      office.loop.execute(this::pass);
+    }
+  }
+
+  private void pass() {
+    passDue = false;
+    long now = office.now();
+    List<Hand> hands = new ArrayList<>(stirred);
+    stirred.clear();
+    List<Run> hungry = new ArrayList<>(runs.values());
+    hungry.removeIf(run -> !run.leased() || !run.planner.hasWork());
+    if (hungry.isEmpty() || !adopted()) {
+      return;
+    }
+    hands.removeIf(hand -> hand.session.quiet(now) || !office.store.reconciled(hand.session));
+    hands.sort(Comparator.comparingInt(hand -> hand.load(now)));
+    hungry.sort(FAIR);
+    boolean shared = hungry.size() > 1;
+    // A job on its own gives every peer its local work before any peer fetches. Among several, the
+    // job whose turn it is comes first, or one with its input everywhere would take every slot.
+    if (!shared) {
+      fill(hands, hungry, List.of(Search.LOCAL), 1, now);
+    }
+    fill(hands, hungry, List.of(Search.LOCAL, Search.ANYWHERE), 1, now);
+    if (!shared) {
+      fill(hands, hungry, List.of(Search.AHEAD), 2, now);
+    }
+  }
+
+  /** Deals tasks round the peers, one at a time, up to {@code depth} for each slot. */
+  private void fill(List<Hand> hands, List<Run> hungry, List<Search> searches, int depth, long now) {
+    List<Hand> open = new ArrayList<>(hands);
+    while (!open.isEmpty()) {
+      open.removeIf(
+          hand -> hand.load(now) >= depth * hand.slots() || !deal(hand, hungry, searches));
+    }
+  }
+
+  private static boolean deal(Hand hand, List<Run> hungry, List<Search> searches) {
+    for (Run run : hungry) {
+      for (Search search : searches) {
+        TaskName task = run.leased() ? run.planner.next(hand, search) : null;
+        if (task != null) {
+          run.start(task, hand);
+          hungry.sort(FAIR);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}
