@@ -54,7 +54,8 @@ final class Bulletin {
     List<ShippedFile> code = run.job.spec.getShippedList();
     List<Part> parts =
         Stream.concat(
-                run.planner.stranded().stream().map(s -> new Part(splits.path(s), splits.chunks(s))),
+                run.planner.stranded().stream()
+                    .map(s -> new Part(splits.path(s), splits.chunks(s))),
                 code.stream().map(f -> new Part(f.getName(), f.getManifest().getChunksList())))
             .filter(part -> !Tasks.objects(part.chunks).stream().allMatch(store::readable))
             .toList();

@@ -125,7 +125,8 @@ final class Job {
     } else {
       task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
       if (splits.generators() == 0) {
-        name.getSplitsList().forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
+        name.getSplitsList()
+            .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
       }
     }
     return task.build();
@@ -205,7 +206,9 @@ final class Job {
     story.ended(state, failure, time);
   }
 
-  /** Four failures of the code, 20 of hosts or 50 accidents end a job; bad input ends it at once. */
+  /**
+   * Four failures of the code, 20 of hosts or 50 accidents end a job; bad input ends it at once.
+   */
   private static int strikes(TaskFailure failure) {
     return switch (failure.getBlame()) {
       case INPUT -> STRIKE_LIMIT;

@@ -152,19 +152,23 @@ public final class JobLeader implements Roster.Listener {
         () ->
             run.job.feed().size() > request.getFrom()
                 || run.job.winners.mapsComplete() != request.getComplete(),
-        () -> call.answer(reply(JobReply.newBuilder().setMapOutputs(news(request, run.job)))));
+        () -> call.answer(reply(news(request, run.job, call))));
   }
 
-  private MapOutputs.Builder news(ListMapOutputs request, Job job) {
+  private JobReply.Builder news(ListMapOutputs request, Job job, Call call) {
     List<WinningMap> feed = job.feed();
-    List<WinningMap> news = feed.subList(Math.clamp(request.getFrom(), 0, feed.size()), feed.size());
+    List<WinningMap> news =
+        feed.subList(Math.clamp(request.getFrom(), 0, feed.size()), feed.size());
     List<Long> objects = new ArrayList<>();
     news.forEach(map -> objects.add(map.getObject()));
     wanted(request, job).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
-    return MapOutputs.newBuilder()
-        .addAllMaps(news)
-        .setComplete(job.winners.mapsComplete())
-        .setLocations(office.store.locate(objects));
+    Session reader = office.roster.session(call.caller().name());
+    return JobReply.newBuilder()
+        .setMapOutputs(
+            MapOutputs.newBuilder()
+                .addAllMaps(news)
+                .setComplete(job.winners.mapsComplete())
+                .setLocations(office.store.locate(objects, reader == null ? "" : reader.floor())));
   }
 
   private static List<Winner> wanted(ListMapOutputs request, Job job) {

@@ -115,7 +115,10 @@ final class Run {
       waste(attempt);
       remove(attempt);
       var setback =
-          Setback.newBuilder().setTask(attempt.task).setPeer(hand.name()).setResult(done.getResult());
+          Setback.newBuilder()
+              .setTask(attempt.task)
+              .setPeer(hand.name())
+              .setResult(done.getResult());
       append(JobRecord.newBuilder().setFailed(setback), () -> {});
     } else {
       discard(attempt);

@@ -173,7 +173,8 @@ final class Scheduler {
   }
 
   /** Deals tasks round the peers, one at a time, up to {@code depth} for each slot. */
-  private void fill(List<Hand> hands, List<Run> hungry, List<Search> searches, int depth, long now) {
+  private void fill(
+      List<Hand> hands, List<Run> hungry, List<Search> searches, int depth, long now) {
     List<Hand> open = new ArrayList<>(hands);
     while (!open.isEmpty()) {
       open.removeIf(

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Who is present. It lives in the leader's memory, so heartbeats cost no log writes. */
 public final class Roster {
-  /** Hears of sessions. Each has one {@code joined}, then reports, then at most one {@code left}. */
+  /**
+   * Hears of sessions. Each has one {@code joined}, then reports, then at most one {@code left}.
+   */
   public interface Listener {
     void joined(Session peer);
 

@@ -1,0 +1,17 @@
+package org.deskfarm.core.node;
+
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.StartAttempt;
+
+/** The doing side of a peer's tasks. It is called on the loop, so it must not block. */
+public interface Work {
+  /** Begins to fetch the input, and from then on keeps the ticket up to date. */
+  void start(StartAttempt order, Agenda.Ticket ticket);
+
+  /** Stops the attempt if it still runs. Its ticket is still to be closed. */
+  void stop(long attempt);
+
+  void gather(Gather order);
+
+  void forget(long job);
+}
