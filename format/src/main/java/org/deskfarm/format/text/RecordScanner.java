@@ -51,8 +51,13 @@ public final class RecordScanner {
     return offset;
   }
 
+  /** The number of the line that starts at the next byte, given that one does. */
+  public long line() {
+    return line;
+  }
+
   /** The number of the line that holds the next byte. */
-  public long line(byte next) {
+  long line(byte next) {
     return previous == '\r' && next == '\n' ? line - 1 : line;
   }
 
@@ -122,7 +127,8 @@ public final class RecordScanner {
       quoted = false;
       afterClosingQuote = at + 1;
     } else {
-      quoted = at == afterClosingQuote || startsField(index == from ? previous : bytes[index - 1], at);
+      quoted =
+          at == afterClosingQuote || startsField(index == from ? previous : bytes[index - 1], at);
     }
     return 0;
   }

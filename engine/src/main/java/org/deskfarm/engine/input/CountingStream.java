@@ -1,0 +1,25 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Counts the bytes that pass. It leaves closing the stream beneath to whoever opened that. */
+final class CountingStream extends BulkInputStream {
+  private final InputStream bytes;
+  private long count;
+
+  CountingStream(InputStream bytes) {
+    this.bytes = bytes;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int read = bytes.read(into, offset, length);
+    count += Math.max(read, 0);
+    return read;
+  }
+
+  long count() {
+    return count;
+  }
+}

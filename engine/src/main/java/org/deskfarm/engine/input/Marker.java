@@ -1,0 +1,94 @@
+package org.deskfarm.engine.input;
+
+import static org.deskfarm.format.text.Words.HIGH_BITS;
+import static org.deskfarm.format.text.Words.LOW_BITS;
+
+import java.util.Arrays;
+import org.deskfarm.format.text.Words;
+
+/**
+ * Lists where the bytes that give text its structure are: line ends, and for CSV the quotes and
+ * delimiters. No branch depends on a single byte, so field lengths cost no mispredictions.
+ */
+final class Marker {
+  /** Bytes are marked in groups of this many, so the last group needs zeros after the text. */
+  static final int GROUP = Long.SIZE;
+
+  private static final int BLOCK = 4096;
+  private static final int UNROLLED = 8;
+  private static final long LINE_FEEDS = Words.repeat('\n');
+  private static final long RETURNS = Words.repeat('\r');
+
+  /** Multiplying by this moves the high bit of each byte into the top byte. */
+  private static final long GATHER = 0x0002040810204081L;
+
+  private final long delimiters;
+  private final long quotes;
+
+  /** One bit for each byte of a block. */
+  private final byte[] bits = new byte[BLOCK / Byte.SIZE];
+
+  private int[] marks = new int[2 * BLOCK];
+
+  private Marker(int delimiter, int quote) {
+    delimiters = Words.repeat(delimiter);
+    quotes = Words.repeat(quote);
+  }
+
+  static Marker forLines() {
+    return new Marker('\n', '\n');
+  }
+
+  static Marker forRows(byte delimiter) {
+    return new Marker(delimiter, '"');
+  }
+
+  /** Returns {@code from - 1}, the marks in order, and {@code to}, in an array that is reused. */
+  int[] mark(byte[] bytes, int from, int to) {
+    marks[0] = from - 1;
+    int count = 1;
+    for (int block = from; block < to; block += BLOCK) {
+      if (marks.length - count <= BLOCK + UNROLLED) {
+        marks = Arrays.copyOf(marks, 2 * marks.length);
+      }
+      int groups = Math.ceilDiv(Math.min(BLOCK, to - block), GROUP);
+      classify(bytes, block, groups * (GROUP / Long.BYTES));
+      count = list(block, groups, count);
+    }
+    marks[count] = to;
+    return marks;
+  }
+
+  private void classify(byte[] bytes, int from, int words) {
+    for (int i = 0; i < words; i++) {
+      long word = Words.at(bytes, from + i * Long.BYTES);
+      long low = word & LOW_BITS;
+      long differs =
+          ((low ^ delimiters) + LOW_BITS)
+              & ((low ^ quotes) + LOW_BITS)
+              & ((low ^ LINE_FEEDS) + LOW_BITS)
+              & ((low ^ RETURNS) + LOW_BITS);
+      bits[i] = (byte) (((~(differs | word) & HIGH_BITS) * GATHER) >>> 56);
+    }
+  }
+
+  /** Writes marks eight at a time, needed or not: the next group overwrites the surplus. */
+  private int list(int from, int groups, int first) {
+    int[] marks = this.marks;
+    int count = first;
+    for (int group = 0; group < groups; group++) {
+      long set = Words.at(bits, group * Long.BYTES);
+      int base = from + group * GROUP;
+      int next = count;
+      count += Long.bitCount(set);
+      do {
+        for (int i = 0; i < UNROLLED; i++) {
+          marks[next + i] = base + Long.numberOfTrailingZeros(set);
+          set &= set - 1;
+        }
+        next += UNROLLED;
+      } while (set != 0);
+    }
+    return count;
+  }
+}

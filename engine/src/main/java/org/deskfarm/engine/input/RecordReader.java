@@ -1,0 +1,98 @@
+package org.deskfarm.engine.input;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.InputRecord;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TextOptions;
+
+/**
+ * Steps through a source's records, and is itself the current one.
+ *
+ * <p>Opening and {@link #next} throw {@link TaskException} if the input is malformed or a stored
+ * object is damaged.
+ */
+public abstract sealed class RecordReader implements InputRecord, Closeable
+    permits LineReader, RowReader {
+  final Window window;
+
+  private final Source source;
+  private final Opened opened;
+  private final Text text = new Text();
+
+  /** A source that is open, and has yet to get a reader. */
+  record Opened(
+      Source source, InputStream stored, CountingStream counted, Content content, long line) {
+    static Opened of(Source source, RecordKind kind, TextOptions options) throws IOException {
+      Source.Span span = source.open(kind);
+      var counted = new CountingStream(span.bytes());
+      try {
+        return new Opened(
+            source, span.bytes(), counted, Content.of(counted, span, options), span.line());
+      } catch (BadRecordException e) {
+        span.bytes().close();
+        throw new TaskException(Blame.INPUT, source.path() + ": " + e.getMessage(), e);
+      } catch (IOException | RuntimeException e) {
+        span.bytes().close();
+        throw e;
+      }
+    }
+  }
+
+  RecordReader(Opened opened, Marker marker) {
+    this.source = opened.source();
+    this.opened = opened;
+    window = new Window(opened.content().bytes(), marker, opened.line(), source.size());
+  }
+
+  public static RecordReader open(Source source, RecordKind kind, TextOptions options)
+      throws IOException {
+    return kind == RecordKind.CSV_ROWS
+        ? new RowReader(source, options)
+        : new LineReader(source, options);
+  }
+
+  /** Moves to the next record, and returns false if there is none. */
+  public abstract boolean next() throws IOException;
+
+  /** The record as it was written, without its line end. */
+  public final Text text() {
+    return text.wrap(window.bytes, window.start, window.end - window.start);
+  }
+
+  @Override
+  public final String file() {
+    return source.path();
+  }
+
+  @Override
+  public final long lineNumber() {
+    return window.line;
+  }
+
+  public final String location() {
+    return file() + ", line " + lineNumber();
+  }
+
+  /** How much of the source has been read, from 0 to 1. */
+  public final double progress() {
+    return Math.min(1, (double) opened.counted().count() / Math.max(1, source.size()));
+  }
+
+  /** The failure of a task that found the current record malformed. */
+  public final TaskException blame(BadRecordException cause) {
+    return new TaskException(Blame.INPUT, location() + ": " + cause.getMessage(), cause);
+  }
+
+  @Override
+  public final void close() throws IOException {
+    try (var _ = opened.stored()) {
+      opened.content().bytes().close();
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Row;
+import org.deskfarm.api.Text;
+import org.deskfarm.format.text.Head;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TextOptions;
+
+/** Reads a source's CSV rows, leaving out the header, the rows above it, and blank rows. */
+public final class RowReader extends RecordReader implements Row {
+  private static final int UNKNOWN = -1;
+
+  private final Header header;
+  private final RowSplitter splitter;
+  private final int fieldCount;
+  private final Text[] values;
+  private final Numbers numbers;
+  private final Dates dates;
+
+  /** Each column's place in this file, by {@link Column#id}. */
+  private int[] places = {};
+
+  public RowReader(Source source, TextOptions options) throws IOException {
+    Opened opened = Opened.of(source, RecordKind.CSV_ROWS, options);
+    Header found = Header.find(opened.content().head(), options);
+    super(opened, Marker.forRows(found.delimiter()));
+    try {
+      window.line = found.line();
+      header = found.split();
+      window.skipLinesBefore(header.bodyLine());
+    } catch (IOException | RuntimeException e) {
+      close();
+      if (e instanceof BadRecordException bad) {
+        throw blame(bad);
+      }
+      throw e;
+    }
+    splitter = new RowSplitter(window, header.delimiter());
+    fieldCount = header.names().size();
+    values = new Text[fieldCount];
+    Arrays.setAll(values, _ -> new Text());
+    numbers = new Numbers(options.getDecimalMark(), header.delimiter());
+    dates = new Dates(options.getDateFormat());
+  }
+
+  @Override
+  public boolean next() throws IOException {
+    try {
+      while (splitter.next()) {
+        byte first = window.bytes[window.start];
+        // Every blank row starts with a delimiter, a quote, a space or its own line end.
+        if ((first > '"' && first != header.delimiter()) || !splitter.isBlank()) {
+          if (splitter.fields() != fieldCount) {
+            throw wrongFieldCount();
+          }
+          return true;
+        }
+      }
+      return false;
+    } catch (BadRecordException e) {
+      throw blame(e);
+    }
+  }
+
+  /** The header row as it was written; empty if the file has none. */
+  public Text headerText() {
+    return header.text();
+  }
+
+  /** The same for every row of the file. */
+  public int fieldCount() {
+    return fieldCount;
+  }
+
+  /** A value, without its quotes, by its place from 0. */
+  public Text field(int index) {
+    return splitter.value(index, values[Objects.checkIndex(index, fieldCount)]);
+  }
+
+  @Override
+  public List<String> columnNames() {
+    return header.names();
+  }
+
+  @Override
+  public boolean has(Column column) {
+    return knownPlace(column) != UNKNOWN || header.indexOf(column.name()) >= 0;
+  }
+
+  @Override
+  public boolean isEmpty(Column column) {
+    return getText(column).isEmpty();
+  }
+
+  @Override
+  public Text getText(Column column) {
+    return field(place(column));
+  }
+
+  @Override
+  public long getLong(Column column) {
+    int field = place(column);
+    long value = Numbers.plainLong(window.bytes, splitter.start(field), splitter.end(field));
+    return value != Numbers.NOT_PLAIN ? value : numbers.toLong(column, field(field));
+  }
+
+  @Override
+  public double getDouble(Column column) {
+    return numbers.toDouble(column, getText(column));
+  }
+
+  @Override
+  public int getEpochDay(Column column) {
+    return Dates.epochDay(date(column));
+  }
+
+  @Override
+  public int getYear(Column column) {
+    return Dates.year(date(column));
+  }
+
+  private long date(Column column) {
+    int field = place(column);
+    long date = dates.plain(window.bytes, splitter.start(field), splitter.end(field));
+    return date != Dates.NOT_PLAIN ? date : dates.parse(column, field(field));
+  }
+
+  private int place(Column column) {
+    int place = knownPlace(column);
+    return place != UNKNOWN ? place : findPlace(column);
+  }
+
+  private int knownPlace(Column column) {
+    return column.id() < places.length ? places[column.id()] : UNKNOWN;
+  }
+
+  private int findPlace(Column column) {
+    int place = header.indexOf(column.name());
+    if (place < 0) {
+      throw new BadRecordException(
+          "there is no column "
+              + BadRecordException.quote(column.name())
+              + "; "
+              + header.describe());
+    }
+    int known = places.length;
+    if (column.id() >= known) {
+      places = Arrays.copyOf(places, column.id() + 1);
+      Arrays.fill(places, known, places.length, UNKNOWN);
+    }
+    places[column.id()] = place;
+    return place;
+  }
+
+  private BadRecordException wrongFieldCount() {
+    if (fieldCount == 0) {
+      return new BadRecordException(
+          "no header was found; it must end within the file's first %d rows and %d KB"
+              .formatted(Head.MAX_ROWS, Head.MAX_BYTES / 1000));
+    }
+    return new BadRecordException(
+        "the row has %d field%s instead of %d; %s"
+            .formatted(
+                splitter.fields(),
+                splitter.fields() == 1 ? "" : "s",
+                fieldCount,
+                header.describe()));
+  }
+}

@@ -1,0 +1,81 @@
+package org.deskfarm.engine.input;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive records of one file, not yet opened: a split, or a whole local file. */
+public final class Source {
+  /**
+   * The bytes of a source's records and no others, as the file stores them.
+   *
+   * @param line the number of the first line
+   * @param head the file's first rows, or null if the bytes are themselves the file's start
+   */
+  record Span(InputStream bytes, long line, byte @Nullable [] head, boolean wholeFile) {
+    static Span ofWholeFile(InputStream bytes) {
+      return new Span(bytes, 1, null, true);
+    }
+  }
+
+  private interface Opener {
+    Span open(RecordKind kind) throws IOException;
+  }
+
+  private final String path;
+  private final long size;
+  private final Opener opener;
+
+  private Source(String path, long size, Opener opener) {
+    this.path = path;
+    this.size = size;
+    this.opener = opener;
+  }
+
+  /** A map's splits, in order. */
+  public static List<Source> ofSplits(Workload workload) {
+    Map<Long, Extent> extents = new HashMap<>();
+    for (Extent extent : workload.getExtentsList()) {
+      extents.put(extent.getObject(), extent);
+    }
+    List<Source> sources = new ArrayList<>();
+    for (Split split : workload.getTask().getMap().getSplitsList()) {
+      var stored = new StoredSplit(split, extents);
+      sources.add(new Source(split.getPath(), stored.size(), stored::open));
+    }
+    return sources;
+  }
+
+  public static Source ofFile(Path file) throws IOException {
+    return new Source(
+        file.toString(), Files.size(file), _ -> Span.ofWholeFile(Files.newInputStream(file)));
+  }
+
+  public static Source ofBytes(String name, byte[] bytes) {
+    return new Source(name, bytes.length, _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)));
+  }
+
+  public String path() {
+    return path;
+  }
+
+  /** Roughly how many of the file's bytes this is. */
+  public long size() {
+    return size;
+  }
+
+  Span open(RecordKind kind) throws IOException {
+    return opener.open(kind);
+  }
+}

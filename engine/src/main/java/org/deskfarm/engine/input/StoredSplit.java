@@ -1,0 +1,137 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.Head;
+import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+
+/**
+ * Finds the bytes of the records that belong to a split. Ownership is settled here, before any
+ * parsing: the splits of a file yield spans that tile it.
+ */
+final class StoredSplit {
+  private final Split split;
+  private final Map<Long, Extent> extents;
+
+  StoredSplit(Split split, Map<Long, Extent> extents) {
+    this.split = split;
+    this.extents = extents;
+  }
+
+  long size() {
+    return split.getWholeFile()
+        ? split.getChunksList().stream().mapToLong(Chunk::getLength).sum()
+        : split.getChunks(0).getLength() / Math.max(1, split.getSlices());
+  }
+
+  Source.Span open(RecordKind kind) throws IOException {
+    if (split.getWholeFile()) {
+      return Source.Span.ofWholeFile(
+          split.getSlice() == 0 ? new Bodies(size()) : InputStream.nullInputStream());
+    }
+    Chunk first = split.getChunks(0);
+    if (Splits.firstRecord(first, kind) < 0) {
+      throw new IllegalArgumentException("No record starts in this split of " + split.getPath());
+    }
+    var bodies = new Bodies(endOfRecords(kind) - first.getOffset());
+    try {
+      int slices = Math.max(1, split.getSlices());
+      long from = (long) first.getLength() * split.getSlice() / slices;
+      long to = (long) first.getLength() * (split.getSlice() + 1) / slices;
+      var slice = new Slice(bodies, first, kind, from, to);
+      byte[] head = slice.offset() == 0 ? null : head(first, kind);
+      return new Source.Span(slice, slice.line(), head, false);
+    } catch (IOException | RuntimeException e) {
+      bodies.close();
+      throw e;
+    }
+  }
+
+  /** The offset in the file at which the next split's first record starts. */
+  private long endOfRecords(RecordKind kind) {
+    Chunk last = split.getChunks(split.getChunksCount() - 1);
+    int next = split.getChunksCount() == 1 ? -1 : Splits.firstRecord(last, kind);
+    return last.getOffset() + (next < 0 ? last.getLength() : next);
+  }
+
+  private byte[] head(Chunk first, RecordKind kind) throws IOException {
+    try (var bodies = new Bodies(endOfRecords(kind) - first.getOffset())) {
+      if (first.getOffset() > 0) {
+        return section(bodies.files, first, Cut.HEAD_SECTION).readAll();
+      }
+      // A later slice of the first chunk, which doesn't repeat its own rows.
+      byte[] start = bodies.readNBytes(Head.LOOKAHEAD);
+      return Head.of(start, start.length);
+    } catch (DamagedObjectException e) {
+      throw damaged(e);
+    }
+  }
+
+  private SectionReader section(ExtentFiles files, Chunk chunk, int section) {
+    long id = chunk.getObject().getId();
+    Extent extent = extents.get(id);
+    if (extent == null) {
+      throw new TaskException(Blame.NOBODY, "The task wasn't given object " + ObjectIds.name(id));
+    }
+    return files.open(extent, split.getKey().toByteArray(), section);
+  }
+
+  /** Unchecked, so that no layer above takes it for the end of the input, as gzip would. */
+  private TaskException damaged(DamagedObjectException e) {
+    return TaskException.damaged(e.object(), split.getPath() + ": " + e.getMessage(), e);
+  }
+
+  /** The first so many bytes of the split's chunks, one after another. */
+  private final class Bodies extends BulkInputStream {
+    private final ExtentFiles files = new ExtentFiles();
+    private InputStream body = InputStream.nullInputStream();
+    private int opened;
+    private int leftInChunk;
+    private long left;
+
+    Bodies(long length) {
+      left = length;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      if (left == 0) {
+        return -1;
+      }
+      if (leftInChunk == 0) {
+        Chunk chunk = split.getChunks(opened++);
+        body = section(files, chunk, Cut.BODY_SECTION).asStream();
+        leftInChunk = chunk.getLength();
+      }
+      try {
+        int count = body.read(into, offset, (int) Math.min(length, Math.min(left, leftInChunk)));
+        if (count < 0) {
+          throw new DamagedObjectException(
+              split.getChunks(opened - 1).getObject().getId(), "it is shorter than its chunk");
+        }
+        leftInChunk -= count;
+        left -= count;
+        return count;
+      } catch (DamagedObjectException e) {
+        throw damaged(e);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      files.close();
+    }
+  }
+}

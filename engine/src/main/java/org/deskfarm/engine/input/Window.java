@@ -1,0 +1,140 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.object.ObjectWriter;
+
+/**
+ * The part of the input that is in memory, its {@link Marker marks}, and the current record in it.
+ *
+ * <p>Splitting walks the marks. The last mark is {@link #limit}, where the byte is zero, so a walk
+ * needs no bounds check of its own; a record that reaches it is split again after a refill. A CR is
+ * never the last byte, and the last record always has a line end.
+ */
+final class Window {
+  static final int MAX_RECORD_BYTES = 64_000_000;
+
+  /** Readable bytes before the text: numbers are loaded in two words that end where they do. */
+  private static final int FRONT = 2 * Long.BYTES;
+
+  /** Room for a supplied line end, and the zeros that complete the last group. */
+  private static final int BACK = 1 + Marker.GROUP;
+
+  /** A whole frame fits after the unfinished record, so it is decompressed straight into place. */
+  private static final int USUAL_CAPACITY = ObjectWriter.FRAME_BYTES + (64 << 10);
+
+  private static final int SMALLEST_CAPACITY = 4 << 10;
+
+  byte[] bytes;
+  int[] marks = {FRONT - 1, FRONT};
+  int limit = FRONT;
+
+  /** The index of the mark just before the next record. */
+  int cursor;
+
+  /** The current record, without its line end. */
+  int start;
+
+  int end;
+  long line;
+  long nextLine;
+
+  private final InputStream input;
+  private final Marker marker;
+  private boolean heldReturn;
+  private boolean ended;
+
+  Window(InputStream input, Marker marker, long line, long expectedBytes) {
+    this.input = input;
+    this.marker = marker;
+    this.line = line;
+    this.nextLine = line;
+    bytes =
+        new byte[FRONT + Math.clamp(2 * expectedBytes, SMALLEST_CAPACITY, USUAL_CAPACITY) + BACK];
+  }
+
+  /** Moves to the next line, whatever quotes it has. */
+  boolean nextLine() throws IOException {
+    do {
+      int mark = cursor + 1;
+      while (bytes[marks[mark]] != '\n' && bytes[marks[mark]] != '\r' && marks[mark] != limit) {
+        mark++;
+      }
+      if (marks[mark] != limit) {
+        accept(mark, 1);
+        return true;
+      }
+    } while (refill());
+    return false;
+  }
+
+  void skipLinesBefore(long number) throws IOException {
+    boolean more = true;
+    while (more && nextLine < number) {
+      more = nextLine();
+    }
+  }
+
+  /** Makes the record that ends at a mark the current one. */
+  void accept(int mark, int lines) {
+    start = marks[cursor] + 1;
+    end = marks[mark];
+    cursor = bytes[end] == '\r' && bytes[end + 1] == '\n' ? mark + 1 : mark;
+    line = nextLine;
+    nextLine += lines;
+  }
+
+  /** Whether there are bytes after the current record. */
+  boolean hasUnfinishedRecord() {
+    return marks[cursor] + 1 < limit;
+  }
+
+  /** Keeps the unfinished record and reads on. Returns false if the input had already ended. */
+  boolean refill() throws IOException {
+    line = nextLine;
+    if (ended) {
+      return false;
+    }
+    int from = marks[cursor] + 1;
+    int kept = limit - from;
+    makeRoom(from, kept);
+    limit = FRONT + kept;
+    if (heldReturn) {
+      bytes[limit++] = '\r';
+    }
+    // At least doubling a long record's bytes keeps the marking of them again linear in all.
+    int enough = Math.min(limit + kept + 1, bytes.length - BACK);
+    while (limit < enough && !ended) {
+      int count = input.read(bytes, limit, bytes.length - BACK - limit);
+      ended = count < 0;
+      limit += Math.max(count, 0);
+    }
+    heldReturn = !ended && bytes[limit - 1] == '\r';
+    if (heldReturn) {
+      limit--;
+    } else if (ended && limit > FRONT && bytes[limit - 1] != '\n') {
+      bytes[limit++] = '\n';
+    }
+    Arrays.fill(bytes, limit, limit + Marker.GROUP, (byte) 0);
+    marks = marker.mark(bytes, FRONT, limit);
+    cursor = 0;
+    return true;
+  }
+
+  private void makeRoom(int from, int kept) {
+    if (kept > MAX_RECORD_BYTES) {
+      throw new BadRecordException(
+          "the record is longer than the limit of 64 MB; is a quote left open, or is this not"
+              + " text?");
+    }
+    byte[] old = bytes;
+    int capacity = old.length - FRONT - BACK;
+    int largest = MAX_RECORD_BYTES + "\r\n".length();
+    if (kept > capacity / 2 && capacity < largest) {
+      bytes = new byte[FRONT + Math.min(4 * capacity, largest) + BACK];
+    }
+    System.arraycopy(old, from, bytes, FRONT, kept);
+  }
+}
