@@ -55,7 +55,7 @@ final class Attempt {
   }
 
   boolean overlaps(TaskName other) {
-    return task.hasPartition() || other.hasPartition()
+    return (task.hasPartition() || other.hasPartition())
         ? task.equals(other)
         : task.getSplitsList().stream().anyMatch(other.getSplitsList()::contains);
   }
