@@ -1,0 +1,196 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ClockFact;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TimePassed;
+
+/** The replicated half of the store: peers, objects and their holders, names, puts and trash. */
+public final class Catalogue implements JobStorage {
+  final StoreClock clock = new StoreClock();
+  final Leases leases = new Leases();
+  final Peers peers = new Peers(clock);
+  final ObjectTable objects = new ObjectTable(peers);
+  final Holdings holdings = new Holdings(objects, peers, leases);
+  private final Trash trash = new Trash(clock, holdings);
+  final Namespace names = new Namespace(clock, trash);
+  private final CodeShelf code = new CodeShelf(clock, objects, holdings);
+  private final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
+
+  public static Catalogue restore(List<ByteString> snapshot) {
+    var in = new Snapshot.Reader(snapshot);
+    var catalogue = new Catalogue();
+    ClockFact clock = in.next().getClock();
+    catalogue.clock.elapsed = clock.getElapsed();
+    catalogue.clock.date = clock.getDate();
+    catalogue.leases.load(in);
+    catalogue.peers.load(in);
+    catalogue.holdings.load(in);
+    catalogue.names.load(in);
+    catalogue.code.load(in);
+    catalogue.puts.load(in);
+    return catalogue;
+  }
+
+  /** Equal catalogues give equal bytes. */
+  public List<ByteString> snapshot() {
+    var out = new Snapshot.Writer();
+    var times = ClockFact.newBuilder().setElapsed(clock.elapsed).setDate(clock.date);
+    out.add(StoreFact.newBuilder().setClock(times));
+    leases.save(out);
+    peers.save(out);
+    holdings.save(out);
+    names.save(out);
+    code.save(out);
+    puts.save(out);
+    return out.finish();
+  }
+
+  /**
+   * Starts a new history from an old copy. Every lease ends, and objects that the lost history may
+   * have committed are never taken for garbage.
+   */
+  public void recovered() {
+    leases.recovered();
+  }
+
+  /** Sets the date that new files get. {@link #apply} does so itself. */
+  public void setDate(long timeMillis) {
+    clock.date = timeMillis;
+  }
+
+  /**
+   * Applies a committed record, with the same result on every seat.
+   *
+   * @throws Refused if the record has no effect on any file
+   */
+  public Reply.Builder apply(StoreRecord record, Identity user, long timeMillis) {
+    setDate(timeMillis);
+    var reply = Reply.newBuilder();
+    switch (record.getKindCase()) {
+      case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
+      case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
+      case COMMIT_PUT -> puts.commit(record.getCommitPut(), user);
+      case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
+      case MOVE -> names.move(record.getMove(), user);
+      case REMOVE -> names.remove(record.getRemove(), user);
+      case RESTORE -> names.restore(record.getRestore(), user);
+      case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
+      case JOINED -> join(record.getJoined());
+      case COPIES -> holdings.apply(record.getCopies());
+      case TRIM -> holdings.apply(record.getTrim());
+      case TIME_PASSED -> timePassed(record.getTimePassed());
+      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
+    }
+    return reply;
+  }
+
+  @Override
+  public List<NamedFile> inputFiles(List<String> paths) {
+    return names.inputFiles(paths);
+  }
+
+  @Override
+  public Manifest code(String path) {
+    return code.use(Paths.tidy(path));
+  }
+
+  @Override
+  public void pin(long object) {
+    holdings.hold(object);
+  }
+
+  @Override
+  public void release(long object) {
+    holdings.release(object);
+  }
+
+  @Override
+  public String reserve(String path, Identity user, boolean replace) {
+    return names.reserve(path, user, replace);
+  }
+
+  @Override
+  public void unreserve(String path) {
+    names.unreserve(path);
+  }
+
+  @Override
+  public int openLease() {
+    return leases.open();
+  }
+
+  @Override
+  public void closeLease(int lease) {
+    leases.close(lease);
+  }
+
+  @Override
+  public boolean acceptable(StoredObject object) {
+    long id = object.getObject().getId();
+    return leases.isOpen(ObjectIds.lease(id))
+        && !objects.contains(id)
+        && holdings.holders(object.getCopiesList()).size() >= Layout.COPIES;
+  }
+
+  @Override
+  public void add(StoredObject object, Purpose purpose) {
+    Kind kind =
+        switch (purpose) {
+          case MAP_OUTPUT -> Kind.MAP_OUTPUT;
+          case CODE -> Kind.CODE;
+          case FILE, UNRECOGNIZED -> Kind.UNCOMMITTED;
+        };
+    holdings.add(object.getObject(), kind, object.getCopiesList());
+  }
+
+  @Override
+  public int copies(long object) {
+    return objects.contains(object) ? objects.copies(object) : 0;
+  }
+
+  @Override
+  public void publish(String path, String owner, List<NamedFile> files) {
+    Node folder = Node.folder(owner, clock.date);
+    var chunks = new LongArrayList();
+    for (NamedFile file : files) {
+      Node node = Node.file(owner, clock.date, file.getManifest());
+      folder.attach(Paths.names(file.getPath()), node, owner, clock.date);
+      file.getManifest().getChunksList().forEach(chunk -> chunks.add(chunk.getObject().getId()));
+    }
+    chunks.forEach(holdings::hold);
+    holdings.protect(chunks, Kind.OUTPUT);
+    names.publish(path, folder);
+  }
+
+  private void join(PeerInfo info) {
+    Peer known = peers.named(info.getContact().getName());
+    if (known != null && known.info.getDisk() != info.getDisk()) {
+      holdings.lose(known);
+    }
+    peers.join(info);
+  }
+
+  private void timePassed(TimePassed passed) {
+    clock.elapsed += passed.getMillis();
+    peers.timePassed(passed).forEach(holdings::lose);
+    trash.expire();
+    code.expire();
+    puts.expire();
+    holdings.regroup();
+  }
+}

@@ -1,0 +1,85 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.CodeFact;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.StoreFact;
+
+/** Job code, named by its owner and its hash. It is in no listing, and goes when it is unused. */
+final class CodeShelf {
+  static final String FOLDER = "/.code";
+  static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
+
+  private final StoreClock clock;
+  private final ObjectTable table;
+  private final Holdings holdings;
+  private final Map<String, CodeFact> files = new TreeMap<>();
+
+  CodeShelf(StoreClock clock, ObjectTable table, Holdings holdings) {
+    this.clock = clock;
+    this.table = table;
+    this.holdings = holdings;
+  }
+
+  /** Refuses unless the code has to be put: it isn't here, or has lost every copy of a chunk. */
+  void checkVacant(String path, Identity user) {
+    String own = Paths.tidy(FOLDER + "/" + user.name());
+    if (!path.startsWith(Paths.prefix(own))) {
+      throw new Refused(FORBIDDEN, "the job code of " + user.name() + " belongs under " + own);
+    }
+    CodeFact file = files.get(path);
+    if (file != null
+        && file.getManifest().getChunksList().stream()
+            .allMatch(chunk -> table.copies(chunk.getObject().getId()) > 0)) {
+      // A submit will follow, so the code must not expire in between.
+      use(path);
+      throw new Refused(EXISTS, path + " exists already");
+    }
+  }
+
+  void add(String path, Manifest manifest) {
+    var file = CodeFact.newBuilder().setPath(path).setManifest(manifest).setUsed(clock.elapsed);
+    CodeFact old = files.put(path, file.build());
+    if (old != null) {
+      holdings.release(old.getManifest());
+    }
+  }
+
+  Manifest use(String path) {
+    CodeFact file = files.get(path);
+    if (file == null) {
+      throw new Refused(NOT_FOUND, "the job code " + path + " isn't in the store; submit again");
+    }
+    files.put(path, file.toBuilder().setUsed(clock.elapsed).build());
+    return file.getManifest();
+  }
+
+  void expire() {
+    for (CodeFact file : List.copyOf(files.values())) {
+      if (clock.elapsed - file.getUsed() >= KEPT_MILLIS) {
+        files.remove(file.getPath());
+        holdings.release(file.getManifest());
+      }
+    }
+  }
+
+  void save(Snapshot.Writer out) {
+    files.values().forEach(file -> out.add(StoreFact.newBuilder().setCode(file)));
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.CODE)) {
+      CodeFact file = in.next().getCode();
+      files.put(file.getPath(), file);
+    }
+  }
+}

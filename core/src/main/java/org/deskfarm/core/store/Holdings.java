@@ -1,0 +1,291 @@
+package org.deskfarm.core.store;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.GroupFact;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TrimCopy;
+import org.jspecify.annotations.Nullable;
+
+/** The lives of objects: how they enter, gain and lose copies, get parity, and become garbage. */
+final class Holdings {
+  /** The leader's ear. It is called while a record is applied, so it only takes notes. */
+  interface Watcher {
+    /** The object is new, or its copies or its needs have changed. */
+    void changed(long object);
+
+    /** The object has left the catalogue. */
+    void discarded(long object, List<Peer> holders);
+  }
+
+  private final ObjectTable table;
+  private final Peers peers;
+  private final Leases leases;
+  private final NavigableMap<Long, Group> groups = new TreeMap<>();
+
+  /** Groups with a chunk that nothing holds. It stays for as long as the parity depends on it. */
+  private final NavigableMap<Long, Group> broken = new TreeMap<>();
+
+  private long repairBytes;
+  private @Nullable Watcher watcher;
+
+  Holdings(ObjectTable table, Peers peers, Leases leases) {
+    this.table = table;
+    this.peers = peers;
+    this.leases = leases;
+  }
+
+  void watch(@Nullable Watcher watcher) {
+    this.watcher = watcher;
+  }
+
+  long repairBytes() {
+    return repairBytes;
+  }
+
+  /** The distinct peers among these whose disks aren't lost. */
+  List<Peer> holders(List<Copy> copies) {
+    return copies.stream().map(peers::holding).filter(Objects::nonNull).distinct().toList();
+  }
+
+  /** Enters an object with one hold. */
+  void add(ObjectRef object, Kind kind, List<Copy> copies) {
+    table.insert(object, kind);
+    table.addHolds(object.getId(), 1);
+    holders(copies).forEach(peer -> table.addCopy(object.getId(), peer));
+    changed(object.getId());
+  }
+
+  void hold(long id) {
+    table.addHolds(id, 1);
+  }
+
+  void release(long id) {
+    if (table.holds(id) == 0) {
+      throw new IllegalStateException("object " + ObjectIds.name(id) + " was released twice");
+    }
+    table.addHolds(id, -1);
+    if (table.holds(id) > 0) {
+      return;
+    }
+    Group group = table.group(id);
+    if (group == null) {
+      discard(id);
+    } else if (group.data().allMatch(chunk -> table.holds(chunk) == 0)) {
+      dissolve(group);
+    } else {
+      broken.put(group.key(), group);
+    }
+  }
+
+  void release(Manifest file) {
+    file.getChunksList().forEach(chunk -> release(chunk.getObject().getId()));
+  }
+
+  /** Takes the chunks of one put or one job's output as committed, and plans their parity. */
+  void protect(LongList chunks, Kind kind) {
+    var fresh = new LongArrayList();
+    for (long id : chunks.toLongArray()) {
+      if (table.kind(id) == Kind.UNCOMMITTED) {
+        table.setKind(id, kind);
+        fresh.add(id);
+      }
+    }
+    group(fresh);
+  }
+
+  /**
+   * Gives the survivors of broken groups new parity, which frees the dead chunks. A group whose
+   * survivors are short of copies waits, since it may be what can still rebuild them.
+   */
+  void regroup() {
+    var survivorsByPlan = new TreeMap<Integer, LongList>();
+    for (Group group : List.copyOf(broken.values())) {
+      var survivors = LongArrayList.toList(group.data().filter(id -> table.holds(id) > 0));
+      if (survivors.longStream().allMatch(this::safeWithoutParity)) {
+        dissolve(group);
+        survivorsByPlan
+            .computeIfAbsent(ObjectIds.lease(group.key()), _ -> new LongArrayList())
+            .addAll(survivors);
+      }
+    }
+    survivorsByPlan.values().forEach(this::group);
+  }
+
+  void apply(CopiesChanged change) {
+    Peer peer = peers.holding(change.getHolder());
+    if (peer == null) {
+      return;
+    }
+    for (ObjectRef object : change.getAcquiredList()) {
+      long id = object.getId();
+      if (table.contains(id) && !table.heldBy(id, peer)) {
+        if (table.kind(id) == Kind.PARITY) {
+          table.setParitySize(id, object.getSize());
+        }
+        repairBytes += table.size(id);
+        gain(id, peer);
+      }
+    }
+    change.getFoundList().stream().filter(table::contains).forEach(id -> gain(id, peer));
+    change.getMissingList().forEach(id -> lose(id, peer));
+    for (long id : change.getDamagedList()) {
+      if (table.heldBy(id, peer)) {
+        table.setDamaged(id, true);
+        lose(id, peer);
+      }
+    }
+  }
+
+  void apply(TrimCopy trim) {
+    long id = trim.getObject();
+    Peer peer = peers.named(trim.getPeer());
+    if (peer == null || !table.contains(id)) {
+      return;
+    }
+    long kept =
+        table.holders(id).stream()
+            .filter(holder -> !holder.equals(peer) && trim.getKeepersList().contains(holder.name()))
+            .count();
+    if (kept == trim.getKeepersCount() && kept >= fewestCopies(id)) {
+      lose(id, peer);
+    }
+  }
+
+  /** Forgets every copy on a disk that is gone. */
+  void lose(Peer peer) {
+    for (long id : table.objectsOf(peer)) {
+      lose(id, peer);
+    }
+  }
+
+  /** With fewer copies than this, an object is under-replicated. */
+  int fewestCopies(long id) {
+    return table.kind(id) == Kind.PARITY ? 1 : Layout.COPIES;
+  }
+
+  /** With this many copies, an object is fully protected. */
+  int wantedCopies(long id) {
+    Group group = table.group(id);
+    int wanted =
+        switch (table.kind(id)) {
+          case UNCOMMITTED, MAP_OUTPUT, PARITY -> 0;
+          case CODE -> Layout.CODE_COPIES;
+          case PUT, OUTPUT -> group == null ? Layout.LONE_COPIES : group.copies;
+        };
+    return Math.max(fewestCopies(id), Math.min(wanted, peers.members()));
+  }
+
+  void save(Snapshot.Writer out) {
+    table.save(out);
+    groups.values().forEach(group -> out.add(StoreFact.newBuilder().setGroup(group.toFact())));
+    out.add(StoreFact.newBuilder().setRepairBytes(repairBytes));
+  }
+
+  void load(Snapshot.Reader in) {
+    table.load(in);
+    while (in.at(StoreFact.KindCase.GROUP)) {
+      var group = new Group(in.next().getGroup());
+      enter(group);
+      if (group.data().anyMatch(id -> table.holds(id) == 0)) {
+        broken.put(group.key(), group);
+      }
+    }
+    repairBytes = in.next().getRepairBytes();
+  }
+
+  /**
+   * Parity enters with no copies, and repair builds it as it would rebuild parity that was lost.
+   */
+  private void group(LongList chunks) {
+    chunks.forEach(this::changed);
+    int width = Layout.width(peers.members());
+    if (width < 2 || chunks.size() < 2) {
+      return;
+    }
+    int lease = leases.open();
+    leases.close(lease);
+    long next = ObjectIds.first(lease);
+    for (LongList data : Grouping.split(table, chunks, width)) {
+      var sizes = data.longStream().map(table::size).summaryStatistics();
+      int count = Layout.parityCount(data.size(), sizes.getSum(), sizes.getMax());
+      var group =
+          new Group(
+              GroupFact.newBuilder()
+                  .addAllData(data)
+                  .setFirstParity(next)
+                  .setParityCount(count)
+                  .setLength(sizes.getMax())
+                  .setCopies(Layout.copies(data.size()))
+                  .build());
+      for (int i = 0; i < count; i++) {
+        table.insert(
+            ObjectRef.newBuilder().setId(next++).setSize(group.length).build(), Kind.PARITY);
+      }
+      enter(group);
+      group.parity().forEach(this::changed);
+    }
+  }
+
+  private void enter(Group group) {
+    groups.put(group.key(), group);
+    group.all().forEach(id -> table.setGroup(id, group));
+  }
+
+  private void dissolve(Group group) {
+    groups.remove(group.key());
+    broken.remove(group.key());
+    group.all().forEach(id -> table.setGroup(id, null));
+    group.all().filter(id -> table.holds(id) == 0).forEach(this::discard);
+  }
+
+  private boolean safeWithoutParity(long id) {
+    return table.copies(id) >= Layout.COPIES
+        && table.holders(id).stream().anyMatch(peer -> !peer.away);
+  }
+
+  private void gain(long id, Peer peer) {
+    if (table.copies(id) == ObjectTable.MAX_HOLDERS && !table.heldBy(id, peer)) {
+      // If it returns, its inventory brings the copy back.
+      table.holders(id).stream()
+          .filter(holder -> holder.away)
+          .min(Comparator.comparingLong(holder -> holder.awaySince))
+          .ifPresent(holder -> table.dropCopy(id, holder));
+    }
+    table.addCopy(id, peer);
+    if (table.copies(id) >= fewestCopies(id)) {
+      table.setDamaged(id, false);
+    }
+    changed(id);
+  }
+
+  private void lose(long id, Peer peer) {
+    if (table.heldBy(id, peer)) {
+      table.dropCopy(id, peer);
+      changed(id);
+    }
+  }
+
+  private void discard(long id) {
+    if (watcher != null) {
+      watcher.discarded(id, table.holders(id));
+    }
+    table.remove(id);
+  }
+
+  private void changed(long id) {
+    if (watcher != null) {
+      watcher.changed(id);
+    }
+  }
+}

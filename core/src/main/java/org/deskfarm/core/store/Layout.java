@@ -1,0 +1,43 @@
+package org.deskfarm.core.store;
+
+/** How many copies and how much parity data gets. The odds behind it are in journal/parity.md. */
+final class Layout {
+  /** What an acknowledged write has, and what repair restores before anything else. */
+  static final int COPIES = 3;
+
+  /** The most that the disks hold, over one copy of the data. */
+  static final int DISK_LIMIT = 6;
+
+  /** For a chunk that has no parity. */
+  static final int LONE_COPIES = 5;
+
+  static final int CODE_COPIES = 6;
+
+  private static final int FEWEST_PEERS_FOR_PARITY = 7;
+  private static final int NARROW = 8;
+  private static final int WIDE = 32;
+
+  /** From this width on, parity averages out bad luck well enough to do without a fourth copy. */
+  private static final int NEARLY_WIDE = 24;
+
+  private Layout() {}
+
+  /** The most chunks in a group; 1 means that extra copies serve as well as parity would. */
+  static int width(int peers) {
+    if (peers < FEWEST_PEERS_FOR_PARITY) {
+      return 1;
+    }
+    return peers >= 2 * WIDE ? WIDE : Math.min(NARROW, peers * 2 / 3);
+  }
+
+  static int copies(int width) {
+    return width >= NEARLY_WIDE ? COPIES : COPIES + 1;
+  }
+
+  /** Parity is as long as the longest chunk, so a group of uneven chunks gets fewer blocks. */
+  static int parityCount(int width, long totalBytes, long longest) {
+    int wanted = width >= NEARLY_WIDE ? width : width * 3 / 2;
+    double room = DISK_LIMIT - copies(width) - 0.25;
+    return (int) Math.min(wanted, room * totalBytes / Math.max(1, longest));
+  }
+}

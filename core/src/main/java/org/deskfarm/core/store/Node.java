@@ -1,0 +1,185 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.StoreFact;
+import org.jspecify.annotations.Nullable;
+
+/** A file, or a folder and all that is under it. */
+final class Node {
+  /** The owner of a folder that was only made as a parent. Anyone may add to it. */
+  static final String SHARED = "";
+
+  final String owner;
+  final long createdMillis;
+
+  /** A file's manifest, kept serialised because that takes a quarter of the memory. */
+  private final @Nullable ByteString manifest;
+
+  private final NavigableMap<String, Node> children;
+  private long size;
+
+  private Node(String owner, long createdMillis, @Nullable Manifest file) {
+    this.owner = owner;
+    this.createdMillis = createdMillis;
+    manifest = file == null ? null : file.toByteString();
+    size = file == null ? 0 : file.getSize();
+    children = file == null ? new TreeMap<>() : Collections.emptyNavigableMap();
+  }
+
+  static Node folder(String owner, long createdMillis) {
+    return new Node(owner, createdMillis, null);
+  }
+
+  static Node file(String owner, long createdMillis, Manifest manifest) {
+    return new Node(owner, createdMillis, manifest);
+  }
+
+  boolean isFolder() {
+    return manifest == null;
+  }
+
+  Manifest manifest() {
+    try {
+      return Manifest.parseFrom(requireNonNull(manifest));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a manifest was damaged in memory", e);
+    }
+  }
+
+  Map<String, Node> children() {
+    return Collections.unmodifiableMap(children);
+  }
+
+  @Nullable Node find(List<String> names) {
+    Node node = this;
+    for (int i = 0; i < names.size() && node != null; i++) {
+      node = node.children.get(names.get(i));
+    }
+    return node;
+  }
+
+  /** Whether nothing has this name, and no file is where one of its parents would be. */
+  boolean vacant(List<String> names) {
+    if (names.isEmpty() || !isFolder()) {
+      return false;
+    }
+    Node child = children.get(names.getFirst());
+    return child == null || child.vacant(names.subList(1, names.size()));
+  }
+
+  /** Gives a vacant name to a node. Missing parents are made, for {@code parentOwner}. */
+  void attach(List<String> names, Node node, String parentOwner, long date) {
+    size += node.size;
+    if (names.size() == 1) {
+      children.put(names.getFirst(), node);
+    } else {
+      children
+          .computeIfAbsent(names.getFirst(), _ -> folder(parentOwner, date))
+          .attach(names.subList(1, names.size()), node, parentOwner, date);
+    }
+  }
+
+  Node detach(List<String> names) {
+    Node node =
+        names.size() == 1
+            ? requireNonNull(children.remove(names.getFirst()))
+            : requireNonNull(children.get(names.getFirst())).detach(names.subList(1, names.size()));
+    size -= node.size;
+    return node;
+  }
+
+  /** Visits this node, which is at {@code path}, and every node under it. */
+  void walk(String path, BiConsumer<String, Node> visitor) {
+    walk(path, _ -> true, visitor);
+  }
+
+  /** Leaves out the descendants whose names aren't wanted, and all under them. */
+  void walk(String path, Predicate<String> wanted, BiConsumer<String, Node> visitor) {
+    visitor.accept(path, this);
+    children.forEach(
+        (name, child) -> {
+          if (wanted.test(name)) {
+            child.walk(Paths.join(path, name), wanted, visitor);
+          }
+        });
+  }
+
+  void forEachFile(String path, BiConsumer<String, Manifest> visitor) {
+    walk(
+        path,
+        (at, node) -> {
+          if (!node.isFolder()) {
+            visitor.accept(at, node.manifest());
+          }
+        });
+  }
+
+  /** The path of something here that this user may not change, if there is any. */
+  @Nullable String foreign(String path, Identity user) {
+    if (!changeableBy(user)) {
+      return path;
+    }
+    for (var child : children.entrySet()) {
+      String found = child.getValue().foreign(Paths.join(path, child.getKey()), user);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  boolean changeableBy(Identity user) {
+    return owner.equals(SHARED) || owner.equals(user.name()) || user.role() == Identity.Role.ADMIN;
+  }
+
+  Entry.Builder toEntry(String path) {
+    return Entry.newBuilder()
+        .setPath(path)
+        .setFolder(isFolder())
+        .setSize(size)
+        .setOwner(owner)
+        .setCreatedMillis(createdMillis);
+  }
+
+  void save(String name, Snapshot.Writer out) {
+    var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
+    if (!isFolder()) {
+      fact.setManifest(manifest());
+    }
+    out.add(StoreFact.newBuilder().setNode(fact.setChildren(children.size())));
+    children.forEach((childName, child) -> child.save(childName, out));
+  }
+
+  static Node load(Snapshot.Reader in) {
+    return load(in.next().getNode(), in);
+  }
+
+  private static Node load(NodeFact fact, Snapshot.Reader in) {
+    var node =
+        new Node(
+            fact.getOwner().intern(),
+            fact.getCreatedMillis(),
+            fact.hasManifest() ? fact.getManifest() : null);
+    for (int i = 0; i < fact.getChildren(); i++) {
+      NodeFact childFact = in.next().getNode();
+      Node child = load(childFact, in);
+      node.children.put(childFact.getName(), child);
+      node.size += child.size;
+    }
+    return node;
+  }
+}

@@ -1,0 +1,42 @@
+package org.deskfarm.core.store;
+
+import org.deskfarm.format.wire.PeerInfo;
+
+/** A PC that has ever joined, as the log knows it. */
+final class Peer {
+  /** Its position among the peers, which is how the object table names it. */
+  final int number;
+
+  PeerInfo info;
+  boolean away;
+
+  /** Away for so long that its copies were forgotten. They are found again if it returns. */
+  boolean lost;
+
+  long awaySince;
+  long knownSince;
+  long awayMillis;
+
+  Peer(int number, PeerInfo info) {
+    this.number = number;
+    this.info = info;
+  }
+
+  String name() {
+    return info.getContact().getName();
+  }
+
+  String floor() {
+    return info.getContact().getFloor();
+  }
+
+  /** The share of its time in the cluster for which it was away. */
+  double absence(long now) {
+    return (double) awayMillis / Math.max(1, now - knownSince);
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

@@ -1,0 +1,144 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.PeerFact;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TimePassed;
+import org.jspecify.annotations.Nullable;
+
+/** Every peer that has joined, and which of them are away or lost. */
+final class Peers {
+  /** Longer than a weekend, since almost every departure ends with the disk coming back. */
+  static final long LOST_AFTER_MILLIS = Duration.ofHours(72).toMillis();
+
+  /** The object table names a peer in 16 bits. */
+  static final int LIMIT = Character.MAX_VALUE;
+
+  private final StoreClock clock;
+  private final List<Peer> byNumber = new ArrayList<>();
+  private final Map<String, Peer> byName = new HashMap<>();
+  private int members;
+  private int seatable;
+
+  Peers(StoreClock clock) {
+    this.clock = clock;
+  }
+
+  List<Peer> all() {
+    return Collections.unmodifiableList(byNumber);
+  }
+
+  Peer numbered(int number) {
+    return byNumber.get(number);
+  }
+
+  @Nullable Peer named(String name) {
+    return byName.get(name);
+  }
+
+  /** The peer that has this copy, unless that disk is unknown, replaced or lost. */
+  @Nullable Peer holding(Copy copy) {
+    Peer peer = byName.get(copy.getPeer());
+    return peer != null && !peer.lost && peer.info.getDisk() == copy.getDisk() ? peer : null;
+  }
+
+  /** How many peers are present or away. */
+  int members() {
+    return members;
+  }
+
+  /** How many members may hold a seat. */
+  int seatable() {
+    return seatable;
+  }
+
+  void join(PeerInfo info) {
+    Peer peer = byName.get(info.getContact().getName());
+    if (peer != null) {
+      count(peer, -1);
+    } else if (byNumber.size() < LIMIT) {
+      peer = enter(info);
+      peer.knownSince = clock.elapsed;
+    } else {
+      throw new Refused(UNAVAILABLE, "a cluster can't have more than " + LIMIT + " peer names");
+    }
+    peer.info = info;
+    peer.away = false;
+    peer.lost = false;
+    count(peer, 1);
+  }
+
+  /** Returns the peers that have now become lost. */
+  List<Peer> timePassed(TimePassed passed) {
+    var lost = new ArrayList<Peer>();
+    for (Peer peer : byNumber) {
+      if (peer.away) {
+        peer.awayMillis += passed.getMillis();
+        if (!peer.lost && clock.elapsed - peer.awaySince >= LOST_AFTER_MILLIS) {
+          count(peer, -1);
+          peer.lost = true;
+          lost.add(peer);
+        }
+      }
+    }
+    for (String name : passed.getAwayList()) {
+      Peer peer = byName.get(name);
+      if (peer != null && !peer.away) {
+        peer.away = true;
+        peer.awaySince = clock.elapsed;
+      }
+    }
+    return lost;
+  }
+
+  void save(Snapshot.Writer out) {
+    for (Peer peer : byNumber) {
+      var fact =
+          PeerFact.newBuilder()
+              .setInfo(peer.info)
+              .setAway(peer.away)
+              .setLost(peer.lost)
+              .setAwaySince(peer.awaySince)
+              .setKnownSince(peer.knownSince)
+              .setAwayMillis(peer.awayMillis);
+      out.add(StoreFact.newBuilder().setPeer(fact));
+    }
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.PEER)) {
+      PeerFact fact = in.next().getPeer();
+      Peer peer = enter(fact.getInfo());
+      peer.away = fact.getAway();
+      peer.lost = fact.getLost();
+      peer.awaySince = fact.getAwaySince();
+      peer.knownSince = fact.getKnownSince();
+      peer.awayMillis = fact.getAwayMillis();
+      count(peer, 1);
+    }
+  }
+
+  private Peer enter(PeerInfo info) {
+    var peer = new Peer(byNumber.size(), info);
+    byNumber.add(peer);
+    byName.put(peer.name(), peer);
+    return peer;
+  }
+
+  private void count(Peer peer, int change) {
+    if (!peer.lost) {
+      members += change;
+      seatable += peer.info.getMayHoldSeat() ? change : 0;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.PutFile;
+import org.jspecify.annotations.Nullable;
+
+/** A put that isn't committed yet, and the chunks that have arrived. */
+final class Put {
+  static final int FILE_LIMIT = 1_000_000;
+
+  private static final Comparator<PutChunk> BY_POSITION =
+      Comparator.comparingInt(PutChunk::getFile)
+          .thenComparingLong(chunk -> chunk.getChunk().getOffset());
+
+  final String owner;
+
+  /** With its path tidied. */
+  final BeginPut request;
+
+  /** Without their copies, which the object table follows. Each has one hold. */
+  final TreeSet<PutChunk> chunks = new TreeSet<>(BY_POSITION);
+
+  int lease;
+  long heard;
+
+  /** Another put committed to the same name first. */
+  boolean beaten;
+
+  Put(String owner, BeginPut request) {
+    this.owner = owner;
+    this.request = request;
+  }
+
+  static long id(PutChunk chunk) {
+    return chunk.getChunk().getObject().getId();
+  }
+
+  String path() {
+    return request.getPath();
+  }
+
+  /** The chunk that has arrived for the same position, if any. */
+  @Nullable PutChunk at(PutChunk position) {
+    return chunks.contains(position) ? chunks.floor(position) : null;
+  }
+
+  /** The file or folder that the put makes. Refuses bad names, and chunks that don't tile. */
+  Node assemble(CommitPut commit, long date) {
+    List<PutFile> files = commit.getFilesList();
+    if (files.size() + commit.getEmptyFoldersCount() > FILE_LIMIT) {
+      throw new Refused(INVALID, "one put can't hold more than " + FILE_LIMIT + " files");
+    }
+    if (!chunks.isEmpty() && chunks.last().getFile() >= files.size()) {
+      throw new Refused(INVALID, "the put of " + path() + " has chunks that belong to no file");
+    }
+    if (files.size() == 1
+        && files.getFirst().getName().isEmpty()
+        && commit.getEmptyFoldersCount() == 0) {
+      return Node.file(owner, date, manifest(0, files.getFirst()));
+    }
+    Node folder = Node.folder(owner, date);
+    for (int i = 0; i < files.size(); i++) {
+      attach(folder, files.get(i).getName(), Node.file(owner, date, manifest(i, files.get(i))));
+    }
+    for (String name : commit.getEmptyFoldersList()) {
+      if (!name.isEmpty()) {
+        attach(folder, name, Node.folder(owner, date));
+      }
+    }
+    return folder;
+  }
+
+  private void attach(Node folder, String name, Node node) {
+    String path = Paths.tidy(Paths.join(path(), name));
+    if (!folder.vacant(Paths.names(name))) {
+      throw new Refused(INVALID, path + " clashes with another name in the same put");
+    }
+    folder.attach(Paths.names(name), node, owner, node.createdMillis);
+  }
+
+  private Manifest manifest(int number, PutFile file) {
+    var manifest = Manifest.newBuilder().setKey(request.getKey()).setSize(file.getSize());
+    long end = 0;
+    for (PutChunk arrived : chunks.subSet(start(number), start(number + 1))) {
+      if (arrived.getChunk().getOffset() != end) {
+        throw untiled(file, end);
+      }
+      end += arrived.getChunk().getLength();
+      manifest.addChunks(arrived.getChunk());
+    }
+    if (end != file.getSize()) {
+      throw untiled(file, end);
+    }
+    return manifest.setIndivisible(file.getIndivisible()).build();
+  }
+
+  private Refused untiled(PutFile file, long offset) {
+    return new Refused(
+        INVALID,
+        "the chunks of " + Paths.join(path(), file.getName()) + " don't fit it at byte " + offset);
+  }
+
+  private static PutChunk start(int file) {
+    return PutChunk.newBuilder().setFile(file).build();
+  }
+}

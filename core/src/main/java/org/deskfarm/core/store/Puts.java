@@ -1,0 +1,251 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.PutBegun;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.PutFact;
+import org.deskfarm.format.wire.StoreFact;
+
+/**
+ * Puts in progress. A put doesn't reserve its name, so one that was interrupted never blocks its
+ * own repeat; of several puts to one name, the first to commit wins.
+ */
+final class Puts {
+  /** How long a put that has gone silent can be resumed. */
+  static final long KEPT_MILLIS = Duration.ofHours(24).toMillis();
+
+  private static final int KEY_BYTES = 32;
+
+  private final StoreClock clock;
+  private final Leases leases;
+  private final ObjectTable table;
+  private final Holdings holdings;
+  private final Namespace names;
+  private final CodeShelf code;
+  private final NavigableMap<Integer, Put> byLease = new TreeMap<>();
+
+  Puts(
+      StoreClock clock,
+      Leases leases,
+      ObjectTable table,
+      Holdings holdings,
+      Namespace names,
+      CodeShelf code) {
+    this.clock = clock;
+    this.leases = leases;
+    this.table = table;
+    this.holdings = holdings;
+    this.names = names;
+    this.code = code;
+  }
+
+  PutBegun begin(BeginPut typed, Identity user) {
+    BeginPut request = typed.toBuilder().setPath(Paths.tidy(typed.getPath())).build();
+    if (request.getKey().size() != KEY_BYTES) {
+      throw new Refused(INVALID, "a put's key must have " + KEY_BYTES + " bytes");
+    }
+    checkVacant(request, user);
+    Put put =
+        byLease.descendingMap().values().stream()
+            .filter(earlier -> resumes(request, user, earlier))
+            .findFirst()
+            .orElseGet(() -> new Put(user.name(), request));
+    // A new lease fences the earlier client, if there was one and it still runs.
+    byLease.remove(put.lease);
+    leases.close(put.lease);
+    put.lease = leases.open();
+    put.heard = clock.elapsed;
+    byLease.put(put.lease, put);
+    for (PutChunk chunk : List.copyOf(put.chunks)) {
+      if (table.copies(Put.id(chunk)) < Layout.COPIES) {
+        drop(put, chunk);
+      }
+    }
+    return PutBegun.newBuilder()
+        .setLease(put.lease)
+        .setKey(put.request.getKey())
+        .addAllArrived(put.chunks)
+        .build();
+  }
+
+  void add(AddChunks request, Identity user) {
+    Put put = live(request.getLease(), user);
+    var ids = new LongOpenHashSet();
+    var fresh = new ArrayList<PutChunk>();
+    for (PutChunk chunk : request.getChunksList()) {
+      PutChunk earlier = put.at(chunk);
+      if (earlier == null || !earlier.getChunk().equals(chunk.getChunk())) {
+        checkNew(put, chunk, ids);
+        fresh.add(chunk);
+      }
+    }
+    put.heard = clock.elapsed;
+    Kind kind = put.request.getCode() ? Kind.CODE : Kind.UNCOMMITTED;
+    for (PutChunk chunk : fresh) {
+      PutChunk earlier = put.at(chunk);
+      if (earlier != null) {
+        drop(put, earlier);
+      }
+      holdings.add(chunk.getChunk().getObject(), kind, chunk.getCopiesList());
+      put.chunks.add(chunk.toBuilder().clearCopies().build());
+    }
+  }
+
+  void commit(CommitPut request, Identity user) {
+    Put put = live(request.getLease(), user);
+    checkVacant(put.request, user);
+    Node node = put.assemble(request, clock.date);
+    if (put.request.getCode() && node.isFolder()) {
+      throw new Refused(INVALID, "job code must be one file");
+    }
+    var ids = LongArrayList.toList(put.chunks.stream().mapToLong(Put::id));
+    long lacking = ids.longStream().filter(id -> table.copies(id) < Layout.COPIES).count();
+    if (lacking > 0) {
+      throw new Refused(
+          UNAVAILABLE,
+          "a disk was lost during the put, and "
+              + lacking
+              + " chunks of "
+              + put.path()
+              + " have fewer than three copies; put again with --resume");
+    }
+    byLease.remove(put.lease);
+    leases.close(put.lease);
+    if (put.request.getCode()) {
+      code.add(put.path(), node.manifest());
+    } else {
+      names.attach(put.path(), node);
+      holdings.protect(ids, Kind.PUT);
+    }
+    for (Put rival : byLease.values()) {
+      if (rival.path().equals(put.path())) {
+        rival.beaten = true;
+        empty(rival);
+      }
+    }
+  }
+
+  void abort(int lease, Identity user) {
+    if (byLease.containsKey(lease)) {
+      forget(owned(lease, user));
+    }
+  }
+
+  void expire() {
+    byLease.values().stream()
+        .filter(put -> clock.elapsed - put.heard >= KEPT_MILLIS)
+        .toList()
+        .forEach(this::forget);
+  }
+
+  void save(Snapshot.Writer out) {
+    for (Put put : byLease.values()) {
+      var fact =
+          PutFact.newBuilder().setLease(put.lease).setOwner(put.owner).setRequest(put.request);
+      out.add(StoreFact.newBuilder().setPut(fact.setHeard(put.heard).setBeaten(put.beaten)));
+      put.chunks.forEach(chunk -> out.add(StoreFact.newBuilder().setPutChunk(chunk)));
+    }
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.PUT)) {
+      PutFact fact = in.next().getPut();
+      var put = new Put(fact.getOwner(), fact.getRequest());
+      put.lease = fact.getLease();
+      put.heard = fact.getHeard();
+      put.beaten = fact.getBeaten();
+      while (in.at(StoreFact.KindCase.PUT_CHUNK)) {
+        put.chunks.add(in.next().getPutChunk());
+      }
+      byLease.put(put.lease, put);
+    }
+  }
+
+  private static boolean resumes(BeginPut request, Identity user, Put earlier) {
+    return request.getResume()
+        && !earlier.beaten
+        && earlier.owner.equals(user.name())
+        && earlier.path().equals(request.getPath())
+        && earlier.request.getFingerprint().equals(request.getFingerprint());
+  }
+
+  private void checkVacant(BeginPut request, Identity user) {
+    if (request.getCode()) {
+      code.checkVacant(request.getPath(), user);
+    } else {
+      names.checkVacant(request.getPath(), user);
+    }
+  }
+
+  private void checkNew(Put put, PutChunk arrived, LongSet ids) {
+    long id = Put.id(arrived);
+    Chunk chunk = arrived.getChunk();
+    if (ObjectIds.lease(id) != put.lease || table.contains(id) || !ids.add(id)) {
+      throw new Refused(INVALID, "object " + ObjectIds.name(id) + " isn't a new one of this put");
+    }
+    if (arrived.getFile() < 0
+        || chunk.getOffset() < 0
+        || chunk.getLength() < 0
+        || chunk.getObject().getSize() < 0) {
+      throw new Refused(INVALID, "object " + ObjectIds.name(id) + " has a negative place or size");
+    }
+  }
+
+  private Put owned(int lease, Identity user) {
+    Put put = byLease.get(lease);
+    if (put == null) {
+      throw new Refused(NOT_FOUND, "this put was resumed elsewhere, was aborted, or has expired");
+    }
+    if (!put.owner.equals(user.name()) && user.role() != Identity.Role.ADMIN) {
+      throw new Refused(FORBIDDEN, "the put of " + put.path() + " belongs to " + put.owner);
+    }
+    return put;
+  }
+
+  private Put live(int lease, Identity user) {
+    Put put = owned(lease, user);
+    if (put.beaten) {
+      throw new Refused(EXISTS, put.path() + " was created by another put in the meantime");
+    }
+    if (!leases.isOpen(lease)) {
+      throw new Refused(NOT_FOUND, "the coordinator was recovered; put again with --resume");
+    }
+    return put;
+  }
+
+  private void drop(Put put, PutChunk chunk) {
+    put.chunks.remove(chunk);
+    holdings.release(Put.id(chunk));
+  }
+
+  private void empty(Put put) {
+    leases.close(put.lease);
+    put.chunks.forEach(chunk -> holdings.release(Put.id(chunk)));
+    put.chunks.clear();
+  }
+
+  private void forget(Put put) {
+    empty(put);
+    byLease.remove(put.lease);
+  }
+}

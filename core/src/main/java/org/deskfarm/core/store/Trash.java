@@ -1,0 +1,93 @@
+package org.deskfarm.core.store;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.format.wire.Listing;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TrashFact;
+
+/** What was removed or replaced, until it is restored or its time is up. */
+final class Trash {
+  static final long KEPT_MILLIS = Duration.ofHours(72).toMillis();
+
+  /** So that a job that replaces its output every few minutes doesn't fill the disks. */
+  static final int REPLACED_VERSIONS = 2;
+
+  record Item(String path, Node node, long expires, boolean replaced) {}
+
+  private final StoreClock clock;
+  private final Holdings holdings;
+
+  /** Oldest first. */
+  private final Set<Item> items = new LinkedHashSet<>();
+
+  Trash(StoreClock clock, Holdings holdings) {
+    this.clock = clock;
+    this.holdings = holdings;
+  }
+
+  void add(String path, Node node, boolean replaced) {
+    items.add(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
+    if (replaced) {
+      var versions =
+          items.stream().filter(item -> item.replaced && item.path.equals(path)).toList();
+      if (versions.size() > REPLACED_VERSIONS) {
+        purge(versions.getFirst());
+      }
+    }
+  }
+
+  /** What was removed from this path or below it, oldest first. */
+  List<Item> within(String path) {
+    return items.stream().filter(item -> Paths.within(item.path, path)).toList();
+  }
+
+  /** Takes an item out with its holds. */
+  void take(Item item) {
+    items.remove(item);
+  }
+
+  void purge(Item item) {
+    items.remove(item);
+    destroy(item.node);
+  }
+
+  void destroy(Node node) {
+    node.forEachFile(Paths.ROOT, (_, file) -> holdings.release(file));
+  }
+
+  void expire() {
+    items.stream().takeWhile(item -> item.expires <= clock.elapsed).toList().forEach(this::purge);
+  }
+
+  Listing list(String path) {
+    var listing = Listing.newBuilder();
+    within(path).stream()
+        .sorted(Comparator.comparing(Item::path))
+        .map(
+            item ->
+                item.node
+                    .toEntry(item.path)
+                    .setExpiresMillis(clock.date + item.expires - clock.elapsed))
+        .forEach(listing::addEntries);
+    return listing.build();
+  }
+
+  void save(Snapshot.Writer out) {
+    for (Item item : items) {
+      var fact = TrashFact.newBuilder().setPath(item.path).setExpires(item.expires);
+      out.add(StoreFact.newBuilder().setTrash(fact.setReplaced(item.replaced)));
+      item.node.save("", out);
+    }
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.TRASH)) {
+      TrashFact fact = in.next().getTrash();
+      items.add(new Item(fact.getPath(), Node.load(in), fact.getExpires(), fact.getReplaced()));
+    }
+  }
+}
