@@ -1,6 +1,9 @@
 package org.deskfarm.engine.job;
 
 import java.util.List;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** Words an exception from a job's code for the job's author. */
 final class Thrown {
@@ -13,7 +16,32 @@ final class Thrown {
           "org.deskfarm.engine.",
           "org.deskfarm.format.");
 
+  interface JobCode {
+    void run() throws Exception;
+  }
+
   private Thrown() {}
+
+  /** Runs one of a job's methods that has no record at hand. */
+  static void guard(String method, JobCode code) {
+    try {
+      code.run();
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      throw failure("The job", method, e);
+    }
+  }
+
+  /** What ends the task when a job's method throws. {@code place} names the record at hand. */
+  static TaskException failure(String place, String method, Throwable thrown) {
+    return switch (thrown) {
+      case TaskException engineFailure -> engineFailure;
+      case BadRecordException bad ->
+          new TaskException(Blame.INPUT, place + ": " + bad.getMessage(), bad);
+      default ->
+          new TaskException(
+              Blame.PROGRAM, place + ": " + method + " threw " + describe(thrown), thrown);
+    };
+  }
 
   /** The exception, the innermost line of the job's own code that it passed, and its cause. */
   static String describe(Throwable thrown) {

@@ -2,6 +2,7 @@ package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public final class RecordSink {
   /** Folds records with equal keys together as they arrive. */
   public interface Fold {
     /** Changes the values of row {@code total} to take in those of row {@code next}. */
-    void fold(Rows rows, int total, int next);
+    void fold(int total, int next);
   }
 
   /** The row after the last is the record that is being set. */
@@ -41,12 +42,12 @@ public final class RecordSink {
 
   /** {@code whenFull} must {@link #drain} the sink. */
   RecordSink(
-      Layout layout, int partitions, long memoryBytes, @Nullable Fold fold, Runnable whenFull) {
+      Layout layout, int partitions, long memoryBytes, @Nullable Function<Rows, Fold> foldOver, Runnable whenFull) {
     this.layout = layout;
     this.partitions = partitions;
-    this.fold = fold;
     this.whenFull = whenFull;
     rows = new Rows(layout);
+    fold = foldOver == null ? null : foldOver.apply(rows);
     keys = new KeyTable(rows);
     limitBytes = Math.min(memoryBytes / GROWTH_FACTOR, MAX_BUFFER_BYTES);
     int bookkeeping =
@@ -129,7 +130,7 @@ public final class RecordSink {
       return false;
     }
     int textBeforeFold = rows.textSize;
-    fold.fold(rows, total, row);
+    fold.fold(total, row);
     if (rows.textSize == textBeforeFold) {
       rows.textSize = textBeforeRecord;
     }

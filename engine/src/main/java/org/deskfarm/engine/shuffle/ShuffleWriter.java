@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
@@ -45,7 +46,7 @@ public final class ShuffleWriter implements AutoCloseable {
       Layout layout,
       Workload workload,
       TaskContext context,
-      RecordSink.@Nullable Fold fold,
+      @Nullable Function<Rows, RecordSink.Fold> fold,
       @Nullable SortedCombiner combiner) {
     this.layout = layout;
     this.context = context;
@@ -66,7 +67,7 @@ public final class ShuffleWriter implements AutoCloseable {
   }
 
   public static ShuffleWriter folding(
-      Layout layout, Workload workload, TaskContext context, RecordSink.Fold fold) {
+      Layout layout, Workload workload, TaskContext context, Function<Rows, RecordSink.Fold> fold) {
     return new ShuffleWriter(layout, workload, context, fold, null);
   }
 

@@ -1,0 +1,116 @@
+package org.deskfarm.engine.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.StringJoiner;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.DateField;
+import org.deskfarm.api.DoubleField;
+import org.deskfarm.api.Group;
+import org.deskfarm.api.LongField;
+import org.deskfarm.api.Schema;
+import org.deskfarm.api.Text;
+import org.deskfarm.api.TextField;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.shuffle.RecordCursor;
+import org.deskfarm.engine.shuffle.Rows;
+
+/** Cuts sorted records into groups. */
+final class CursorGroup extends Group {
+  private enum Place {
+    /** The cursor is on the group's first record, which the job has not asked for yet. */
+    BEFORE_FIRST,
+    ON_RECORD,
+    /** The cursor is on the next group's first record. */
+    AFTER_LAST,
+    AFTER_ALL
+  }
+
+  private final Schema schema;
+  private final RecordCursor cursor;
+  private final TaskContext context;
+  private final int keyFields;
+  private final Rows key;
+  private final TextViews texts;
+  private Place place;
+
+  CursorGroup(LoadedJob job, RecordCursor cursor, TaskContext context) {
+    this.cursor = cursor;
+    this.context = context;
+    schema = job.schema;
+    keyFields = schema.groupFields();
+    key = new Rows(job.layout());
+    texts = new TextViews(schema.size());
+    place = cursor.next() ? Place.AFTER_LAST : Place.AFTER_ALL;
+  }
+
+  /** Moves to the next group, past whatever the job left unread of this one. */
+  boolean nextGroup() {
+    while (place == Place.BEFORE_FIRST || place == Place.ON_RECORD) {
+      next();
+    }
+    if (place == Place.AFTER_ALL) {
+      return false;
+    }
+    cursor.copyKey(key, keyFields);
+    place = Place.BEFORE_FIRST;
+    return true;
+  }
+
+  @Override
+  public boolean next() {
+    if (place == Place.ON_RECORD) {
+      if (!cursor.next()) {
+        place = Place.AFTER_ALL;
+      } else if (!cursor.hasKey(key, keyFields)) {
+        place = Place.AFTER_LAST;
+      }
+    } else if (place == Place.BEFORE_FIRST) {
+      place = Place.ON_RECORD;
+    }
+    context.alive();
+    return place == Place.ON_RECORD;
+  }
+
+  @Override
+  protected long number(int field) {
+    if (place == Place.ON_RECORD) {
+      return cursor.number(field);
+    }
+    requireKey(field);
+    return key.cell(0, field);
+  }
+
+  @Override
+  protected Text text(int field) {
+    if (place == Place.ON_RECORD && field >= keyFields) {
+      return texts.of(field, cursor.bytes(), cursor.offset(field), cursor.length(field));
+    }
+    requireKey(field);
+    return texts.of(key, 0, field);
+  }
+
+  /** The key, for a message. */
+  String describeKey() {
+    place = Place.AFTER_ALL;
+    StringJoiner parts = new StringJoiner(", ", "(", ")");
+    for (int index = 0; index < keyFields; index++) {
+      parts.add(
+          switch (schema.field(index)) {
+            case LongField field -> Long.toString(get(field));
+            case DoubleField field -> Double.toString(get(field));
+            case DateField field -> get(field).toString();
+            case TextField field ->
+                BadRecordException.quote(new String(get(field).toByteArray(), UTF_8));
+          });
+    }
+    return parts.toString();
+  }
+
+  private void requireKey(int field) {
+    if (field >= keyFields) {
+      throw new IllegalStateException(
+          "Only the key can be read outside the loop 'while (group.next())'.");
+    }
+  }
+}

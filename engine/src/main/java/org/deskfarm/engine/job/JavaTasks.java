@@ -1,0 +1,44 @@
+package org.deskfarm.engine.job;
+
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+
+/** Runs the tasks of jobs that are written on the Java API. Any number may run at once. */
+public final class JavaTasks {
+  private JavaTasks() {}
+
+  /**
+   * Runs one task on this thread, with the job's class from {@code loader}.
+   *
+   * @throws TaskException if it fails; what the job's code threw is the cause
+   */
+  public static TaskOutput run(Workload workload, ClassLoader loader, TaskContext context) {
+    LoadedJob job = load(workload, loader, context);
+    TaskOutput.Builder output =
+        workload.getTask().hasMap()
+            ? new MapRun(job, workload, context).run()
+            : ReduceRun.run(job, workload, context);
+    job.reportCounters();
+    return output.putAllCounters(context.counters()).build();
+  }
+
+  private static LoadedJob load(Workload workload, ClassLoader loader, TaskContext context) {
+    Program program = workload.getTask().getProgram();
+    String name = program.getJava().getClassName();
+    LoadedJob job;
+    try {
+      job = LoadedJob.load(loader, name, program.getParametersMap(), context);
+    } catch (InvalidJobException e) {
+      throw new TaskException(Blame.PROGRAM, String.valueOf(e.getMessage()), e);
+    }
+    if (workload.getTask().getReducers() > 0 && !job.shape().hasReducer()) {
+      throw new TaskException(
+          Blame.INPUT, name + " declares no fields for reducers. Run it with --reducers 0.");
+    }
+    return job;
+  }
+}

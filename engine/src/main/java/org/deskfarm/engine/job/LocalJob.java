@@ -1,0 +1,168 @@
+package org.deskfarm.engine.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.api.Job;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.JavaProgram;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+
+/**
+ * Runs a job on the calling thread with no cluster, for unit tests. It is the real engine, so the
+ * job is read, sorted and combined as it will be at night. Input and output are held in memory.
+ *
+ * <pre>{@code
+ * var result = LocalJob.of(WordCount.class).input("a.txt", "to be or not to be").run();
+ * assertThat(result.lines()).containsExactly("be\t2", "not\t1", "or\t1", "to\t2");
+ * }</pre>
+ */
+public final class LocalJob {
+  /** The job's output: one string for each part file. */
+  public record Result(List<String> parts, Map<String, Long> counters) {
+    /** The lines of all the parts, in order. */
+    public List<String> lines() {
+      return parts.stream().flatMap(String::lines).toList();
+    }
+  }
+
+  private final Class<? extends Job> type;
+  private final Map<String, byte[]> inputs = new LinkedHashMap<>();
+  private final Map<String, String> parameters = new TreeMap<>();
+  private int reducers = 1;
+  private int generators = 1;
+  private int chunkSize = ChunkCutter.DEFAULT_CHUNK_SIZE;
+  private long memoryBytes = 64 << 20;
+
+  private LocalJob(Class<? extends Job> type) {
+    this.type = type;
+  }
+
+  public static LocalJob of(Class<? extends Job> type) {
+    return new LocalJob(type);
+  }
+
+  public LocalJob input(String path, String content) {
+    inputs.put(path, content.getBytes(UTF_8));
+    return this;
+  }
+
+  public LocalJob input(Path file) throws IOException {
+    inputs.put(file.toString(), Files.readAllBytes(file));
+    return this;
+  }
+
+  public LocalJob parameter(String name, String value) {
+    parameters.put(name, value);
+    return this;
+  }
+
+  /** One by default, or none if the job declares no fields. */
+  public LocalJob reducers(int count) {
+    reducers = count;
+    return this;
+  }
+
+  /** How many tasks a job with no input has. One by default. */
+  public LocalJob generators(int count) {
+    generators = count;
+    return this;
+  }
+
+  /** Each chunk gets a map of its own, so small chunks test a job across many maps. */
+  public LocalJob chunkSize(int bytes) {
+    chunkSize = bytes;
+    return this;
+  }
+
+  /** What each task may spend on sorting before it spills. */
+  public LocalJob memory(long bytes) {
+    memoryBytes = bytes;
+    return this;
+  }
+
+  /**
+   * Runs the job.
+   *
+   * @throws TaskException if a task fails, with the message that a cluster would give
+   */
+  public Result run() throws IOException, InvalidJobException {
+    JobShape shape =
+        LoadedJob.load(type.getClassLoader(), type.getName(), parameters, new TaskContext(0))
+            .shape();
+    Path folder = Files.createTempDirectory("deskfarm-job");
+    try {
+      return run(new LocalWorkloads(folder), shape);
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private Result run(LocalWorkloads workloads, JobShape shape) throws IOException {
+    Program program =
+        Program.newBuilder()
+            .setJava(JavaProgram.newBuilder().setClassName(type.getName()))
+            .putAllParameters(parameters)
+            .setRecords(shape.records())
+            .build();
+    int partitions = shape.hasReducer() ? reducers : 0;
+    Map<String, Long> counters = new TreeMap<>();
+    List<TaskOutput> outputs = runAll(maps(workloads, shape, program, partitions), counters);
+    if (partitions > 0) {
+      List<MapOutput> shuffled = outputs.stream().map(TaskOutput::getMap).toList();
+      List<Workload> reduces = new ArrayList<>();
+      for (int partition = 0; partition < partitions; partition++) {
+        reduces.add(workloads.reduce(program, partitions, partition, shuffled));
+      }
+      outputs = runAll(reduces, counters);
+    }
+    List<String> parts = new ArrayList<>();
+    for (TaskOutput output : outputs) {
+      ByteArrayOutputStream part = new ByteArrayOutputStream();
+      workloads.copyOutput(output, part);
+      parts.add(part.toString(UTF_8));
+    }
+    return new Result(parts, counters);
+  }
+
+  private List<Workload> maps(
+      LocalWorkloads workloads, JobShape shape, Program program, int partitions)
+      throws IOException {
+    if (shape.takesInput()) {
+      for (Map.Entry<String, byte[]> input : inputs.entrySet()) {
+        workloads.put(input.getKey(), new ByteArrayInputStream(input.getValue()), chunkSize);
+      }
+      return workloads.maps(program, partitions);
+    }
+    List<Workload> maps = new ArrayList<>();
+    for (int index = 0; index < generators; index++) {
+      maps.add(workloads.generator(program, partitions, index, generators));
+    }
+    return maps;
+  }
+
+  private List<TaskOutput> runAll(List<Workload> tasks, Map<String, Long> counters) {
+    List<TaskOutput> outputs = new ArrayList<>();
+    for (Workload task : tasks) {
+      TaskOutput output = JavaTasks.run(task, type.getClassLoader(), new TaskContext(memoryBytes));
+      output.getCountersMap().forEach((name, amount) -> counters.merge(name, amount, Long::sum));
+      outputs.add(output);
+    }
+    return outputs;
+  }
+}

@@ -1,0 +1,160 @@
+package org.deskfarm.engine.job;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.object.ObjectIndex;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.ReduceTask;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+
+/**
+ * Stands in for a cluster: it stores files as objects in one folder, and makes the workloads that
+ * peers would make. The caller runs them, and deletes the folder.
+ */
+public final class LocalWorkloads {
+  private final Path folder;
+  private final byte[] key = new byte[32];
+  private final List<NamedFile> files = new ArrayList<>();
+  private long nextObject = ObjectIds.first(1);
+  private long nextAttempt = ObjectIds.first(2);
+
+  public LocalWorkloads(Path folder) {
+    this.folder = folder;
+    new SecureRandom().nextBytes(key);
+  }
+
+  /** Adds an input file. */
+  public void put(String path, InputStream content, int chunkSize) throws IOException {
+    Manifest.Builder manifest = Manifest.newBuilder();
+    ChunkCutter cutter = new ChunkCutter(chunkSize, cut -> manifest.addChunks(store(cut)));
+    cutter.readFrom(content);
+    cutter.close();
+    manifest.setSize(cutter.size()).setIndivisible(cutter.indivisible());
+    files.add(NamedFile.newBuilder().setPath(path).setManifest(manifest).build());
+  }
+
+  /** A map for each chunk in which a record starts. */
+  public List<Workload> maps(Program program, int reducers) throws IOException {
+    List<Workload> maps = new ArrayList<>();
+    for (NamedFile file : files) {
+      for (int index = 0; index < file.getManifest().getChunksCount(); index++) {
+        List<Chunk> chunks = Splits.chunksOf(file.getManifest(), index, program.getRecords());
+        if (!chunks.isEmpty()) {
+          maps.add(map(program, reducers, maps.size(), file, chunks));
+        }
+      }
+    }
+    return maps;
+  }
+
+  /** One of the maps of a job that has no input. */
+  public Workload generator(Program program, int reducers, int index, int generators)
+      throws IOException {
+    MapTask.Builder map = MapTask.newBuilder().setIndex(index).setGenerators(generators);
+    return workload(task(program, reducers).setMap(map)).build();
+  }
+
+  /** The reduce of one partition of these maps' outputs. */
+  public Workload reduce(Program program, int reducers, int partition, List<MapOutput> maps)
+      throws IOException {
+    Workload.Builder workload =
+        workload(
+            task(program, reducers).setReduce(ReduceTask.newBuilder().setPartition(partition)));
+    for (MapOutput map : maps) {
+      long id = map.getObject().getId();
+      Extent extent = ObjectIndex.extent(id, outputFile(id), partition, 1);
+      workload.addExtents(extent.toBuilder().setDigest(map.getDigest()));
+    }
+    return workload.build();
+  }
+
+  /** Copies a task's part of the job's output. */
+  public void copyOutput(TaskOutput output, OutputStream to) throws IOException {
+    try (ExtentFiles open = new ExtentFiles()) {
+      for (Chunk chunk : output.getChunksList()) {
+        long id = chunk.getObject().getId();
+        Extent extent = ObjectIndex.extent(id, outputFile(id), Cut.BODY_SECTION, 1);
+        open.open(extent, key, Cut.BODY_SECTION).asStream().transferTo(to);
+      }
+    }
+  }
+
+  private Chunk store(Cut cut) throws IOException {
+    long id = nextObject++;
+    try (FileChannel file = FileChannel.open(inputFile(id), CREATE_NEW, WRITE)) {
+      return cut.seal(id, key, file);
+    } finally {
+      cut.release();
+    }
+  }
+
+  private Workload map(Program program, int reducers, int index, NamedFile file, List<Chunk> chunks)
+      throws IOException {
+    Split.Builder split =
+        Split.newBuilder()
+            .setPath(file.getPath())
+            .setKey(ByteString.copyFrom(key))
+            .addAllChunks(chunks)
+            .setWholeFile(file.getManifest().getIndivisible())
+            .setSlices(1);
+    Workload.Builder workload =
+        workload(
+            task(program, reducers).setMap(MapTask.newBuilder().setIndex(index).addSplits(split)));
+    for (Chunk chunk : chunks) {
+      long id = chunk.getObject().getId();
+      workload.addExtents(ObjectIndex.extent(id, inputFile(id), Cut.HEAD_SECTION, 2));
+    }
+    return workload.build();
+  }
+
+  private Task.Builder task(Program program, int reducers) {
+    nextAttempt += ObjectIds.PER_ATTEMPT;
+    return Task.newBuilder()
+        .setAttempt(nextAttempt)
+        .setProgram(program)
+        .setKey(ByteString.copyFrom(key))
+        .setReducers(reducers);
+  }
+
+  private Workload.Builder workload(Task.Builder task) throws IOException {
+    Path scratch = Files.createDirectory(scratch(task.getAttempt()));
+    return Workload.newBuilder().setTask(task).setScratch(scratch.toString());
+  }
+
+  private Path scratch(long attempt) {
+    return folder.resolve("attempt-" + ObjectIds.name(attempt));
+  }
+
+  private Path inputFile(long id) {
+    return folder.resolve(ObjectIds.name(id));
+  }
+
+  private Path outputFile(long id) {
+    return scratch(id - id % ObjectIds.PER_ATTEMPT).resolve(ObjectIds.name(id));
+  }
+}

@@ -1,0 +1,129 @@
+package org.deskfarm.engine.job;
+
+import java.io.IOException;
+import java.util.List;
+import org.deskfarm.api.Combiner;
+import org.deskfarm.api.CsvJob;
+import org.deskfarm.api.Emitter;
+import org.deskfarm.api.GeneratorJob;
+import org.deskfarm.api.LineJob;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.LineReader;
+import org.deskfarm.engine.input.RecordReader;
+import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.shuffle.ShuffleWriter;
+import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.Workload;
+
+/** Feeds a map's input to a job, and sends what it emits to the shuffle or to the job's output. */
+final class MapRun {
+  private static final int RECORDS_PER_REPORT = 256;
+
+  private final LoadedJob loaded;
+  private final Workload workload;
+  private final TaskContext context;
+  private final TextOptions options;
+  private long inputRecords;
+  private int sourceCount;
+  private int sourcesDone;
+
+  MapRun(LoadedJob loaded, Workload workload, TaskContext context) {
+    this.loaded = loaded;
+    this.workload = workload;
+    this.context = context;
+    options = workload.getTask().getProgram().getText();
+  }
+
+  TaskOutput.Builder run() {
+    TaskOutput.Builder result = workload.getTask().getReducers() == 0 ? toOutput() : toShuffle();
+    return result.setInputRecords(inputRecords);
+  }
+
+  private TaskOutput.Builder toOutput() {
+    PartOutput out = new PartOutput(workload, context);
+    mapAll(new LineEmitter(loaded.schema, out, context));
+    return out.finish();
+  }
+
+  private TaskOutput.Builder toShuffle() {
+    try (ShuffleWriter shuffle =
+        loaded.job instanceof Combiner combiner
+            ? ShuffleWriter.folding(
+                loaded.layout(),
+                workload,
+                context,
+                rows -> new CombinerFold(combiner, loaded.schema, rows))
+            : ShuffleWriter.plain(loaded.layout(), workload, context)) {
+      mapAll(new ShuffleEmitter(loaded.schema, shuffle.sink(), context));
+      return TaskOutput.newBuilder()
+          .setOutputRecords(shuffle.sink().records())
+          .setMap(shuffle.finish());
+    }
+  }
+
+  private void mapAll(Emitter out) {
+    MapTask task = workload.getTask().getMap();
+    switch (loaded.job) {
+      case LineJob job -> forEachSource(source -> mapLines(job, source, out));
+      case CsvJob job -> forEachSource(source -> mapRows(job, source, out));
+      case GeneratorJob job ->
+          Thrown.guard("generate", () -> job.generate(task.getIndex(), task.getGenerators(), out));
+    }
+    Thrown.guard("finishMap", () -> loaded.job.finishMap(out));
+  }
+
+  private interface SourceMapper {
+    void map(Source source) throws IOException;
+  }
+
+  private void forEachSource(SourceMapper mapper) {
+    List<Source> sources = Source.ofSplits(workload);
+    sourceCount = sources.size();
+    for (Source source : sources) {
+      try {
+        mapper.map(source);
+      } catch (IOException e) {
+        throw TaskException.of(e);
+      }
+      sourcesDone++;
+    }
+  }
+
+  private void count(RecordReader reader) {
+    if (++inputRecords % RECORDS_PER_REPORT == 1) {
+      context.progress((sourcesDone + reader.progress()) / sourceCount);
+    } else {
+      context.alive();
+    }
+  }
+
+  private void mapLines(LineJob job, Source source, Emitter out) throws IOException {
+    try (LineReader line = new LineReader(source, options)) {
+      while (line.next()) {
+        count(line);
+        try {
+          job.map(line, out);
+        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+          throw Thrown.failure(line.location(), "map", e);
+        }
+      }
+    }
+  }
+
+  private void mapRows(CsvJob job, Source source, Emitter out) throws IOException {
+    try (RowReader row = new RowReader(source, options)) {
+      while (row.next()) {
+        count(row);
+        try {
+          job.map(row, out);
+        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+          throw Thrown.failure(row.location(), "map", e);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.deskfarm.engine.job;
+
+import java.io.IOException;
+import org.deskfarm.api.Output;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.output.PartWriter;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
+
+/** A task's part of the job's output. */
+final class PartOutput extends Output {
+  private final PartWriter part;
+  private final TaskContext context;
+
+  /** The job's code lies between a failure and the task's end, and might swallow it. */
+  private @Nullable RuntimeException failure;
+
+  PartOutput(Workload workload, TaskContext context) {
+    part = new PartWriter(workload);
+    this.context = context;
+  }
+
+  @Override
+  protected void deliver(byte[] bytes, int offset, int length) {
+    try {
+      if (failure == null) {
+        part.write(bytes, offset, length);
+        context.alive();
+        return;
+      }
+    } catch (IOException e) {
+      failure = TaskException.of(e);
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+    throw failure;
+  }
+
+  TaskOutput.Builder finish() {
+    flush();
+    try {
+      return TaskOutput.newBuilder().addAllChunks(part.finish()).setOutputRecords(lines());
+    } catch (IOException e) {
+      throw TaskException.of(e);
+    }
+  }
+}

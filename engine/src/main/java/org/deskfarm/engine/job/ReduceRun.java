@@ -1,0 +1,29 @@
+package org.deskfarm.engine.job;
+
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.shuffle.ShuffleReader;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+
+/** Feeds a partition to a job, group by group. */
+final class ReduceRun {
+  private ReduceRun() {}
+
+  static TaskOutput.Builder run(LoadedJob loaded, Workload workload, TaskContext context) {
+    PartOutput out = new PartOutput(workload, context);
+    try (ShuffleReader shuffle = new ShuffleReader(loaded.layout(), workload, context)) {
+      CursorGroup group = new CursorGroup(loaded, shuffle.open(), context);
+      while (group.nextGroup()) {
+        try {
+          loaded.job.reduce(group, out);
+        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+          throw Thrown.failure("Key " + group.describeKey(), "reduce", e);
+        }
+      }
+      Thrown.guard("finishReduce", () -> loaded.job.finishReduce(out));
+      return out.finish()
+          .setInputRecords(shuffle.records())
+          .setPiecesDigest(shuffle.piecesDigest());
+    }
+  }
+}

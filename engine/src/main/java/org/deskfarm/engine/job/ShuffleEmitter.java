@@ -1,0 +1,58 @@
+package org.deskfarm.engine.job;
+
+import java.util.stream.IntStream;
+import org.deskfarm.api.Emitter;
+import org.deskfarm.api.Output;
+import org.deskfarm.api.Schema;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.shuffle.RecordSink;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+
+/** Sends a map's records to the reducers. */
+final class ShuffleEmitter extends Emitter {
+  private final Schema schema;
+  private final RecordSink sink;
+  private final TaskContext context;
+
+  /** Descending fields, whose zero is not stored as zero. */
+  private final int[] presetFields;
+
+  ShuffleEmitter(Schema schema, RecordSink sink, TaskContext context) {
+    this.schema = schema;
+    this.sink = sink;
+    this.context = context;
+    presetFields = IntStream.range(0, schema.size()).filter(i -> schema.unset(i) != 0).toArray();
+    preset();
+  }
+
+  @Override
+  protected void setNumber(int field, long value) {
+    sink.setNumber(field, value);
+  }
+
+  @Override
+  protected void setText(int field, Text value) {
+    sink.setText(field, value.bytes(), value.offset(), value.length());
+  }
+
+  @Override
+  public void emit() {
+    sink.emit();
+    preset();
+    context.alive();
+  }
+
+  @Override
+  public Output output() {
+    throw new TaskException(
+        Blame.INPUT, "A map can write the job's output only if it is run with --reducers 0.");
+  }
+
+  private void preset() {
+    for (int field : presetFields) {
+      sink.setNumber(field, schema.unset(field));
+    }
+  }
+}

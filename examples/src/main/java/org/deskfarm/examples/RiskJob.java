@@ -1,0 +1,138 @@
+package org.deskfarm.examples;
+
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.CsvJob;
+import org.deskfarm.api.DateField;
+import org.deskfarm.api.Emitter;
+import org.deskfarm.api.Group;
+import org.deskfarm.api.IndependentKeys;
+import org.deskfarm.api.LongField;
+import org.deskfarm.api.Output;
+import org.deskfarm.api.Row;
+import org.deskfarm.api.Text;
+
+/**
+ * The nightly risk job. From claim transactions, it writes one line for each policy and loss year:
+ *
+ * <pre>
+ * policy_id,loss_year,claims,transactions,paid_cents,reserve_cents,largest_incurred_cents,ceded_cents,txn_id_sum
+ * </pre>
+ *
+ * <p>A claim's reserve is that of its latest transaction, by date and then by id. Its incurred
+ * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
+ */
+public final class RiskJob extends CsvJob implements IndependentKeys {
+  private static final long RETENTION_CENTS = 5_000_000;
+  private static final long LAYER_CENTS = 95_000_000;
+  private static final int POLICY_DIGITS = 10;
+
+  private static final Column TXN_ID = Column.named("txn_id");
+  private static final Column POLICY_ID = Column.named("policy_id");
+  private static final Column CLAIM_ID = Column.named("claim_id");
+  private static final Column LOSS_DATE = Column.named("loss_date");
+  private static final Column TXN_DATE = Column.named("txn_date");
+  private static final Column PAID_CENTS = Column.named("paid_cents");
+  private static final Column RESERVE_CENTS = Column.named("reserve_cents");
+
+  private final LongField policy = groupBy().longField();
+  private final LongField lossYear = groupBy().longField();
+  private final LongField claim = sortBy().longField();
+  private final DateField date = value().dateField();
+  private final LongField transaction = value().longField();
+  private final LongField paid = value().longField();
+  private final LongField reserve = value().longField();
+
+  private final ExactSum claimIncurred = new ExactSum("a claim's incurred amount");
+  private final ExactSum totalPaid = new ExactSum("the sum of paid_cents");
+  private final ExactSum totalReserve = new ExactSum("the sum of reserve_cents");
+
+  @Override
+  public void map(Row row, Emitter out) {
+    out.set(policy, policyNumber(row.getText(POLICY_ID)))
+        .set(lossYear, row.getYear(LOSS_DATE))
+        .set(claim, positive(row, CLAIM_ID))
+        .setEpochDay(date, row.getEpochDay(TXN_DATE))
+        .set(transaction, positive(row, TXN_ID))
+        .set(paid, row.getLong(PAID_CENTS))
+        .set(reserve, row.getLong(RESERVE_CENTS))
+        .emit();
+  }
+
+  @Override
+  public void reduce(Group group, Output out) {
+    long claims = 0;
+    long transactions = 0;
+    long transactionIdSum = 0;
+    long largestIncurred = Long.MIN_VALUE;
+    long ceded = 0;
+    totalPaid.reset();
+    totalReserve.reset();
+
+    // A claim's transactions are next to each other, in no particular order.
+    boolean more = group.next();
+    while (more) {
+      long claimId = group.get(claim);
+      long latestDay = Long.MIN_VALUE;
+      long latestId = 0;
+      long latestReserve = 0;
+      claimIncurred.reset();
+      do {
+        long day = group.epochDay(date);
+        long id = group.get(transaction);
+        if (day > latestDay || (day == latestDay && id > latestId)) {
+          latestDay = day;
+          latestId = id;
+          latestReserve = group.get(reserve);
+        }
+        claimIncurred.add(group.get(paid));
+        totalPaid.add(group.get(paid));
+        transactions++;
+        transactionIdSum += id;
+        more = group.next();
+      } while (more && group.get(claim) == claimId);
+
+      claimIncurred.add(latestReserve);
+      totalReserve.add(latestReserve);
+      long incurred = claimIncurred.value();
+      largestIncurred = Math.max(largestIncurred, incurred);
+      ceded += Math.min(Math.max(incurred, RETENTION_CENTS) - RETENTION_CENTS, LAYER_CENTS);
+      claims++;
+    }
+
+    out.append('P').appendPadded(group.get(policy), POLICY_DIGITS).comma();
+    out.append(group.get(lossYear)).comma().append(claims).comma().append(transactions).comma();
+    out.append(totalPaid.value()).comma().append(totalReserve.value()).comma();
+    out.append(largestIncurred).comma().append(ceded).comma();
+    out.appendUnsigned(transactionIdSum).endLine();
+  }
+
+  /** A number shuffles in a third of the bytes that the id's text would take. */
+  private static long policyNumber(Text id) {
+    if (id.length() != 1 + POLICY_DIGITS || id.byteAt(0) != 'P') {
+      throw badPolicy(id);
+    }
+    long number = 0;
+    for (int i = 1; i <= POLICY_DIGITS; i++) {
+      int digit = id.byteAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        throw badPolicy(id);
+      }
+      number = 10 * number + digit;
+    }
+    return number;
+  }
+
+  private static BadRecordException badPolicy(Text id) {
+    return new BadRecordException(
+        "policy_id must be P and 10 digits, not " + BadRecordException.quote(id.toString()));
+  }
+
+  private static long positive(Row row, Column column) {
+    long value = row.getLong(column);
+    if (value <= 0) {
+      throw new BadRecordException(column + " must be positive, not " + value);
+    }
+    return value;
+  }
+}
