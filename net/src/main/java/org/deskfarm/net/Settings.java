@@ -45,6 +45,10 @@ public final class Settings {
     return settings;
   }
 
+  public boolean has(String key) {
+    return values.containsKey(key);
+  }
+
   public String string(String key) throws IOException {
     String value = values.getProperty(key);
     if (value == null) {

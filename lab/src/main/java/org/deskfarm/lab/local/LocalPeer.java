@@ -1,0 +1,95 @@
+package org.deskfarm.lab.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.lab.local.ProcessGroup.Signal;
+
+/** One peer of a local cluster, and what an office can do to it and its tasks. */
+public final class LocalPeer {
+  private static final int LOG_TAIL_BYTES = 1_500;
+
+  private final Layout layout;
+  private final int number;
+  private final ProcessGroup processes;
+
+  LocalPeer(Layout layout, int number) {
+    this.layout = layout;
+    this.number = number;
+    this.processes = new ProcessGroup(layout, number);
+  }
+
+  /** Whether its process exists, even if frozen or cut off. */
+  public boolean isRunning() {
+    return processes.isRunning();
+  }
+
+  /** Asks it to go, and ends whatever is left after {@code notice}. */
+  public void leave(Duration notice) throws IOException, InterruptedException {
+    processes.signal(Signal.TERM);
+    processes.awaitExit(notice);
+    crash();
+  }
+
+  public void crash() throws IOException, InterruptedException {
+    processes.kill();
+  }
+
+  /** Crashes it and destroys its disk. */
+  public void wipe() throws IOException, InterruptedException {
+    crash();
+    if (Files.exists(layout.disk(number))) {
+      try (Stream<Path> files = Files.walk(layout.disk(number))) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  public void sleep() throws IOException, InterruptedException {
+    processes.signal(Signal.STOP);
+  }
+
+  public void wake() throws IOException, InterruptedException {
+    processes.signal(Signal.CONT);
+  }
+
+  /** It runs on, but nothing reaches or leaves it until it is healed or started again. */
+  public void cut() throws IOException {
+    Files.createDirectories(layout.run(number));
+    Files.write(layout.cutMark(number), new byte[0]);
+  }
+
+  public void heal() throws IOException {
+    Files.deleteIfExists(layout.cutMark(number));
+  }
+
+  boolean awaitExit(Duration patience) throws InterruptedException {
+    return processes.awaitExit(patience);
+  }
+
+  void start(List<String> command) throws IOException {
+    heal();
+    processes.start(command);
+  }
+
+  /** Says why it isn't running, as far as its log tells. */
+  IOException whyStopped() throws IOException {
+    try (var log = new RandomAccessFile(layout.log(number).toFile(), "r")) {
+      byte[] tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
+      log.seek(log.length() - tail.length);
+      log.readFully(tail);
+      return new IOException(
+          "peer %d has stopped. The end of %s:%n%s"
+              .formatted(number, layout.log(number), new String(tail, UTF_8).strip()));
+    }
+  }
+}

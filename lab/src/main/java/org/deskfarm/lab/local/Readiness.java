@@ -1,0 +1,103 @@
+package org.deskfarm.lab.local;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.net.Profile;
+
+/** Waits for a local cluster's peers, and says what is missing if they never come. */
+final class Readiness {
+  private static final Duration ROUND = Duration.ofMillis(50);
+
+  /** A peer that runs but finds no leader in this time is waiting for a quorum. */
+  private static final Duration LEADER_TIME = Duration.ofSeconds(5);
+
+  private final LocalCluster cluster;
+  private final Provisioner provisioner;
+  private final Plan plan;
+  private final long start = System.nanoTime();
+
+  Readiness(LocalCluster cluster, Provisioner provisioner) throws IOException {
+    this.cluster = cluster;
+    this.provisioner = provisioner;
+    this.plan = provisioner.plan();
+  }
+
+  void awaitEveryone() throws IOException, InterruptedException {
+    List<Integer> everyone = IntStream.range(0, plan.peers()).boxed().toList();
+    int seats = plan.peers() < 3 ? 1 : plan.peers() < 5 ? 3 : plan.peers() < 9 ? 5 : 7;
+    boolean founded = plan.founded();
+    try (Probe probe = newProbe()) {
+      while (!plan.addresses().stream().allMatch(probe::isPresent) || probe.seats() < seats) {
+        if (isLate()) {
+          throw new Unreachable(whatIsMissing(probe, seats));
+        }
+        nextRound(probe, everyone);
+        if (!founded && probe.hasLeader()) {
+          provisioner.markFounded();
+          founded = true;
+        }
+      }
+    }
+  }
+
+  void await(int number) throws IOException, InterruptedException {
+    Contact peer = plan.addresses().get(number);
+    try (Probe probe = newProbe()) {
+      while (!probe.hasAnswered(peer)) {
+        if (isLate()) {
+          throw new Unreachable("peer " + number + " does not answer");
+        }
+        nextRound(probe, List.of(number));
+      }
+      Duration limit = elapsed().plus(LEADER_TIME);
+      while (!probe.isPresent(peer) && elapsed().compareTo(limit) < 0) {
+        nextRound(probe, List.of(number));
+      }
+      if (!probe.isPresent(peer)) {
+        cluster.report("Peer " + number + " runs, but has not reached a leader yet");
+      }
+    }
+  }
+
+  private Probe newProbe() throws IOException {
+    return new Probe(Profile.read(cluster.profile()).credentials());
+  }
+
+  private void nextRound(Probe probe, List<Integer> awaited)
+      throws IOException, InterruptedException {
+    for (int number : awaited) {
+      if (!cluster.peer(number).isRunning()) {
+        throw cluster.peer(number).whyStopped();
+      }
+    }
+    probe.ask(awaited.stream().map(plan::contact).toList());
+    Thread.sleep(ROUND);
+  }
+
+  /** Many JVMs starting on few cores take their time. */
+  private boolean isLate() {
+    return elapsed().toSeconds() > 60 + 2L * plan.peers();
+  }
+
+  private Duration elapsed() {
+    return Duration.ofNanos(System.nanoTime() - start);
+  }
+
+  private String whatIsMissing(Probe probe, int seats) {
+    if (!probe.hasLeader()) {
+      return "the peers found no leader; were most of the seats' disks deleted?";
+    }
+    List<String> absent =
+        plan.addresses().stream()
+            .filter(peer -> !probe.isPresent(peer))
+            .map(Contact::getName)
+            .toList();
+    return absent.isEmpty()
+        ? "only " + probe.seats() + " of " + seats + " seats were filled"
+        : "these peers never joined: " + String.join(", ", absent);
+  }
+}

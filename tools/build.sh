@@ -1,0 +1,98 @@
+# shellcheck shell=bash disable=SC2154 # The caller sets root.
+# Sourced by ./deskfarm. Turns the sources into an app: a folder under target/apps with copies of
+# the jars and a start-up cache. An app never changes, so a rebuild can't harm a running cluster.
+
+apps=$root/target/apps
+packaged=$root/cli/target/classpath.txt
+
+# The cache only serves JVMs that agree with it on the first three.
+jvm_options=(
+  -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED
+  --sun-misc-unsafe-memory-access=allow
+  -XX:+UseSerialGC -XX:-UsePerfData -Xlog:disable -Xlog:all=error:stderr
+)
+
+# Folders count too, since deleting a file changes only its folder.
+is_newer_than_sources() {
+  [[ -f $1 && -z $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main \
+    -name __pycache__ -prune -o -newer "$1" -print -quit) ]]
+}
+
+# An app also goes stale when the JDK changes or the checkout moves.
+is_ready() {
+  local app
+  is_newer_than_sources "$apps/current" && read -r app <"$apps/current" &&
+    [[ $apps/$app/jdk -ef $JAVA_HOME && ! $JAVA_HOME/release -nt $apps/current &&
+      $apps/$app/home -ef $root ]]
+}
+
+prepare() (
+  mkdir -p "$apps"
+  # The lock is held through a descriptor, so it goes with the process however that ends.
+  exec 9>"$apps/lock"
+  if command -v flock >/dev/null; then flock 9; else lockf 9; fi
+  is_ready && exit
+  local app
+  app=$(cd "$apps" && mktemp -d "$(pwd -P)/XXXXXX")
+  # Dated before the build, so that a file edited during it causes another.
+  echo "${app##*/}" >"$app/name"
+  package "$app" 9>&-
+  copy_jars "$app"
+  train "$app" 9>&-
+  ln -s "$JAVA_HOME" "$app/jdk"
+  ln -s "$(cd "$root" && pwd -P)" "$app/home"
+  mv "$app/name" "$apps/current"
+  remove_unused_apps "$app"
+)
+
+package() {
+  local examples=("$root"/examples/target/deskfarm-examples-*.jar)
+  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} && $(<"$packaged") == "${1%/target/*}"/* ]]; then
+    return
+  fi
+  if ! command -v mvn >/dev/null; then
+    echo "deskfarm needs Maven 3.8 or later to build itself, and mvn is not on the PATH."
+    exit 1
+  fi
+  echo "Building deskfarm; this happens once after each change..."
+  if ! (cd -P "$root" && mvn -q -B -T 1C -Dquick -Dmaven.test.skip package) >"$apps/build.log" 2>&1; then
+    tail -n 40 "$apps/build.log"
+    echo "The build failed. Its output is in $apps/build.log"
+    exit 1
+  fi
+  touch -r "$1/name" "$packaged"
+}
+
+copy_jars() {
+  local jars jar classpath=
+  IFS=: read -r -a jars <<<"$(<"$packaged")"
+  mkdir "$1/lib"
+  jars=("$root"/cli/target/deskfarm-cli-*.jar "${jars[@]}")
+  cp "${jars[@]}" "$1/lib"
+  for jar in "${jars[@]}"; do
+    classpath+=:$1/lib/${jar##*/}
+  done
+  echo "${classpath#:}" >"$1/classpath"
+  cp "$root"/examples/target/deskfarm-examples-*.jar "$1/examples.jar"
+}
+
+# Without a cache everything still works, but each JVM starts more slowly.
+train() {
+  if ! "$JAVA_HOME/bin/java" "${jvm_options[@]}" "-XX:AOTCacheOutput=$1/cache.aot" \
+    "-Ddeskfarm.examples=$1/examples.jar" -cp "$(<"$1/classpath")" \
+    org.deskfarm.cli.Rehearsal >"$apps/train.log" 2>&1; then
+    rm -f "$1/cache.aot"
+    echo "No start-up cache could be made; see $apps/train.log"
+  fi
+}
+
+# A process names its app in its command line. New apps stay, for commands just starting.
+remove_unused_apps() {
+  local old running
+  running=$(ps -Aww -o args=) || return 0
+  for old in "${1%/*}"/*/; do
+    if [[ $old != "$1/" && $running != *"$old"* && -z $(find "$old" -maxdepth 0 -mmin -2) ]]; then
+      rm -rf "$old"
+    fi
+  done
+}
