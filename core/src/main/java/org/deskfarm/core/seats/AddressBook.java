@@ -1,0 +1,101 @@
+package org.deskfarm.core.seats;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.deskfarm.format.wire.Contact;
+import org.jspecify.annotations.Nullable;
+
+/** The addresses of the peers that a process has most lately heard of. */
+final class AddressBook {
+  static final int CAPACITY = 128;
+
+  private final SequencedMap<String, Contact> contacts = new LinkedHashMap<>();
+
+  /** Other people's word for an address, kept in case the one in use stops working. */
+  private final Map<String, Contact> fallbacks = new HashMap<>();
+
+  private final Set<String> failing = new HashSet<>();
+  private @Nullable Contact self;
+  private int cursor;
+
+  /** Takes the word of the peer itself, or of a leader. */
+  void put(Contact contact) {
+    boolean aboutSelf = self != null && self.getName().equals(contact.getName());
+    contacts.putLast(contact.getName(), aboutSelf ? requireNonNull(self) : contact);
+    if (contacts.size() > CAPACITY) {
+      String oldest = requireNonNull(contacts.pollFirstEntry()).getKey();
+      fallbacks.remove(oldest);
+      failing.remove(oldest);
+    }
+  }
+
+  /** Takes hearsay, which never displaces an address that works. */
+  void suggest(Contact contact) {
+    Contact known = contacts.get(contact.getName());
+    if (known == null) {
+      put(contact);
+    } else if (!known.equals(contact)) {
+      fallbacks.put(contact.getName(), contact);
+      if (failing.contains(contact.getName())) {
+        failed(contact.getName());
+      }
+    }
+  }
+
+  /** Nobody knows this process's address better than it does. */
+  void pin(Contact own) {
+    self = own;
+    put(own);
+  }
+
+  void answered(String name) {
+    failing.remove(name);
+  }
+
+  /** Turns to the peer's other address, if it has one, and keeps this one to turn back to. */
+  void failed(String name) {
+    Contact known = contacts.get(name);
+    if (known == null) {
+      return;
+    }
+    Contact fallback = fallbacks.get(name);
+    if (fallback == null) {
+      failing.add(name);
+    } else {
+      failing.remove(name);
+      fallbacks.put(name, known);
+      put(fallback);
+    }
+  }
+
+  @Nullable Contact find(String name) {
+    return contacts.get(name);
+  }
+
+  Contact current(Contact remembered) {
+    return contacts.getOrDefault(remembered.getName(), remembered);
+  }
+
+  List<Contact> all() {
+    return List.copyOf(contacts.values());
+  }
+
+  /** A few peers. Successive calls go round all of them. */
+  List<Contact> next(int count) {
+    List<Contact> all = all();
+    List<Contact> some = new ArrayList<>();
+    while (some.size() < Math.min(count, all.size())) {
+      cursor = (cursor + 1) % all.size();
+      some.add(all.get(cursor));
+    }
+    return some;
+  }
+}

@@ -1,0 +1,135 @@
+package org.deskfarm.core.seats;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RequestId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes requests to whoever leads, and repeats them until they are answered. It must be handed
+ * every message, after the {@link Directory}. Everything runs on the loop.
+ */
+public final class Caller implements Network.Receiver {
+  private static final long TICK_MILLIS = 100;
+
+  /** Well above the second for which a leader may hold a request on purpose. */
+  private static final long REPEAT_MILLIS = 2_500;
+
+  private final Loop loop;
+  private final Network network;
+  private final Directory directory;
+  private final long id;
+  private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private long serial;
+  private boolean ticking;
+
+  private static final class Pending {
+    final Request request;
+    final Consumer<Reply> answered;
+    final Runnable expired;
+    long patience;
+    long repeatAt;
+    @Nullable Link sentOn;
+
+    Pending(Request request, long patience, Consumer<Reply> answered, Runnable expired) {
+      this.request = request;
+      this.patience = patience;
+      this.answered = answered;
+      this.expired = expired;
+    }
+  }
+
+  public Caller(Loop loop, Network network, Directory directory) {
+    this.loop = loop;
+    this.network = network;
+    this.directory = directory;
+    id = loop.random().nextLong();
+    directory.onLeader(_ -> pending.values().forEach(this::send));
+  }
+
+  /**
+   * Fills in the request's id and sends it. Exactly one of the callbacks is called.
+   *
+   * @param answered takes the leader's reply, which may be a refusal but is never a redirect
+   * @param expired no leader answered in time, so a change may or may not be made
+   */
+  public void ask(
+      Request.Builder request, long patienceMillis, Consumer<Reply> answered, Runnable expired) {
+    request.setId(RequestId.newBuilder().setCaller(id).setSerial(++serial));
+    var call = new Pending(request.build(), patienceMillis, answered, expired);
+    pending.put(serial, call);
+    send(call);
+    if (!ticking) {
+      ticking = true;
+      loop.after(TICK_MILLIS, this::tick);
+    }
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    Reply reply = message.getReply();
+    if (!message.hasReply()
+        || reply.getId().getCaller() != id
+        || from.remote().role() != Identity.Role.PEER) {
+      return;
+    }
+    Pending call = pending.get(reply.getId().getSerial());
+    if (call == null) {
+      return;
+    }
+    if (!reply.hasRedirect()) {
+      pending.remove(reply.getId().getSerial());
+      call.answered.accept(reply);
+    } else if (from.equals(call.sentOn)) {
+      call.repeatAt = loop.now();
+    }
+  }
+
+  @Override
+  public void broken(Link link) {
+    for (Pending call : pending.values()) {
+      if (link.equals(call.sentOn)) {
+        call.repeatAt = loop.now();
+      }
+    }
+  }
+
+  private void send(Pending call) {
+    Contact leader = directory.leader();
+    if (leader != null) {
+      Link link = network.to(leader);
+      call.sentOn = link;
+      call.repeatAt = loop.now() + REPEAT_MILLIS;
+      var request = call.request.toBuilder().setSeen(directory.seen());
+      link.send(Message.newBuilder().setRequest(request).build());
+    }
+  }
+
+  private void tick() {
+    for (Pending call : List.copyOf(pending.values())) {
+      // Counting ticks, not the clock, keeps this process's own sleep from using up its patience.
+      call.patience -= TICK_MILLIS;
+      if (call.patience < 0) {
+        pending.remove(call.request.getId().getSerial());
+        call.expired.run();
+      } else if (loop.now() >= call.repeatAt) {
+        send(call);
+      }
+    }
+    ticking = !pending.isEmpty();
+    if (ticking) {
+      directory.check();
+      loop.after(TICK_MILLIS, this::tick);
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package org.deskfarm.core.seats;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.seats.Attendance.Health;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.SeatBeat;
+import org.deskfarm.format.wire.SeatCharter;
+import org.deskfarm.format.wire.SeatEcho;
+import org.deskfarm.format.wire.SeatInvitation;
+import org.deskfarm.format.wire.SeatMessage;
+import org.deskfarm.format.wire.SeatVerdict;
+import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's care of the group itself: beats, replacing members, and publishing the seating. */
+final class Chair {
+  private static final Logger LOG = LoggerFactory.getLogger(Chair.class);
+
+  static final long BEAT_MILLIS = 100;
+  private static final long REMIND_MILLIS = 1_000;
+  private static final long QUORUM_MILLIS = 2_500;
+  private static final long ACCEPTANCE_MILLIS = 300;
+  private static final long REINVITE_MILLIS = 1_000;
+  private static final long TIDY_MILLIS = 30_000;
+
+  /** How many peers a seating names besides the members. */
+  private static final int PEERS_NAMED = 64;
+
+  private final Loop loop;
+  private final Consensus consensus;
+  private final Courier courier;
+  private final Directory directory;
+  private final Member self;
+  private final Attendance attendance;
+  private final int term;
+  private final Map<String, Long> invitedAt = new LinkedHashMap<>();
+  private final Map<String, Member> accepted = new LinkedHashMap<>();
+  private final List<Member> removed = new ArrayList<>();
+  private Membership membership = Membership.getDefaultInstance();
+  private long membershipIndex = -1;
+  private Replica.@Nullable Leadership leadership;
+  private Seating seating;
+  private long beatAt;
+  private long remindAt;
+  private long tidyAt;
+  private boolean planPending;
+  private boolean seatingStale;
+  private boolean closed;
+
+  Chair(Loop loop, Consensus consensus, Courier courier, Directory directory, SeatCharter charter) {
+    this.loop = loop;
+    this.consensus = consensus;
+    this.courier = courier;
+    this.directory = directory;
+    self = charter.getMember();
+    term = consensus.term();
+    attendance = new Attendance(loop, consensus);
+    seating =
+        Seating.newBuilder()
+            .setEpoch(charter.getEpoch())
+            .setTerm(term)
+            .setLeader(courier.contact())
+            .build();
+    tidyAt = loop.now() + TIDY_MILLIS;
+    beatAt = loop.now();
+    remindAt = loop.now() + REMIND_MILLIS;
+    observe();
+    publish(List.of());
+  }
+
+  int term() {
+    return term;
+  }
+
+  Seating seating() {
+    return seating;
+  }
+
+  /** The reign's first entry is committed, so members may now be changed. */
+  void open(Replica.Leadership opened) {
+    leadership = opened;
+    directory.learn(self.getName(), seating);
+    planSoon();
+  }
+
+  void close() {
+    closed = true;
+    others()
+        .forEach(
+            member ->
+                send(
+                    member,
+                    SeatMessage.newBuilder().setBeat(SeatBeat.newBuilder().setResigned(true))));
+  }
+
+  boolean includes(Member member) {
+    return RaftModels.everyone(membership).contains(member) || removed.contains(member);
+  }
+
+  /** Called after each step of Raft. */
+  void observe() {
+    if (membershipIndex != consensus.membershipIndex()) {
+      membershipIndex = consensus.membershipIndex();
+      membership = consensus.membership();
+      removed.addAll(attendance.follow(others()));
+      seatingStale = true;
+      // A newcomer starts its Raft node on the first beat.
+      beat();
+    }
+    if (seatingStale && leadership != null && consensus.commitIndex() >= membershipIndex) {
+      seatingStale = false;
+      publish(leadership.candidates());
+      var verdict = SeatVerdict.newBuilder().setRemoved(true);
+      removed.forEach(member -> send(member, SeatMessage.newBuilder().setVerdict(verdict)));
+      removed.clear();
+      planSoon();
+    }
+  }
+
+  void echoed(Link link, Member member, SeatEcho echo) {
+    if (attendance.echoed(link, member, echo.getStanding())) {
+      consensus.resend(member);
+      planSoon();
+    }
+  }
+
+  void accepted(Member newcomer) {
+    if (invitedAt.containsKey(newcomer.getName())) {
+      accepted.put(newcomer.getName(), newcomer);
+      planSoon();
+    }
+  }
+
+  void broken(Link link) {
+    if (link.remote().role() == Identity.Role.PEER) {
+      attendance.broken(link);
+      planSoon();
+    }
+  }
+
+  void paused() {
+    attendance.paused();
+  }
+
+  boolean hasQuorum() {
+    List<Member> voters = membership.getVotersList();
+    return 1 + voters.stream().filter(voter -> attendance.heardWithin(voter, QUORUM_MILLIS)).count()
+        > voters.size() / 2;
+  }
+
+  void tick() {
+    if (loop.now() >= beatAt) {
+      beat();
+      planSoon();
+    }
+    if (loop.now() >= remindAt) {
+      remindAt = loop.now() + REMIND_MILLIS;
+      consensus.remind();
+    }
+  }
+
+  private void beat() {
+    beatAt = loop.now() + BEAT_MILLIS;
+    for (Member member : others()) {
+      var beat = SeatBeat.newBuilder().setAcknowledged(consensus.acknowledged(member));
+      send(member, SeatMessage.newBuilder().setBeat(beat));
+    }
+  }
+
+  private void planSoon() {
+    if (!planPending) {
+      planPending = true;
+      loop.execute(this::plan);
+    }
+  }
+
+  private void plan() {
+    planPending = false;
+    if (closed || leadership == null) {
+      return;
+    }
+    Map<Member, Health> health = new LinkedHashMap<>();
+    health.put(self, Health.READY);
+    others().forEach(member -> health.put(member, attendance.health(member)));
+    var plan =
+        new SeatPlan(self, membership, health, leadership.eligible(), leadership::candidates);
+    invite(plan);
+    if (consensus.commitIndex() < membershipIndex) {
+      return;
+    }
+    boolean tidy = loop.now() >= tidyAt;
+    if (tidy) {
+      tidyAt = loop.now() + TIDY_MILLIS;
+      publish(leadership.candidates());
+    }
+    Membership next = plan.next(accepted.values(), tidy);
+    accepted.keySet().forEach(invitedAt::remove);
+    accepted.clear();
+    if (!next.equals(membership)) {
+      consensus.propose(RaftOperation.newBuilder().setMembership(next).build());
+    }
+  }
+
+  private void invite(SeatPlan plan) {
+    long now = loop.now();
+    invitedAt
+        .entrySet()
+        .removeIf(
+            sent ->
+                now - sent.getValue() > REINVITE_MILLIS && !accepted.containsKey(sent.getKey()));
+    long awaited =
+        invitedAt.entrySet().stream()
+            .filter(
+                sent ->
+                    now - sent.getValue() < ACCEPTANCE_MILLIS
+                        || accepted.containsKey(sent.getKey()))
+            .count();
+    for (Contact peer : plan.invitees((int) awaited, invitedAt.keySet())) {
+      invitedAt.put(peer.getName(), now);
+      directory.addresses().put(peer);
+      send(
+          Member.newBuilder().setName(peer.getName()).build(),
+          SeatMessage.newBuilder().setInvitation(SeatInvitation.getDefaultInstance()));
+    }
+  }
+
+  private void publish(List<PeerInfo> candidates) {
+    var next = seating.toBuilder().clearSeats().clearStandbys().clearPeers();
+    membership.getVotersList().forEach(voter -> next.addSeats(contact(voter)));
+    membership.getStandbysList().forEach(standby -> next.addStandbys(contact(standby)));
+    candidates.stream()
+        .limit(PEERS_NAMED)
+        .map(PeerInfo::getContact)
+        .sorted(Comparator.comparing(Contact::getName))
+        .forEach(next::addPeers);
+    if (!next.build().equals(seating)) {
+      if (!next.getSeatsList().equals(seating.getSeatsList())) {
+        LOG.info(
+            "Term {}: the seats are {}",
+            term,
+            membership.getVotersList().stream().map(Member::getName).toList());
+      }
+      seating = next.setRevision(seating.getRevision() + 1).build();
+      if (leadership != null) {
+        directory.learn(self.getName(), seating);
+      }
+    }
+  }
+
+  private Contact contact(Member member) {
+    return directory.addresses().current(Contact.newBuilder().setName(member.getName()).build());
+  }
+
+  private List<Member> others() {
+    return RaftModels.everyone(membership).stream().filter(member -> !member.equals(self)).toList();
+  }
+
+  private void send(Member to, SeatMessage.Builder message) {
+    courier.send(to, message.setEpoch(seating.getEpoch()).setFrom(self.getId()).setTerm(term));
+  }
+}

@@ -1,0 +1,382 @@
+package org.deskfarm.core.seats;
+
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.RaftAppended;
+import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.SeatCharter;
+import org.deskfarm.format.wire.SeatMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One MicroRaft node, run on the loop. The library replicates, votes and commits; when to hold an
+ * election is left to {@link Elections}, and what has reached the disk to {@link Journal}. That
+ * takes some of the library's inner classes, and nothing outside this package's Raft files sees
+ * them.
+ */
+final class Consensus {
+  /** Where a member's messages go. */
+  interface Sender {
+    void send(Member to, SeatMessage.Builder message);
+  }
+
+  private record Outgoing(Member to, SeatMessage.Builder message) {}
+
+  static final int ENTRIES_PER_SNAPSHOT = 4_096;
+
+  /** How long the library stands by a leader, unless {@link #forgetLeader} cuts it short. */
+  private static final int LOYALTY_SECONDS = 3_600;
+
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatTimeoutSecs(LOYALTY_SECONDS)
+          .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .build();
+
+  private final Loop loop;
+  private final SeatCharter charter;
+  private final Machine machine;
+  private final Journal journal;
+  private final Sender sender;
+  private final Runnable changed;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final List<Outgoing> outbox = new ArrayList<>();
+  private final Map<Member, SeatMessage> firstAcknowledgements = new LinkedHashMap<>();
+
+  /** The library's clock. It moves only when we have given up on a leader. */
+  private long clockMillis;
+
+  private boolean stopped;
+
+  /** {@code changed} is called after each step of the node. */
+  Consensus(
+      Loop loop,
+      SeatDisk disk,
+      StoredSeat stored,
+      Machine machine,
+      Sender sender,
+      Runnable changed) {
+    this.loop = loop;
+    this.machine = machine;
+    this.sender = sender;
+    this.changed = changed;
+    charter = stored.charter();
+    journal = new Journal(loop, disk, stored);
+    var surroundings = new Surroundings();
+    InstantSource clock = () -> Instant.ofEpochMilli(clockMillis);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP)
+                .setConfig(CONFIG)
+                .setRestoredState(RaftModels.restore(stored))
+                .setStateMachine(machine)
+                .setStore(journal)
+                .setExecutor(surroundings)
+                .setTransport(surroundings)
+                .setRandom(Random.from(loop.random()))
+                .setClock(clock.withZone(ZoneOffset.UTC))
+                .build();
+    state = node.state();
+    node.start().join();
+    forgetLeader();
+    // It starts with a pre-vote of its own accord.
+    outbox.clear();
+    state.toFollower(state.term());
+  }
+
+  void stop() {
+    stopped = true;
+    journal.close();
+  }
+
+  int term() {
+    return state.term();
+  }
+
+  boolean leading() {
+    return state.role() == RaftRole.LEADER;
+  }
+
+  boolean candidate() {
+    return state.role() == RaftRole.CANDIDATE;
+  }
+
+  long lastIndex() {
+    return state.log().lastLogOrSnapshotIndex();
+  }
+
+  long commitIndex() {
+    return state.commitIndex();
+  }
+
+  long diskLagMillis() {
+    return journal.lagMillis();
+  }
+
+  /** The newest membership in the log, which is the one in force. */
+  Membership membership() {
+    return RaftModels.membership(state.members(), state.votingMembers());
+  }
+
+  long membershipIndex() {
+    return state.effectiveGroupMembers().getLogIndex();
+  }
+
+  StoredSeat stored() {
+    return RaftModels.store(charter, state);
+  }
+
+  /** While leading: the last entry that a member is known to have on its disk. */
+  long acknowledged(Member member) {
+    FollowerState follower = follower(member);
+    return follower == null ? 0 : follower.matchIndex();
+  }
+
+  /** From now until {@link #forgetLeader}, other candidates are refused. */
+  void standByLeader() {
+    node.leaderHeartbeatReceived();
+  }
+
+  void forgetLeader() {
+    clockMillis += TimeUnit.SECONDS.toMillis(LOYALTY_SECONDS);
+    state.leader(null);
+  }
+
+  /** Gives up any candidacy or leadership, and moves on to {@code term} if it is later. */
+  void stepDown(int term) {
+    step(() -> node.toFollower(Math.max(term, term())));
+  }
+
+  void campaign() {
+    step(
+        () -> {
+          state.toFollower(term());
+          if (state.votingMemberCount() > 1) {
+            node.preCandidate();
+          } else {
+            node.toCandidate(false);
+            int term = term();
+            journal.whenSynced(() -> winAlone(term));
+          }
+        });
+  }
+
+  /** False if the entry must be offered again later. */
+  boolean propose(RaftOperation operation) {
+    Object entry = RaftModels.decode(operation);
+    long before = lastIndex();
+    step(() -> node.replicate(entry).isDone());
+    return lastIndex() > before;
+  }
+
+  /** Finds out, by a round of messages and no clock, whether this member still leads. */
+  void confirm(Consumer<Boolean> result) {
+    step(
+        () ->
+            node.query("confirm", QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .whenComplete((_, failure) -> loop.execute(() -> result.accept(failure == null)))
+                .isDone());
+  }
+
+  /** Sends a member what it lacks now, without waiting for an earlier message to time out. */
+  void resend(Member member) {
+    FollowerState follower = follower(member);
+    if (follower != null) {
+      follower.resetRequestBackoff();
+      step(() -> node.sendAppendEntriesRequest(RaftModels.endpoint(member)));
+    }
+  }
+
+  /** Tells every member the commit index, in case the last word of it was lost. */
+  void remind() {
+    step(node::broadcastAppendEntriesRequest);
+  }
+
+  void receive(Member from, SeatMessage message) {
+    if (message.hasVote() && candidate()) {
+      machine.standIn(term());
+    }
+    if (message.hasAppended() && leading() && message.getTerm() == term()) {
+      if (!message.getAppended().getSuccess()) {
+        handle(from, skipBack(from, message));
+        return;
+      }
+      if (opensReign(from, message.getAppended())) {
+        firstAcknowledgements.put(from, message);
+        releaseFirstAcknowledgements();
+        return;
+      }
+    }
+    // Only leaders serve snapshots, though the library would let a deposed one carry on.
+    if (!message.hasSnapshotPull() || leading()) {
+      handle(from, message);
+    }
+  }
+
+  private void handle(Member from, SeatMessage message) {
+    step(
+        () -> node.handle(RaftMessages.decode(RaftModels.endpoint(from), message)),
+        message.hasSnapshotPart());
+  }
+
+  /** The library goes back one entry per round trip, which would take a new standby seconds. */
+  private SeatMessage skipBack(Member from, SeatMessage message) {
+    FollowerState follower = follower(from);
+    RaftAppended refusal = message.getAppended();
+    long next = refusal.getLastIndex() + 2;
+    if (follower == null
+        || refusal.getRefusedIndex() != follower.nextIndex()
+        || next >= follower.nextIndex()
+        || refusal.getLastIndex() < follower.matchIndex()) {
+      return message;
+    }
+    follower.nextIndex(next);
+    return message.toBuilder().setAppended(refusal.toBuilder().setRefusedIndex(next)).build();
+  }
+
+  /**
+   * With an even number of voters the library commits on half of them. That is unsafe for a reign's
+   * first commit: a rival with an uncommitted membership of odd size may be elected by the other
+   * half. Once a true majority holds an entry of this term, no such rival can win.
+   */
+  private boolean opensReign(Member from, RaftAppended answer) {
+    LogEntry entry =
+        answer.getLastIndex() == 0 ? null : state.log().getLogEntry(answer.getLastIndex());
+    return !machine.reigning()
+        && state.votingMemberCount() % 2 == 0
+        && state.isVotingMember(RaftModels.endpoint(from))
+        && entry != null
+        && entry.getTerm() == term();
+  }
+
+  private void releaseFirstAcknowledgements() {
+    firstAcknowledgements.values().removeIf(message -> message.getTerm() != term());
+    int own = state.leaderState().flushedLogIndex() == lastIndex() ? 1 : 0;
+    if (firstAcknowledgements.size() + own > state.votingMemberCount() / 2) {
+      Map<Member, SeatMessage> released = new LinkedHashMap<>(firstAcknowledgements);
+      firstAcknowledgements.clear();
+      released.forEach(this::handle);
+    }
+  }
+
+  private void winAlone(int term) {
+    if (candidate() && term() == term) {
+      machine.standIn(term);
+      step(node::toLeader);
+    }
+  }
+
+  private @Nullable FollowerState follower(Member member) {
+    return leading()
+        ? state.leaderState().getFollowerStateOrNull(RaftModels.endpoint(member))
+        : null;
+  }
+
+  private void step(Runnable action) {
+    step(action, false);
+  }
+
+  private void step(Runnable action, boolean snapshotArriving) {
+    if (stopped) {
+      return;
+    }
+    long logEnd = lastIndex();
+    action.run();
+    journal.saveSnapshot(state, snapshotArriving);
+    List<Outgoing> messages = List.copyOf(outbox);
+    outbox.clear();
+    messages.forEach(this::dispatch);
+    if (leading() && lastIndex() > logEnd) {
+      int term = term();
+      long index = lastIndex();
+      journal.whenSynced(() -> countOwnCopy(term, index));
+    }
+    changed.run();
+  }
+
+  /**
+   * Answers and ballots are promises about the disk, so they wait for it. A leader's entries are
+   * not: they travel while it syncs them, and its own copy counts only afterwards.
+   */
+  private void dispatch(Outgoing outgoing) {
+    SeatMessage.Builder message = outgoing.message();
+    boolean promise =
+        message.hasAppended()
+            || (message.hasBallot() && !message.getBallot().getTrial())
+            || (message.hasVote() && !message.getVote().getTrial());
+    if (promise) {
+      journal.whenSynced(() -> sender.send(outgoing.to(), message));
+    } else {
+      sender.send(outgoing.to(), message);
+    }
+  }
+
+  private void countOwnCopy(int term, long index) {
+    if (leading() && term() == term) {
+      state.leaderState().flushedLogIndex(index);
+      releaseFirstAcknowledgements();
+    }
+    if (leading() && term() == term) {
+      step(node::tryAdvanceCommitIndex);
+    }
+  }
+
+  private final class Surroundings implements RaftNodeExecutor, Transport {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    /** The library submits only flushes, which would count entries that are not yet synced. */
+    @Override
+    public void submit(Runnable task) {}
+
+    /** Of the library's timers, only the one that repeats unanswered messages is kept. */
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+      if (task instanceof LeaderBackoffResetTask) {
+        loop.after(unit.toMillis(delay), () -> step(task));
+      }
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+      outbox.add(
+          new Outgoing(RaftModels.member(target), RaftMessages.encode(message, lastIndex())));
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,299 @@
+package org.deskfarm.core.seats;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.WhoLeads;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the leader is, as far as one process knows, and how to look for it. It must be handed every
+ * message and every broken link. Everything runs on the loop.
+ */
+public final class Directory implements Network.Receiver {
+  /** Keeps what was learned for the next process. */
+  public interface Memory {
+    /** What was last saved, or an empty seating. */
+    Seating load();
+
+    /** Called often, so it must not block. It may skip all but the newest. */
+    void save(Seating seating);
+  }
+
+  /** The seats of the newest known seating, and those of them that can't vote now. */
+  public record RollCall(List<String> seats, List<String> missing) {}
+
+  private static final long QUIET_MILLIS = 300;
+  private static final long ANSWER_MILLIS = 700;
+  private static final long FIRST_SEARCH_GAP_MILLIS = 100;
+  private static final long LONGEST_SEARCH_GAP_MILLIS = 1_000;
+  private static final long ROLL_CALL_MILLIS = 1_500;
+  private static final int STRANGERS_PER_ROUND = 8;
+
+  private static final Comparator<Seating> AGE =
+      Comparator.comparingLong(Seating::getEpoch)
+          .thenComparingLong(Seating::getTerm)
+          .thenComparingLong(Seating::getRevision);
+
+  private final Loop loop;
+  private final Network network;
+  private final Memory memory;
+  private final AddressBook addresses = new AddressBook();
+  private final List<Consumer<Contact>> listeners = new ArrayList<>();
+  private final List<Set<String>> rollCalls = new ArrayList<>();
+  private WhoLeads question = WhoLeads.getDefaultInstance();
+  private Seating seating;
+  private Position seen;
+  private boolean trusted;
+  private boolean searching;
+  private boolean checking;
+  private long searchGap;
+  private long heardAt;
+
+  /** {@code seeds} are configured peers. Their addresses are tried before remembered ones. */
+  public Directory(Loop loop, Network network, Memory memory, List<Contact> seeds) {
+    this.loop = loop;
+    this.network = network;
+    this.memory = memory;
+    seating = memory.load();
+    seen = seating.getSeen();
+    contactsIn(seating).forEach(addresses::put);
+    seeds.forEach(addresses::suggest);
+    trusted = seating.hasLeader();
+    heardAt = loop.now();
+  }
+
+  /** The presumed leader. If there is none, a search begins, and listeners hear how it ends. */
+  public @Nullable Contact leader() {
+    if (!trusted) {
+      search();
+      return null;
+    }
+    return addresses.current(seating.getLeader());
+  }
+
+  /** The listener is called whenever a leader is learned, or a suspected one answers after all. */
+  public void onLeader(Consumer<Contact> listener) {
+    listeners.add(listener);
+  }
+
+  /** The newest commit that this process, or anyone that it has heard from, has seen. */
+  public Position seen() {
+    return seen;
+  }
+
+  /** The newest known seating, with the newest addresses, and no leader if it is suspected. */
+  public Seating seating() {
+    var current = seating.toBuilder().clearLeader().clearSeats().clearStandbys().clearPeers();
+    if (trusted) {
+      current.setLeader(addresses.current(seating.getLeader()));
+    }
+    seating.getSeatsList().forEach(seat -> current.addSeats(addresses.current(seat)));
+    seating.getStandbysList().forEach(standby -> current.addStandbys(addresses.current(standby)));
+    return current.addAllPeers(addresses.all()).setSeen(seen).clearSeated().build();
+  }
+
+  /** The leader is silent or unreachable. Only its own word, or a later term, will name one. */
+  public void suspect() {
+    trusted = false;
+    search();
+  }
+
+  /**
+   * For those who wait on the leader: if it has been quiet, asks it, and suspects it if need be.
+   */
+  public void check() {
+    Contact leader = leader();
+    long askedAt = loop.now();
+    if (leader == null || checking || askedAt - heardAt < QUIET_MILLIS) {
+      return;
+    }
+    checking = true;
+    ask(leader);
+    loop.after(
+        ANSWER_MILLIS,
+        () -> {
+          checking = false;
+          if (heardAt < askedAt) {
+            suspect();
+          }
+        });
+  }
+
+  /** Finds out which seats answer. It needs no leader. */
+  public void rollCall(Consumer<RollCall> result) {
+    Set<String> seated = new HashSet<>();
+    rollCalls.add(seated);
+    askAround();
+    // The first answers may name seats that this process had not heard of.
+    loop.after(ROLL_CALL_MILLIS / 2, this::askAround);
+    loop.after(
+        ROLL_CALL_MILLIS,
+        () -> {
+          rollCalls.removeFirst();
+          List<String> seats = seating.getSeatsList().stream().map(Contact::getName).toList();
+          result.accept(
+              new RollCall(seats, seats.stream().filter(seat -> !seated.contains(seat)).toList()));
+        });
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    if (from.remote().role() != Identity.Role.PEER) {
+      return;
+    }
+    String sender = from.remote().name();
+    addresses.answered(sender);
+    switch (message.getKindCase()) {
+      case SEATING -> {
+        if (message.getSeating().getSeated()) {
+          rollCalls.forEach(seated -> seated.add(sender));
+        }
+        learn(sender, message.getSeating());
+      }
+      case REPLY -> {
+        see(message.getReply().getSeen());
+        if (message.getReply().hasRedirect()) {
+          learn(sender, message.getReply().getRedirect());
+        }
+      }
+      case ORDERS -> {
+        see(message.getOrders().getSeen());
+        if (message.getOrders().hasSeating()) {
+          learn(sender, message.getOrders().getSeating());
+        }
+      }
+      case WHO_LEADS -> meet(sender, message.getWhoLeads().getSender());
+      case SEAT -> meet(sender, message.getSeat().getSender());
+      default -> {}
+    }
+    if (leads(sender)) {
+      heardAt = loop.now();
+    }
+  }
+
+  @Override
+  public void broken(Link link) {
+    if (link.remote().role() == Identity.Role.PEER) {
+      addresses.failed(link.remote().name());
+      if (leads(link.remote().name())) {
+        suspect();
+      }
+    }
+  }
+
+  /** Makes this a peer's directory, which tells those that it asks where the peer is. */
+  void speakFor(Contact self) {
+    question = WhoLeads.newBuilder().setSender(self).build();
+    addresses.pin(self);
+  }
+
+  AddressBook addresses() {
+    return addresses;
+  }
+
+  long epoch() {
+    return Math.max(seating.getEpoch(), seen.getEpoch());
+  }
+
+  void see(Position position) {
+    if (Positions.before(seen, position)) {
+      seen = position;
+      save();
+    }
+  }
+
+  void learn(String teller, Seating news) {
+    see(news.getSeen());
+    boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
+    boolean newer = AGE.compare(news, seating) > 0;
+    boolean sameTerm = news.getEpoch() == seating.getEpoch() && news.getTerm() == seating.getTerm();
+    contactsIn(news).forEach(firstHand && newer ? addresses::put : addresses::suggest);
+    boolean resigned = leads(teller) && !firstHand;
+    if (newer) {
+      // Within a term the leader never changes, whatever the teller thinks of its health.
+      boolean keepLeader = sameTerm && !news.hasLeader() && seating.hasLeader();
+      seating = keepLeader ? news.toBuilder().setLeader(seating.getLeader()).build() : news;
+      trusted &= sameTerm;
+    }
+    if (news.hasLeader() && !trusted && (sameTerm ? firstHand : newer)) {
+      seating = seating.toBuilder().setLeader(news.getLeader()).build();
+      trusted = true;
+      heardAt = loop.now();
+      Contact leader = addresses.current(news.getLeader());
+      List.copyOf(listeners).forEach(listener -> listener.accept(leader));
+    } else if (resigned && (sameTerm || !newer)) {
+      suspect();
+    } else if (newer && !trusted) {
+      search();
+    }
+    if (newer) {
+      save();
+    }
+  }
+
+  private boolean leads(String name) {
+    return trusted && seating.getLeader().getName().equals(name);
+  }
+
+  private void meet(String sender, Contact claimed) {
+    if (claimed.getName().equals(sender)) {
+      addresses.put(claimed);
+    }
+  }
+
+  private void save() {
+    memory.save(seating());
+  }
+
+  private void search() {
+    if (!searching) {
+      searching = true;
+      searchGap = FIRST_SEARCH_GAP_MILLIS;
+      loop.execute(this::searchRound);
+    }
+  }
+
+  private void searchRound() {
+    searching = !trusted;
+    if (searching) {
+      askAround();
+      loop.after(searchGap, this::searchRound);
+      searchGap = Math.min(LONGEST_SEARCH_GAP_MILLIS, searchGap * 3 / 2);
+    }
+  }
+
+  /** Asks many at once and waits for none, so a frozen peer holds nothing up. */
+  private void askAround() {
+    Set<Contact> asked = new LinkedHashSet<>();
+    seating.getSeatsList().forEach(seat -> asked.add(addresses.current(seat)));
+    // Seats nearly always know, and a first connection to anyone else costs a handshake.
+    if (asked.isEmpty() || searchGap > 2 * FIRST_SEARCH_GAP_MILLIS || !rollCalls.isEmpty()) {
+      seating.getStandbysList().forEach(standby -> asked.add(addresses.current(standby)));
+      asked.addAll(addresses.next(STRANGERS_PER_ROUND));
+    }
+    asked.forEach(this::ask);
+  }
+
+  private void ask(Contact peer) {
+    network.to(peer).send(Message.newBuilder().setWhoLeads(question).build());
+  }
+
+  private static Stream<Contact> contactsIn(Seating seating) {
+    return Stream.of(seating.getPeersList(), seating.getStandbysList(), seating.getSeatsList())
+        .flatMap(List::stream);
+  }
+}

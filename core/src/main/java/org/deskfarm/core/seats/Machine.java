@@ -1,0 +1,156 @@
+package org.deskfarm.core.seats;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.microraft.statemachine.StateMachine;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Reigns;
+import org.deskfarm.format.wire.Reply;
+
+/**
+ * The {@link Replica} as Raft's state machine, with a record of which leader wrote which entries.
+ */
+final class Machine implements StateMachine {
+  /** A position from before this many elections is too old to check, and is let pass. */
+  private static final int REIGNS_KEPT = 4_096;
+
+  private final Loop loop;
+  private final Replica replica;
+  private final long epoch;
+  private final List<Position> reigns = new ArrayList<>();
+  private Position position;
+  private Position claim = Position.getDefaultInstance();
+  private Consumer<Reply> listener = _ -> {};
+
+  Machine(Loop loop, Replica replica, long epoch) {
+    this.loop = loop;
+    this.replica = replica;
+    this.epoch = epoch;
+    position = Positions.of(epoch, 0, 0);
+  }
+
+  static List<ByteString> snapshotOf(List<Position> reigns, List<ByteString> state) {
+    ByteString head = Reigns.newBuilder().addAllStarts(reigns).build().toByteString();
+    return Stream.concat(Stream.of(head), state.stream()).toList();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  /** The last entry applied. */
+  Position position() {
+    return position;
+  }
+
+  /** Prepares the entry with which this member's reign begins, should it win this term. */
+  void standIn(int term) {
+    claim = Position.newBuilder().setTerm(term).setReign(loop.random().nextLong()).build();
+  }
+
+  /** Whether the last entry applied is of this member's latest reign. */
+  boolean reigning() {
+    return claim.getTerm() > 0 && position.getReign() == claim.getReign();
+  }
+
+  /** The listener gets the result of each record of this member's reign, in order. */
+  void onApplied(Consumer<Reply> listener) {
+    this.listener = listener;
+  }
+
+  /** Whether this history includes a commit that someone has seen. */
+  boolean includes(Position seen) {
+    if (seen.getEpoch() != epoch) {
+      return seen.getEpoch() < epoch;
+    }
+    if (seen.getIndex() > position.getIndex()) {
+      return false;
+    }
+    for (Position start : reigns.reversed()) {
+      if (start.getIndex() <= seen.getIndex()) {
+        return start.getReign() == seen.getReign();
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public Object runOperation(long index, Object operation) {
+    if (operation instanceof RaftOperation entry) {
+      if (entry.hasReign()) {
+        position = entry.getReign().toBuilder().setEpoch(epoch).setIndex(index).build();
+        reigns.add(position);
+        if (reigns.size() > REIGNS_KEPT) {
+          reigns.removeFirst();
+        }
+      } else {
+        position = position.toBuilder().setIndex(index).build();
+        entry.getBatch().getRecordsList().forEach(this::apply);
+      }
+    }
+    return operation;
+  }
+
+  private void apply(ByteString record) {
+    Reply reply;
+    try {
+      reply = replica.apply(LogRecord.parseFrom(record));
+    } catch (InvalidProtocolBufferException | RuntimeException fault) {
+      raise(fault);
+      var refused = new Refused(Refusal.Reason.INVALID, "the coordinator failed: " + fault);
+      reply = Reply.newBuilder().setRefusal(refused.toMessage()).build();
+    }
+    try {
+      if (reigning()) {
+        listener.accept(reply);
+      }
+    } catch (RuntimeException fault) {
+      raise(fault);
+    }
+  }
+
+  /** MicroRaft would swallow the fault and skip the rest of the batch, on this member alone. */
+  private void raise(Exception fault) {
+    Position at = position;
+    loop.execute(
+        () -> {
+          throw new IllegalStateException("applying entry " + at.getIndex() + " failed", fault);
+        });
+  }
+
+  @Override
+  public void takeSnapshot(long index, Consumer<Object> parts) {
+    snapshotOf(reigns, replica.snapshot()).forEach(parts);
+  }
+
+  @Override
+  public void installSnapshot(long index, List<Object> snapshot) {
+    List<ByteString> parts = snapshot.stream().map(ByteString.class::cast).toList();
+    reigns.clear();
+    try {
+      reigns.addAll(Reigns.parseFrom(parts.getFirst()).getStartsList());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+    position =
+        reigns.isEmpty()
+            ? Positions.of(epoch, 0, 0)
+            : reigns.getLast().toBuilder().setIndex(index).build();
+    replica.restore(parts.subList(1, parts.size()));
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return RaftOperation.newBuilder().setReign(claim).build();
+  }
+}

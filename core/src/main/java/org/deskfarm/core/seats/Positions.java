@@ -1,0 +1,23 @@
+package org.deskfarm.core.seats;
+
+import java.util.Comparator;
+import org.deskfarm.format.wire.Position;
+
+/** The order of places in the log. */
+final class Positions {
+  /** Raft's order of logs: one that ends in a later term is newer, even if it is shorter. */
+  static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::getEpoch)
+          .thenComparingInt(Position::getTerm)
+          .thenComparingLong(Position::getIndex);
+
+  private Positions() {}
+
+  static Position of(long epoch, int term, long index) {
+    return Position.newBuilder().setEpoch(epoch).setTerm(term).setIndex(index).build();
+  }
+
+  static boolean before(Position first, Position second) {
+    return ORDER.compare(first, second) < 0;
+  }
+}

@@ -1,0 +1,36 @@
+package org.deskfarm.core.seats;
+
+import java.util.List;
+import org.deskfarm.format.wire.SeatRecord;
+
+/**
+ * A seat's log. Only {@link #load} may block. Writes take effect in order, and never fail: a disk
+ * that is full or faulty is a very slow one.
+ */
+public interface SeatDisk {
+  /** What a peer finds when it starts. */
+  enum Condition {
+    /** Every record that was ever reported synced is there. There may be none. */
+    INTACT,
+    /** Synced records are missing or unreadable. Those before the damage are given. */
+    DAMAGED,
+    /** There is no log yet, and the creator of the cluster chose this disk to begin it. */
+    FOUNDING
+  }
+
+  /** The records of the log, and how far they can be trusted. */
+  record Contents(Condition condition, List<SeatRecord> records) {}
+
+  Contents load();
+
+  void append(SeatRecord record);
+
+  /** Replaces the log, all at once. With no records, erases it. */
+  void replace(List<SeatRecord> records);
+
+  /** Offers a shorter form of the log so far, which the disk may swap in when it likes. */
+  void compact(List<SeatRecord> records);
+
+  /** Runs {@code done} on the loop once all earlier writes would survive a power cut. */
+  void sync(Runnable done);
+}

@@ -1,0 +1,196 @@
+package org.deskfarm.core.seats;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.deskfarm.core.seats.Attendance.Health;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.PeerInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who should vote, stand by and be invited, given how the members are doing now. It only decides.
+ */
+final class SeatPlan {
+  static final int STANDBYS = 2;
+
+  private final Member leader;
+  private final List<Member> voters;
+  private final List<Member> standbys;
+  private final Map<Member, Health> health;
+  private final int wanted;
+  private final Supplier<List<PeerInfo>> source;
+  private @Nullable Map<String, PeerInfo> candidates;
+
+  /** {@code candidates} is asked only if there is a choice to make, since it lists every peer. */
+  SeatPlan(
+      Member leader,
+      Membership membership,
+      Map<Member, Health> health,
+      int eligiblePeers,
+      Supplier<List<PeerInfo>> candidates) {
+    this.leader = leader;
+    this.health = health;
+    voters = membership.getVotersList();
+    standbys = membership.getStandbysList();
+    wanted = votersFor(eligiblePeers);
+    source = candidates;
+  }
+
+  static int votersFor(int peers) {
+    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : 7;
+  }
+
+  /**
+   * The next membership, which may be the present one. Raft allows one voter more or fewer at a
+   * time, and any change of standbys.
+   *
+   * @param accepted peers that have accepted an invitation
+   * @param tidy whether to move a working seat for the sake of a better spread
+   */
+  Membership next(Collection<Member> accepted, boolean tidy) {
+    List<Member> nextVoters = new ArrayList<>(voters);
+    List<Member> nextStandbys = new ArrayList<>(standbys);
+    nextStandbys.removeIf(standby -> is(standby, Health.GONE, Health.LAPSED));
+    List<Member> ready = only(standbys, Health.READY);
+    List<Member> working = only(voters, Health.READY, Health.BEHIND);
+    List<Member> vacant = only(voters, Health.GONE, Health.LAPSED, Health.SILENT);
+    Member promoted = null;
+    if (voters.size() > wanted && (!vacant.isEmpty() || working.size() > wanted)) {
+      nextVoters.remove(vacant.isEmpty() ? mostCrowded(working) : leastHopeful(vacant));
+    } else if (working.size() < wanted && !ready.isEmpty()) {
+      promoted =
+          Collections.min(
+              ready, Comparator.comparingInt(standby -> crowding(standby.getName(), working)));
+    } else if (!vacant.isEmpty()) {
+      // With no standby to be had, a restarted peer is its own: it leaves and joins again.
+      only(vacant, Health.LAPSED).stream()
+          .filter(voter -> voters.size() == wanted && candidates().containsKey(voter.getName()))
+          .findFirst()
+          .ifPresent(nextVoters::remove);
+    } else if (live() > wanted + STANDBYS) {
+      nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
+    } else if (tidy && voters.size() > 1 && !ready.isEmpty()) {
+      Member worst = mostCrowded(voters);
+      List<Member> rest = voters.stream().filter(voter -> !voter.equals(worst)).toList();
+      int toBeat = crowding(worst.getName(), rest);
+      promoted =
+          ready.stream()
+              .filter(standby -> crowding(standby.getName(), rest) < toBeat)
+              .findFirst()
+              .orElse(null);
+      if (promoted == null && outsiders().anyMatch(name -> crowding(name, voters) < toBeat)) {
+        nextStandbys.remove(ready.getFirst());
+      }
+    }
+    if (promoted != null) {
+      nextStandbys.remove(promoted);
+      nextVoters.add(promoted);
+    }
+    accepted.stream()
+        .filter(newcomer -> !isMember(newcomer.getName()))
+        .limit(Math.max(0, wanted + STANDBYS - live()))
+        .forEach(nextStandbys::add);
+    return Membership.newBuilder().addAllVoters(nextVoters).addAllStandbys(nextStandbys).build();
+  }
+
+  /**
+   * The peers to invite now, best first.
+   *
+   * @param awaited how many invitations may still be accepted
+   * @param skipped peers that were invited lately
+   */
+  List<Contact> invitees(int awaited, Set<String> skipped) {
+    List<Contact> invitees = new ArrayList<>();
+    int needed = wanted + STANDBYS - live() - awaited;
+    if (needed <= 0) {
+      return invitees;
+    }
+    List<Member> seated = only(voters, Health.READY, Health.BEHIND);
+    List<Member> chosen = new ArrayList<>(only(standbys, Health.READY, Health.BEHIND));
+    List<String> left =
+        new ArrayList<>(outsiders().filter(name -> !skipped.contains(name)).toList());
+    while (invitees.size() < needed && !left.isEmpty()) {
+      // Of equals the first is taken, and the candidates that tend to stay come first.
+      String best =
+          Collections.min(
+              left,
+              Comparator.comparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
+      left.remove(best);
+      chosen.add(Member.newBuilder().setName(best).build());
+      invitees.add(requireNonNull(candidates().get(best)).getContact());
+    }
+    return invitees;
+  }
+
+  private int live() {
+    return only(health.keySet(), Health.READY, Health.BEHIND).size();
+  }
+
+  private Stream<String> outsiders() {
+    return candidates().keySet().stream().filter(name -> !isMember(name));
+  }
+
+  private boolean isMember(String name) {
+    return health.keySet().stream().anyMatch(member -> member.getName().equals(name));
+  }
+
+  private Member leastHopeful(List<Member> vacant) {
+    return Collections.max(vacant, Comparator.comparing(this::healthOf));
+  }
+
+  private Member mostCrowded(List<Member> members) {
+    return members.stream()
+        .filter(member -> !member.equals(leader))
+        .max(Comparator.comparingInt(member -> crowding(member.getName(), members)))
+        .orElseThrow();
+  }
+
+  /** How much of its fate a peer shares with these members. */
+  private int crowding(String name, List<Member> members) {
+    PeerInfo peer = candidates().get(name);
+    int crowding = 0;
+    for (Member member : members) {
+      PeerInfo other = candidates().get(member.getName());
+      if (peer != null && other != null && !member.getName().equals(name)) {
+        crowding += peer.getMachine().equals(other.getMachine()) ? 100 : 0;
+        crowding += peer.getSwitchName().equals(other.getSwitchName()) ? 10 : 0;
+        crowding += peer.getContact().getFloor().equals(other.getContact().getFloor()) ? 1 : 0;
+      }
+    }
+    return crowding;
+  }
+
+  private Map<String, PeerInfo> candidates() {
+    if (candidates == null) {
+      candidates = new LinkedHashMap<>();
+      for (PeerInfo peer : source.get()) {
+        candidates.put(peer.getContact().getName(), peer);
+      }
+    }
+    return candidates;
+  }
+
+  private List<Member> only(Collection<Member> members, Health... states) {
+    return members.stream().filter(member -> is(member, states)).toList();
+  }
+
+  private boolean is(Member member, Health... states) {
+    return List.of(states).contains(healthOf(member));
+  }
+
+  private Health healthOf(Member member) {
+    return requireNonNull(health.get(member));
+  }
+}

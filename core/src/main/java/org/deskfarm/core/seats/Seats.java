@@ -1,0 +1,174 @@
+package org.deskfarm.core.seats;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Dismissal;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A peer's side of the coordinator's consensus. Every peer runs one, whether or not it holds a
+ * seat. It must be handed every message and broken link, after the {@link Directory}. Everything
+ * runs on the loop.
+ */
+public final class Seats implements Network.Receiver {
+  private static final long LEAVE_MILLIS = 700;
+
+  private static final String LOST_HISTORY =
+      "the coordinator lacks changes that this PC has seen committed, so its seats must have been"
+          + " restored from old disks. Bring the newer seats back, or accept the loss with"
+          + " 'deskfarm admin recover'";
+
+  private final Loop loop;
+  private final Network network;
+  private final Directory directory;
+  private final Courier courier;
+  private final Tenure tenure;
+
+  /** Those who asked for the leader, and are told as soon as another is known. */
+  private final Set<Link> askers = new LinkedHashSet<>();
+
+  public Seats(
+      Loop loop,
+      Network network,
+      PeerInfo self,
+      SeatDisk disk,
+      Supplier<Replica> replicas,
+      Directory directory) {
+    this.loop = loop;
+    this.network = network;
+    this.directory = directory;
+    directory.speakFor(self.getContact());
+    courier = new Courier(loop, network, directory.addresses(), self.getContact());
+    tenure = new Tenure(loop, courier, directory, disk, replicas, self.getMayHoldSeat());
+    directory.onLeader(_ -> announce());
+  }
+
+  /** Reads the disk, and takes up what it finds there. */
+  public void start() {
+    tenure.start();
+  }
+
+  /** Hands over the leadership and the seat if it can, then runs {@code done}, within a second. */
+  public void leave(Runnable done) {
+    var finished = new AtomicBoolean();
+    Runnable once =
+        () -> {
+          if (!finished.getAndSet(true)) {
+            done.run();
+          }
+        };
+    loop.after(LEAVE_MILLIS, once);
+    tenure.leave(once);
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    boolean fromPeer = from.remote().role() == Identity.Role.PEER;
+    switch (message.getKindCase()) {
+      case WHO_LEADS -> from.send(Message.newBuilder().setSeating(tell(from)).build());
+      case REQUEST -> serve(from, message, message.getRequest().getSeen());
+      case HELLO, REPORT -> {
+        if (fromPeer) {
+          serve(from, message, message.getHello().getSeen());
+        }
+      }
+      case SEAT -> {
+        if (fromPeer) {
+          tenure.receive(from, message.getSeat());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void broken(Link link) {
+    askers.remove(link);
+    courier.broken(link);
+    Seat seat = tenure.seat();
+    if (seat != null) {
+      seat.broken(link);
+    }
+  }
+
+  private void serve(Link from, Message message, Position seen) {
+    Seat seat = tenure.seat();
+    Seat.Lead lead = lead();
+    if (seat == null || lead == null) {
+      redirect(from, message);
+    } else if (seat.includes(seen)) {
+      lead.leadership().receive(from, message);
+    } else if (seen.getEpoch() > lead.log().position().getEpoch()) {
+      redirect(from, message);
+      directory.suspect();
+    } else {
+      // More likely this leader has been deposed and doesn't know yet. Then the read never runs.
+      lead.log().read(() -> refuse(from, message));
+    }
+  }
+
+  private void redirect(Link from, Message message) {
+    if (message.hasRequest()) {
+      var reply = Reply.newBuilder().setId(message.getRequest().getId()).setRedirect(tell(from));
+      from.send(Message.newBuilder().setReply(reply).build());
+    } else {
+      from.send(Message.newBuilder().setSeating(tell(from)).build());
+    }
+  }
+
+  private static void refuse(Link from, Message message) {
+    if (message.hasRequest()) {
+      Refusal refusal = new Refused(Refusal.Reason.INVALID, LOST_HISTORY).toMessage();
+      var reply = Reply.newBuilder().setId(message.getRequest().getId()).setRefusal(refusal);
+      from.send(Message.newBuilder().setReply(reply).build());
+    } else {
+      Hello hello = message.getHello();
+      var dismissal =
+          Dismissal.newBuilder().setBoot(hello.getBoot()).setSession(hello.getSession());
+      from.send(Message.newBuilder().setDismissal(dismissal.setReason(LOST_HISTORY)).build());
+    }
+  }
+
+  private Seating tell(Link asker) {
+    askers.add(asker);
+    return seating();
+  }
+
+  private Seating seating() {
+    Seat.Lead lead = lead();
+    var seating = (lead != null ? lead.log().seating() : directory.seating()).toBuilder();
+    if (lead == null && seating.getLeader().getName().equals(courier.contact().getName())) {
+      seating.clearLeader();
+    }
+    return seating.setSeen(directory.seen()).setSeated(tenure.seated()).build();
+  }
+
+  private Seat.@Nullable Lead lead() {
+    Seat seat = tenure.seat();
+    return seat == null ? null : seat.lead();
+  }
+
+  private void announce() {
+    Set<Link> audience = new LinkedHashSet<>(askers);
+    askers.clear();
+    if (lead() != null) {
+      directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
+    }
+    Message news = Message.newBuilder().setSeating(seating()).build();
+    audience.forEach(link -> link.send(news));
+  }
+}

@@ -1,0 +1,102 @@
+package org.deskfarm.core.seats;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.RaftEntry;
+import org.deskfarm.format.wire.RaftSnapshotHead;
+import org.deskfarm.format.wire.SeatCharter;
+import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.format.wire.SeatVote;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a member keeps on disk.
+ *
+ * @param snapshot has index 0 and no parts until one arrives
+ * @param entries those after the snapshot
+ */
+record StoredSeat(
+    SeatCharter charter,
+    SeatVote vote,
+    RaftSnapshotHead snapshot,
+    List<ByteString> parts,
+    List<RaftEntry> entries) {
+
+  /** A new standby, which has nothing yet. */
+  static StoredSeat joining(long epoch, Member member, Member sponsor) {
+    var charter = SeatCharter.newBuilder().setEpoch(epoch).setMember(member).setSponsor(sponsor);
+    return new StoredSeat(
+        charter.build(),
+        SeatVote.getDefaultInstance(),
+        RaftSnapshotHead.getDefaultInstance(),
+        List.of(),
+        List.of());
+  }
+
+  /** The only member of a new epoch, whose history begins with this state. */
+  static StoredSeat founding(long epoch, Member member, List<ByteString> state) {
+    List<ByteString> parts = Machine.snapshotOf(List.of(), state);
+    var snapshot =
+        RaftSnapshotHead.newBuilder()
+            .setIndex(1)
+            .setTerm(1)
+            .setParts(parts.size())
+            .setMembership(Membership.newBuilder().addVoters(member))
+            .setMembershipIndex(1);
+    return new StoredSeat(
+        joining(epoch, member, member).charter(),
+        SeatVote.newBuilder().setTerm(1).build(),
+        snapshot.build(),
+        parts,
+        List.of());
+  }
+
+  /** Null if the records, which may be only the start of a log, hold no usable state. */
+  static @Nullable StoredSeat read(List<SeatRecord> records) {
+    SeatCharter charter = null;
+    SeatVote vote = SeatVote.getDefaultInstance();
+    RaftSnapshotHead snapshot = RaftSnapshotHead.getDefaultInstance();
+    List<ByteString> parts = new ArrayList<>();
+    List<RaftEntry> entries = new ArrayList<>();
+    for (SeatRecord record : records) {
+      switch (record.getKindCase()) {
+        case CHARTER -> charter = record.getCharter();
+        case VOTE -> vote = record.getVote();
+        case SNAPSHOT -> snapshot = record.getSnapshot();
+        case PART -> parts.add(record.getPart());
+        case ENTRY -> {
+          int before = Math.toIntExact(record.getEntry().getIndex() - snapshot.getIndex() - 1);
+          entries.subList(before, entries.size()).clear();
+          entries.add(record.getEntry());
+        }
+        case KIND_NOT_SET -> throw new IllegalStateException("the log is from a newer deskfarm");
+      }
+    }
+    return charter == null || parts.size() != snapshot.getParts()
+        ? null
+        : new StoredSeat(charter, vote, snapshot, parts, entries);
+  }
+
+  List<SeatRecord> records() {
+    List<SeatRecord> records = new ArrayList<>();
+    records.add(SeatRecord.newBuilder().setCharter(charter).build());
+    records.add(SeatRecord.newBuilder().setVote(vote).build());
+    records.add(SeatRecord.newBuilder().setSnapshot(snapshot).build());
+    parts.forEach(part -> records.add(SeatRecord.newBuilder().setPart(part).build()));
+    entries.forEach(entry -> records.add(SeatRecord.newBuilder().setEntry(entry).build()));
+    return records;
+  }
+
+  /** The newest membership in the log, committed or not. */
+  Membership membership() {
+    for (RaftEntry entry : entries.reversed()) {
+      if (entry.getOperation().hasMembership()) {
+        return entry.getOperation().getMembership();
+      }
+    }
+    return snapshot.getMembership();
+  }
+}

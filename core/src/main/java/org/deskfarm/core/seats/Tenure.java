@@ -1,0 +1,254 @@
+package org.deskfarm.core.seats;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.SeatAcceptance;
+import org.deskfarm.format.wire.SeatCharter;
+import org.deskfarm.format.wire.SeatEcho;
+import org.deskfarm.format.wire.SeatInquiry;
+import org.deskfarm.format.wire.SeatMessage;
+import org.deskfarm.format.wire.SeatVerdict;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A peer's part in the Raft group over time: none, a log found on disk, or a running seat.
+ *
+ * <p>A log found on disk may be an old copy, and nothing in it can tell. So it lies dormant while a
+ * quorum lives, and is replaced by a new member. It votes only when no quorum answers.
+ */
+final class Tenure {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+
+  private static final long INQUIRY_MILLIS = 200;
+
+  /** How many inquiries must go unanswered before a dormant log votes. */
+  private static final int INQUIRIES_BEFORE_WAKING = 6;
+
+  private final Loop loop;
+  private final Courier courier;
+  private final Directory directory;
+  private final SeatDisk disk;
+  private final Supplier<Replica> replicas;
+  private final boolean willing;
+
+  /** Null if the peer holds no log. Otherwise exactly one of the next two is set. */
+  private @Nullable SeatCharter charter;
+
+  private @Nullable StoredSeat dormant;
+  private @Nullable Seat seat;
+  private boolean untrustworthy;
+  private int unanswered;
+  private Member nextMember;
+  private @Nullable Runnable left;
+  private boolean inquiring;
+
+  Tenure(
+      Loop loop,
+      Courier courier,
+      Directory directory,
+      SeatDisk disk,
+      Supplier<Replica> replicas,
+      boolean willing) {
+    this.loop = loop;
+    this.courier = courier;
+    this.directory = directory;
+    this.disk = disk;
+    this.replicas = replicas;
+    this.willing = willing;
+    nextMember = drawMember();
+  }
+
+  void start() {
+    SeatDisk.Contents contents = disk.load();
+    dormant = StoredSeat.read(contents.records());
+    untrustworthy = contents.condition() == SeatDisk.Condition.DAMAGED;
+    if (untrustworthy) {
+      LOG.warn("This seat's log is damaged. It will not vote until it has joined again.");
+    }
+    if (dormant != null) {
+      charter = dormant.charter();
+      inquire();
+    } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
+      found(1, replicas.get().snapshot());
+    }
+  }
+
+  @Nullable Seat seat() {
+    return seat;
+  }
+
+  /** Whether the peer has a log that votes, or will if it is needed. */
+  boolean seated() {
+    return charter != null && !untrustworthy;
+  }
+
+  /** Begins a new history from this state, as its only member. */
+  void found(long epoch, List<ByteString> state) {
+    begin(StoredSeat.founding(epoch, nextMember, state));
+  }
+
+  void leave(Runnable done) {
+    left = done;
+    if (seat == null) {
+      done.run();
+    } else {
+      seat.leave();
+    }
+  }
+
+  void receive(Link link, SeatMessage message) {
+    Member from =
+        Member.newBuilder().setName(link.remote().name()).setId(message.getFrom()).build();
+    if (!courier.admit(link, from, message)) {
+      if (message.hasInquiry()) {
+        // Its twin is running, so it had better stay dormant.
+        courier.answer(
+            link, message, SeatMessage.newBuilder().setVerdict(SeatVerdict.getDefaultInstance()));
+      }
+      return;
+    }
+    if (message.hasBeat() && charter == null && message.getTo() == nextMember.getId()) {
+      begin(StoredSeat.joining(message.getEpoch(), nextMember, from));
+    }
+    boolean ours = charter != null && message.getTo() == charter.getMember().getId();
+    if (ours && seat != null && message.hasBeat() && seat.hasForgotten(message)) {
+      LOG.warn("This seat's log is an old copy. It will not vote until it has joined again.");
+      retire();
+    }
+    if (message.hasInvitation()) {
+      invited(link, message);
+    } else if (message.hasInquiry()) {
+      if (seat != null) {
+        seat.judge(link, from, message);
+      }
+    } else if (ours && message.hasVerdict()) {
+      unanswered = 0;
+      if (message.getVerdict().getRemoved()) {
+        erase();
+      }
+    } else if (ours && seat != null) {
+      seat.receive(link, from, message);
+    } else if (message.hasBeat()) {
+      var echo = SeatEcho.newBuilder().setStanding(SeatEcho.Standing.LAPSED);
+      courier.answer(link, message, SeatMessage.newBuilder().setEcho(echo));
+    }
+  }
+
+  private void invited(Link link, SeatMessage invitation) {
+    if (charter != null) {
+      // The inviter may be a deposed leader. Only a verdict, which takes a quorum, erases a log.
+      courier.send(link, inquiry(charter));
+    } else if (willing && left == null && invitation.getEpoch() >= directory.epoch()) {
+      var acceptance = SeatMessage.newBuilder().setAcceptance(SeatAcceptance.getDefaultInstance());
+      courier.answer(link, invitation, acceptance.setFrom(nextMember.getId()));
+    }
+  }
+
+  private void begin(StoredSeat stored) {
+    if (seat != null) {
+      seat.stop();
+    }
+    nextMember = drawMember();
+    untrustworthy = false;
+    disk.replace(stored.records());
+    run(stored);
+  }
+
+  private void run(StoredSeat stored) {
+    charter = stored.charter();
+    dormant = null;
+    seat = new Seat(loop, courier, directory, disk, stored, replicas.get());
+    if (left != null) {
+      seat.leave();
+    }
+    inquireLater();
+  }
+
+  /** Stops voting for good, but keeps the log in case it is the best that is left. */
+  private void retire() {
+    untrustworthy = true;
+    if (seat != null) {
+      dormant = seat.stored();
+      seat.stop();
+      seat = null;
+    }
+  }
+
+  private void erase() {
+    LOG.info("No longer a seat or standby");
+    if (seat != null) {
+      seat.stop();
+    }
+    seat = null;
+    dormant = null;
+    charter = null;
+    disk.replace(List.of());
+    if (left != null) {
+      disk.sync(left);
+    }
+  }
+
+  private void inquireLater() {
+    if (!inquiring) {
+      inquiring = true;
+      loop.after(
+          INQUIRY_MILLIS,
+          () -> {
+            inquiring = false;
+            inquire();
+          });
+    }
+  }
+
+  private void inquire() {
+    SeatCharter own = charter;
+    if (own == null) {
+      return;
+    }
+    inquireLater();
+    if (own.getEpoch() < directory.epoch()) {
+      retire();
+    }
+    if (seat != null && seat.hasLeader()) {
+      return;
+    }
+    Membership known = seat != null ? seat.membership() : requireNonNull(dormant).membership();
+    Set<String> names = new LinkedHashSet<>();
+    RaftModels.everyone(known).forEach(member -> names.add(member.getName()));
+    directory.check();
+    Contact leader = directory.leader();
+    if (leader != null) {
+      names.add(leader.getName());
+    }
+    names.remove(own.getMember().getName());
+    names.forEach(name -> courier.send(Member.newBuilder().setName(name).build(), inquiry(own)));
+    if (dormant != null && !untrustworthy && ++unanswered > INQUIRIES_BEFORE_WAKING) {
+      LOG.info("No quorum answers, so this peer takes up its old seat");
+      run(dormant);
+    }
+  }
+
+  private SeatMessage.Builder inquiry(SeatCharter own) {
+    return SeatMessage.newBuilder()
+        .setEpoch(own.getEpoch())
+        .setFrom(own.getMember().getId())
+        .setInquiry(SeatInquiry.newBuilder().setSeen(directory.seen()));
+  }
+
+  private Member drawMember() {
+    long id = loop.random().nextLong() | 1;
+    return Member.newBuilder().setName(courier.contact().getName()).setId(id).build();
+  }
+}
