@@ -19,7 +19,6 @@ import java.util.StringTokenizer;
 /** Reads /proc, and makes two calls into the C library. */
 final class LinuxPlatform implements Platform {
   private static final int PR_SET_CHILD_SUBREAPER = 36;
-  private static final int WNOHANG = 1;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
   private final OtherPlatform portable = new OtherPlatform();
@@ -41,7 +40,7 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public void reap(ProcessHandle orphan) {
-    call("waitpid", (int) orphan.pid(), 0, WNOHANG);
+    call("waitpid", (int) orphan.pid(), 0, 0);
   }
 
   /** The JDK reads every process on the machine to answer this, which takes milliseconds. */
@@ -64,19 +63,32 @@ final class LinuxPlatform implements Platform {
     return children;
   }
 
+  @Override
+  public boolean hasVariable(ProcessHandle descendant, String assignment) {
+    return read(proc(descendant, "environ")).contains(assignment + "\0");
+  }
+
   /**
    * Anonymous memory only: mapped files can be dropped, and untouched reservations cost nothing.
-   * Pages shared after a fork are divided among the sharers.
+   * The first figure is cheap, but counts pages shared after a fork once for each sharer.
    */
   @Override
-  public long privateBytes(ProcessHandle process) {
-    StringTokenizer words = new StringTokenizer(read(proc(process, "smaps_rollup")));
-    while (words.hasMoreTokens()) {
-      if (words.nextToken().equals("Pss_Anon:")) {
-        return Long.parseLong(words.nextToken()) * 1024;
+  public boolean holdMoreThan(List<ProcessHandle> processes, long bytes) {
+    return total(processes, "status", "RssAnon:") > bytes
+        && total(processes, "smaps_rollup", "Pss_Anon:") > bytes;
+  }
+
+  private static long total(List<ProcessHandle> processes, String entry, String label) {
+    long kilobytes = 0;
+    for (ProcessHandle process : processes) {
+      StringTokenizer words = new StringTokenizer(read(proc(process, entry)));
+      while (words.hasMoreTokens()) {
+        if (words.nextToken().equals(label)) {
+          kilobytes += Long.parseLong(words.nextToken());
+        }
       }
     }
-    return 0;
+    return kilobytes * 1024;
   }
 
   private static Path proc(ProcessHandle process, String entry) {

@@ -8,21 +8,23 @@ import java.io.OutputStream;
 public final class LogTail extends OutputStream {
   public static final int CAPACITY = 4096;
 
-  private final byte[] kept = new byte[CAPACITY];
+  /** Twice what is kept, so that a flood of short lines moves the tail only now and then. */
+  private final byte[] buffer = new byte[2 * CAPACITY];
+
   private int length;
 
   @Override
-  public void write(int oneByte) {
-    write(new byte[] {(byte) oneByte}, 0, 1);
+  public synchronized void write(int oneByte) {
+    makeRoom(1);
+    buffer[length++] = (byte) oneByte;
   }
 
   @Override
   public synchronized void write(byte[] bytes, int offset, int count) {
     int taken = Math.min(count, CAPACITY);
-    int staying = Math.min(length, CAPACITY - taken);
-    System.arraycopy(kept, length - staying, kept, 0, staying);
-    System.arraycopy(bytes, offset + count - taken, kept, staying, taken);
-    length = staying + taken;
+    makeRoom(taken);
+    System.arraycopy(bytes, offset + count - taken, buffer, length, taken);
+    length += taken;
   }
 
   public void append(String text) {
@@ -31,6 +33,14 @@ public final class LogTail extends OutputStream {
   }
 
   public synchronized String text() {
-    return new String(kept, 0, length, UTF_8);
+    int kept = Math.min(length, CAPACITY);
+    return new String(buffer, length - kept, kept, UTF_8);
+  }
+
+  private void makeRoom(int count) {
+    if (length + count > buffer.length) {
+      System.arraycopy(buffer, length - CAPACITY, buffer, 0, CAPACITY);
+      length = CAPACITY;
+    }
   }
 }

@@ -32,7 +32,12 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public long privateBytes(ProcessHandle process) {
-    return 0;
+  public boolean hasVariable(ProcessHandle descendant, String assignment) {
+    return false;
+  }
+
+  @Override
+  public boolean holdMoreThan(List<ProcessHandle> processes, long bytes) {
+    return false;
   }
 }

@@ -16,11 +16,14 @@ public interface Platform {
   /** From now on, a descendant whose parent ends becomes a child of this process. */
   void adoptOrphans();
 
-  /** Clears away an adopted child that has been killed. */
+  /** Waits for a killed process to end and clears it away, if it is an adopted child. */
   void reap(ProcessHandle orphan);
 
   List<ProcessHandle> children(ProcessHandle parent);
 
-  /** The memory that only this process holds, or 0 if that can't be told. */
-  long privateBytes(ProcessHandle process);
+  /** Whether a descendant was started with this NAME=value; false if that can't be told. */
+  boolean hasVariable(ProcessHandle descendant, String assignment);
+
+  /** Whether the processes together hold more memory than this; false if that can't be told. */
+  boolean holdMoreThan(List<ProcessHandle> processes, long bytes);
 }

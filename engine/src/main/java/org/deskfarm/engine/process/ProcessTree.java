@@ -21,14 +21,6 @@ public final class ProcessTree {
     return found;
   }
 
-  public static long privateBytes(ProcessHandle root) {
-    long bytes = Platform.CURRENT.privateBytes(root);
-    for (ProcessHandle descendant : descendants(root)) {
-      bytes += Platform.CURRENT.privateBytes(descendant);
-    }
-    return bytes;
-  }
-
   public static void kill(ProcessHandle root) {
     List<ProcessHandle> descendants = descendants(root);
     root.destroyForcibly();

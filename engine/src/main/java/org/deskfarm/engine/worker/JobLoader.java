@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.wire.ShippedFile;
 
@@ -63,6 +64,7 @@ final class JobLoader extends URLClassLoader {
 
   private static boolean isConstant(Field field) {
     Class<?> type = field.getType();
-    return Modifier.isFinal(field.getModifiers()) && (type.isPrimitive() || type == String.class);
+    return Modifier.isFinal(field.getModifiers())
+        && (type.isPrimitive() || type == String.class || type == Column.class);
   }
 }

@@ -66,6 +66,9 @@ final class RunningTask {
       context.alive();
       result.setOutput(runner.run(workload, context, log));
     } catch (TaskException e) {
+      if (e.getCause() != null && e.failure().getBlame() == Blame.PROGRAM) {
+        e.getCause().printStackTrace();
+      }
       result.setFailure(e.failure());
     } catch (IOException e) {
       result.setFailure(TaskException.of(e).failure());

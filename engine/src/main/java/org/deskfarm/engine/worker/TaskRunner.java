@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.engine.stream.StreamingTasks;
@@ -44,7 +45,7 @@ final class TaskRunner {
     Thread.currentThread().setContextClassLoader(loader);
     boolean finished = false;
     try {
-      TaskOutput output = notYet(workload, context);
+      TaskOutput output = JavaTasks.run(workload, loader, context);
       finished = true;
       return output;
     } finally {
@@ -56,10 +57,6 @@ final class TaskRunner {
         loader.close();
       }
     }
-  }
-
-  private static TaskOutput notYet(Workload workload, TaskContext context) {
-    throw new UnsupportedOperationException("Java tasks: " + workload.getScratch() + context);
   }
 
   private synchronized void fillWorkingFolder(Path shipped) throws IOException {

@@ -16,6 +16,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ShippedFile;
@@ -24,8 +25,6 @@ import org.deskfarm.format.wire.Workload;
 
 /** A worker's cache of unsealed shipped files, by their digests. It goes with the worker. */
 final class UnpackedCode {
-  private static final int CONTENT_SECTION = 1;
-
   private final Path root;
   private final Map<List<String>, Path> folders = new HashMap<>();
   private boolean unpacking;
@@ -85,7 +84,7 @@ final class UnpackedCode {
     try (ExtentFiles files = new ExtentFiles();
         OutputStream out = new DigestOutputStream(Files.newOutputStream(to), digest)) {
       for (Chunk chunk : file.getManifest().getChunksList()) {
-        files.open(extentOf(chunk, extents), key, CONTENT_SECTION).asStream().transferTo(out);
+        files.open(extentOf(chunk, extents), key, Cut.BODY_SECTION).asStream().transferTo(out);
         context.alive();
       }
     }

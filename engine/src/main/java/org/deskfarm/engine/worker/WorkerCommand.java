@@ -10,8 +10,8 @@ import org.deskfarm.engine.process.Platform;
 
 /** How a worker's JVM is started. journal/worker-processes.md has the measurements. */
 final class WorkerCommand {
-  /** Set by the launcher to a file of JVM options, which name its ahead-of-time cache. */
-  private static final String LAUNCHER_OPTIONS = "deskfarm.jvm";
+  /** Set by the launcher to an ahead-of-time cache that was made with the same class path. */
+  private static final String AOT_CACHE_PROPERTY = "deskfarm.aot";
 
   /** Tasks hardly allocate, and a small nursery stays in the processor's cache. */
   static final long NURSERY_BYTES = 32 << 20;
@@ -42,9 +42,9 @@ final class WorkerCommand {
             "-Duser.timezone=UTC",
             "-Djava.awt.headless=true"));
     command.addAll(Platform.CURRENT.jvmFlags());
-    String options = System.getProperty(LAUNCHER_OPTIONS);
-    if (options != null) {
-      command.add("@" + options);
+    String cache = System.getProperty(AOT_CACHE_PROPERTY);
+    if (cache != null) {
+      command.add("-XX:AOTCache=" + cache);
     }
     command.addAll(List.of("-cp", absoluteClassPath(), WorkerMain.class.getName()));
     return Platform.CURRENT.atLowPriority(command);
