@@ -1,0 +1,63 @@
+package org.deskfarm.net;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+
+/** A {@link Caller} for threads that may wait. */
+public final class BlockingRequests implements Requests {
+  private final Loop loop;
+  private final Caller caller;
+  private final Directory directory;
+  private final Duration patience;
+
+  /** {@code patience} is how long each request may wait for a leader's answer. */
+  public BlockingRequests(Loop loop, Caller caller, Directory directory, Duration patience) {
+    this.loop = loop;
+    this.caller = caller;
+    this.directory = directory;
+    this.patience = patience;
+  }
+
+  @Override
+  public Reply ask(Request.Builder request) throws Unreachable, InterruptedException {
+    Request.Builder copy = request.clone();
+    Optional<Reply> answer =
+        await(
+            done ->
+                caller.ask(
+                    copy,
+                    patience.toMillis(),
+                    reply -> done.accept(Optional.of(reply)),
+                    () -> done.accept(Optional.empty())));
+    Reply reply =
+        answer.orElseThrow(
+            () ->
+                new Unreachable(
+                    "the coordinator did not answer within " + patience.toSeconds() + " s"));
+    if (reply.hasRefusal()) {
+      throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
+    }
+    return reply;
+  }
+
+  /** Which seats answer. It needs no quorum, and takes a second and a half. */
+  public Directory.RollCall rollCall() throws InterruptedException {
+    return await(directory::rollCall);
+  }
+
+  private <T> T await(Consumer<Consumer<T>> operation) throws InterruptedException {
+    BlockingQueue<T> result = new LinkedBlockingQueue<>();
+    loop.execute(() -> operation.accept(result::add));
+    return result.take();
+  }
+}

@@ -1,0 +1,88 @@
+package org.deskfarm.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.CRC32C;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Directory}'s memory in a file, written in the background at most once a second. It holds
+ * only hints, so a file that is missing, damaged or can't be written is no error.
+ */
+public final class DirectoryFile implements Directory.Memory, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
+  private static final String VERSION = "deskfarm-directory-1";
+
+  private final Path file;
+  private final AtomicReference<@Nullable Seating> unsaved = new AtomicReference<>();
+  private final ScheduledExecutorService writer =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("directory").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  public DirectoryFile(Path file) {
+    this.file = file;
+  }
+
+  @Override
+  public Seating load() {
+    try {
+      List<String> lines = Files.readAllLines(file);
+      if (lines.size() == 3
+          && lines.get(0).equals(VERSION)
+          && lines.get(2).equals(checksum(lines.get(1)))) {
+        return Seating.parseFrom(Base64.getDecoder().decode(lines.get(1)));
+      }
+    } catch (IOException e) {
+      LOG.debug("Nothing remembered in {}", file, e);
+    }
+    return Seating.getDefaultInstance();
+  }
+
+  @Override
+  public void save(Seating seating) {
+    if (unsaved.getAndSet(seating) == null) {
+      var _ = writer.schedule(this::write, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Writes what is still unsaved. */
+  @Override
+  public void close() {
+    write();
+    writer.shutdownNow();
+  }
+
+  private synchronized void write() {
+    Seating seating = unsaved.getAndSet(null);
+    if (seating != null) {
+      String content = Base64.getEncoder().encodeToString(seating.toByteArray());
+      try {
+        PrivateFiles.write(file, String.join("\n", VERSION, content, checksum(content), ""));
+      } catch (IOException e) {
+        LOG.debug("Can't remember the cluster's peers in {}", file, e);
+      }
+    }
+  }
+
+  private static String checksum(String content) {
+    var crc = new CRC32C();
+    crc.update(content.getBytes(UTF_8));
+    return Long.toHexString(crc.getValue());
+  }
+}

@@ -1,0 +1,233 @@
+package org.deskfarm.peer.seat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.deskfarm.core.seats.SeatDisk;
+import org.deskfarm.format.wire.SeatRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A seat's log in a folder. One thread writes it, and covers with one sync everything that queued
+ * up during the last. A second writes compacted logs, so that a large snapshot delays no commit.
+ */
+public final class SeatFiles implements SeatDisk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SeatFiles.class);
+  private static final Duration RETRY = Duration.ofMillis(500);
+
+  private interface Write {
+    void run() throws IOException;
+  }
+
+  private sealed interface Step {}
+
+  private record Append(SeatRecord record) implements Step {}
+
+  private record Sync(Runnable done) implements Step {}
+
+  /** Work on the file as a whole, which earlier records must precede. */
+  private record Swap(Runnable work) implements Step {}
+
+  private final Path folder;
+  private final Path log;
+  private final Executor loop;
+  private final boolean founder;
+  private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+  private final ExecutorService writer = thread("seat-log");
+  private final ExecutorService background = thread("seat-snapshots");
+
+  // Only the writer touches these.
+  private @Nullable LogFile file;
+  private @Nullable Compaction compaction;
+
+  /** A compacted log that is being written, and the records that have been added since. */
+  private static final class Compaction {
+    final List<SeatRecord> tail = new ArrayList<>();
+  }
+
+  /** {@code founder}: this peer begins the cluster's history, if it has never had a log. */
+  public SeatFiles(Path folder, Executor loop, boolean founder) {
+    this.folder = folder;
+    this.loop = loop;
+    this.founder = founder;
+    log = folder.resolve("log");
+  }
+
+  @Override
+  public Contents load() {
+    try {
+      Files.createDirectories(folder);
+      try (var drafts = Files.newDirectoryStream(folder, "*.tmp")) {
+        for (Path draft : drafts) {
+          Files.delete(draft);
+        }
+      }
+      if (!Files.exists(log)) {
+        return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
+      }
+      return LogFile.read(log);
+    } catch (IOException e) {
+      throw new UncheckedIOException("can't read the seat's log in " + folder, e);
+    }
+  }
+
+  @Override
+  public void append(SeatRecord record) {
+    steps.add(new Append(record));
+  }
+
+  @Override
+  public void replace(List<SeatRecord> records) {
+    swap(
+        () -> {
+          compaction = null;
+          persist(() -> install(LogFile.draft(folder, records)));
+        });
+  }
+
+  @Override
+  public void compact(List<SeatRecord> records) {
+    swap(
+        () -> {
+          var started = new Compaction();
+          compaction = started;
+          background.execute(() -> draft(started, records));
+        });
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    enqueue(new Sync(done));
+  }
+
+  /** Stops writing, as a crash would. */
+  @Override
+  public void close() throws IOException {
+    for (ExecutorService thread : List.of(background, writer)) {
+      thread.shutdownNow();
+      thread.close();
+    }
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private void swap(Runnable work) {
+    enqueue(new Swap(work));
+  }
+
+  private void enqueue(Step step) {
+    steps.add(step);
+    writer.execute(this::drain);
+  }
+
+  private void drain() {
+    List<Step> batch = new ArrayList<>();
+    steps.drainTo(batch);
+    List<SeatRecord> records = new ArrayList<>();
+    List<Runnable> waiting = new ArrayList<>();
+    for (Step step : batch) {
+      switch (step) {
+        case Append(SeatRecord record) -> records.add(record);
+        case Sync(Runnable done) -> waiting.add(done);
+        case Swap(Runnable work) -> {
+          write(records);
+          work.run();
+        }
+      }
+    }
+    write(records);
+    if (!writer.isShutdown()) {
+      waiting.forEach(loop::execute);
+    }
+  }
+
+  /** Appends the records, and empties the list. */
+  private void write(List<SeatRecord> records) {
+    if (records.isEmpty()) {
+      return;
+    }
+    persist(
+        () -> {
+          if (file == null) {
+            file = LogFile.open(log);
+          }
+          file.append(records);
+        });
+    if (compaction != null) {
+      compaction.tail.addAll(records);
+    }
+    records.clear();
+  }
+
+  private void draft(Compaction started, List<SeatRecord> records) {
+    try {
+      LogFile draft = LogFile.draft(folder, records);
+      swap(() -> finish(started, draft));
+    } catch (IOException e) {
+      LOG.warn("Can't compact the seat's log; it keeps its longer form: {}", e.toString());
+      swap(() -> compaction = started.equals(compaction) ? null : compaction);
+    }
+  }
+
+  private void finish(Compaction started, LogFile draft) {
+    if (started.equals(compaction)) {
+      compaction = null;
+      persist(() -> draft.append(started.tail));
+      install(draft);
+    } else {
+      persist(draft::discard);
+    }
+  }
+
+  private void install(LogFile draft) {
+    persist(
+        () -> {
+          if (file != null) {
+            file.close();
+            file = null;
+          }
+          draft.install(log);
+        });
+  }
+
+  /** Tries until it works: the disk may be full, or on Windows a scanner may hold the file open. */
+  private void persist(Write write) {
+    for (int tries = 0; !writer.isShutdown(); tries++) {
+      try {
+        write.run();
+        return;
+      } catch (IOException e) {
+        if (tries == 0 && !writer.isShutdown()) {
+          LOG.warn(
+              "Can't write the seat's log in {}, and will keep trying: {}", folder, e.toString());
+        }
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+
+  private static ExecutorService thread(String name) {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(name).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}
