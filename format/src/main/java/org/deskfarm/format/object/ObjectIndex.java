@@ -13,10 +13,12 @@ public final class ObjectIndex {
   /** The body ends with the number of sections, so that the index can be found from the end. */
   private static final int TAIL_BYTES = Integer.BYTES + Frame.CHECKSUM_BYTES;
 
+  private final long id;
   private final ByteBuffer frame;
   private final int sections;
 
-  private ObjectIndex(ByteBuffer frame, int sections) {
+  private ObjectIndex(long id, ByteBuffer frame, int sections) {
+    this.id = id;
     this.frame = frame;
     this.sections = sections;
   }
@@ -33,7 +35,7 @@ public final class ObjectIndex {
     ByteBuffer frame = ByteBuffer.allocate(header.totalLength());
     long start = size - frame.limit();
     object.readFully(id, start, frame.array(), 0, frame.limit());
-    ObjectIndex index = new ObjectIndex(frame, sections);
+    ObjectIndex index = new ObjectIndex(id, frame, sections);
     int checksum = frame.getInt(frame.limit() - Frame.CHECKSUM_BYTES);
     if (checksum != header.checksum(id, 0, frame.array(), 0) || index.position(sections) != start) {
       throw new DamagedObjectException(id, "its index fails its check");
@@ -43,15 +45,24 @@ public final class ObjectIndex {
 
   /** Locates {@code count} sections in a file that holds the whole object. */
   public static Extent extent(long id, Path file, int first, int count) throws IOException {
+    return read(id, file).extent(file, first, count);
+  }
+
+  /** Reads and checks the index of the object in a file. */
+  public static ObjectIndex read(long id, Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      ObjectIndex index = read(id, ByteSource.of(channel), channel.size());
-      return Extent.newBuilder()
-          .setObject(id)
-          .setFile(file.toString())
-          .setPosition(index.position(first))
-          .setLength(index.length(first, count))
-          .build();
+      return read(id, ByteSource.of(channel), channel.size());
     }
+  }
+
+  /** Locates {@code count} sections in the file that this index was read from. */
+  public Extent extent(Path file, int first, int count) {
+    return Extent.newBuilder()
+        .setObject(id)
+        .setFile(file.toString())
+        .setPosition(position(first))
+        .setLength(length(first, count))
+        .build();
   }
 
   public int sections() {
@@ -71,7 +82,7 @@ public final class ObjectIndex {
     return position(first + count) - position(first);
   }
 
-  private static Frame header(int sections) {
+  static Frame header(int sections) {
     return new Frame(Frame.INDEX, sections * Long.BYTES + Integer.BYTES, 0, sections);
   }
 

@@ -70,6 +70,13 @@ public final class ObjectWriter {
     return new ObjectWriter(id, (SecretKey) null, out).compress(false);
   }
 
+  /** The size of the parity object whose one section is this long, if {@link #write} writes it. */
+  public static long paritySize(long payload) {
+    long frames = Math.max(1, Math.ceilDiv(payload, FRAME_BYTES));
+    long framing = frames * (Frame.HEADER_BYTES + Frame.CHECKSUM_BYTES);
+    return ObjectHeader.BYTES + payload + framing + ObjectIndex.header(1).totalLength();
+  }
+
   static SecretKey objectKey(byte[] key, long id) {
     try (Workspace workspace = Workspace.borrow()) {
       return workspace.cipher.objectKey(key, id);

@@ -56,7 +56,8 @@ class ObjectCodecTest {
     writer.write(text, 0, text.length);
     assertThat(writer.endSection()).isEqualTo(text.length + 4 * 32);
     writer.finish();
-    assertThat(new String(bytes(raw), ISO_8859_1)).doesNotContain(new String(text, 0, 8, ISO_8859_1));
+    assertThat(new String(bytes(raw), ISO_8859_1))
+        .doesNotContain(new String(text, 0, 8, ISO_8859_1));
   }
 
   @Test

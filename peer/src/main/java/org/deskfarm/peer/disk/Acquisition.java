@@ -1,0 +1,118 @@
+package org.deskfarm.peer.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.net.BulkStream;
+import org.deskfarm.transfer.Bytes;
+import org.deskfarm.transfer.Holders;
+import org.deskfarm.transfer.LocalStore;
+
+/** One order to get a copy: from a source, or else by computing a recipe. */
+final class Acquisition {
+  private final Acquire order;
+  private final ObjectStore store;
+  private final Holders holders;
+  private volatile boolean wanted = true;
+
+  Acquisition(Acquire order, ObjectStore store, Holders holders) {
+    this.order = order;
+    this.store = store;
+    this.holders = holders;
+  }
+
+  long id() {
+    return order.getObject().getId();
+  }
+
+  /** From now on it can't result in a copy. */
+  void cancel() {
+    wanted = false;
+  }
+
+  void run() throws IOException, InterruptedException {
+    requireWanted();
+    if (!store.removeIfDamaged(id()) && store.find(id()) != null) {
+      return;
+    }
+    ObjectRef object = order.getObject();
+    var pace = new Pace(order.getBytesPerSecond());
+    if (order.getSourcesCount() > 0 || !order.hasRecipe()) {
+      try {
+        holders.copy(object, order.getSourcesList(), bytes -> keep(object, paced(bytes, pace)));
+        return;
+      } catch (IOException e) {
+        if (!order.hasRecipe()) {
+          throw e;
+        }
+      }
+    }
+    holders.sum(
+        order.getRecipe(),
+        object.getSize(),
+        sum -> order.getParity() ? keepParity(paced(sum, pace)) : keep(object, paced(sum, pace)));
+  }
+
+  private ObjectRef keep(ObjectRef object, Bytes bytes) throws IOException, InterruptedException {
+    try (LocalStore.Incoming incoming = store.receive(object, () -> wanted)) {
+      bytes.writeTo(incoming::write);
+      incoming.commit();
+      return object;
+    }
+  }
+
+  private ObjectRef keepParity(Bytes payload) throws IOException, InterruptedException {
+    long size = ObjectWriter.paritySize(order.getObject().getSize());
+    return keep(
+        order.getObject().toBuilder().setSize(size).build(),
+        sink -> {
+          var writer = ObjectWriter.parity(id(), new SinkChannel(sink));
+          byte[] copy = new byte[Bytes.BLOCK_BYTES];
+          payload.writeTo(
+              block -> {
+                int length = block.remaining();
+                block.get(copy, 0, length);
+                writer.write(copy, 0, length);
+              });
+          writer.endSection();
+          writer.finish();
+        });
+  }
+
+  private Bytes paced(Bytes bytes, Pace pace) {
+    return sink ->
+        bytes.writeTo(
+            block -> {
+              requireWanted();
+              pace.spend(block.remaining());
+              sink.accept(block);
+            });
+  }
+
+  private void requireWanted() throws IOException {
+    if (!wanted) {
+      throw new IOException("it was ordered deleted");
+    }
+  }
+
+  private record SinkChannel(BulkStream.Sink sink) implements WritableByteChannel {
+    @Override
+    public int write(ByteBuffer bytes) throws IOException {
+      int count = bytes.remaining();
+      sink.accept(bytes.duplicate());
+      bytes.position(bytes.limit());
+      return count;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,145 @@
+package org.deskfarm.peer.disk;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Inventory;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.StoreEvent;
+
+/**
+ * Which objects count as held, and how much room is left. It never waits for the disk. Events are
+ * sent under its lock, so the coordinator hears of changes in the order in which they happened.
+ */
+final class Holdings {
+  private final Map<Long, Long> sizes = new HashMap<>();
+  private final Volume volume;
+  private final long allowance;
+  private final long ownersReserve;
+  private final Consumer<StoreEvent> events;
+  private long digest;
+  private long used;
+
+  /** The sizes of the objects on their way here. */
+  private long promised;
+
+  /** The part of {@code promised} that the file system doesn't know of yet. */
+  private long unwritten;
+
+  Holdings(Volume volume, long allowance, long ownersReserve, Consumer<StoreEvent> events) {
+    this.volume = volume;
+    this.allowance = allowance;
+    this.ownersReserve = ownersReserve;
+    this.events = events;
+  }
+
+  synchronized boolean contains(long id) {
+    return sizes.containsKey(id);
+  }
+
+  synchronized List<Long> ids() {
+    return new ArrayList<>(sizes.keySet());
+  }
+
+  /** {@code wanted} is asked under the lock, so no delete can slip in after its answer. */
+  synchronized boolean add(long id, long size, BooleanSupplier wanted) {
+    if (!wanted.getAsBoolean()) {
+      return false;
+    }
+    remove(id);
+    sizes.put(id, size);
+    digest += ObjectIds.hash(id);
+    used += size;
+    return true;
+  }
+
+  synchronized boolean remove(long id) {
+    Long size = sizes.remove(id);
+    if (size == null) {
+      return false;
+    }
+    digest -= ObjectIds.hash(id);
+    used -= size;
+    return true;
+  }
+
+  synchronized boolean removeAsDamaged(long id) {
+    boolean held = remove(id);
+    if (held) {
+      events.accept(StoreEvent.newBuilder().setDamaged(id).build());
+    }
+    return held;
+  }
+
+  synchronized boolean announce(long id) {
+    Long size = sizes.get(id);
+    if (size != null) {
+      var object = ObjectRef.newBuilder().setId(id).setSize(size);
+      events.accept(StoreEvent.newBuilder().setAcquired(object).build());
+    }
+    return size != null;
+  }
+
+  synchronized void announceAll() {
+    var inventory = Inventory.newBuilder().addAllObjects(sizes.keySet());
+    events.accept(StoreEvent.newBuilder().setInventory(inventory).build());
+  }
+
+  synchronized DiskState state() {
+    long free;
+    try {
+      free = Math.min(allowance - used - promised, aboveReserve());
+    } catch (IOException e) {
+      free = 0;
+    }
+    return DiskState.newBuilder()
+        .setInventoryDigest(digest)
+        .setUsedBytes(used)
+        .setFreeBytes(Math.max(0, free))
+        .build();
+  }
+
+  /** Sets room aside for an object, {@code toWrite} of whose bytes aren't on the disk yet. */
+  synchronized void promise(long size, long toWrite) throws IOException {
+    if (size < 0 || size > allowance - used - promised) {
+      throw new IOException("its disk allowance of " + allowance + " bytes is used up");
+    }
+    requireRoom(toWrite);
+    promised += size;
+    unwritten += toWrite;
+  }
+
+  /** Called before each write, since the owner may have filled the disk in the meantime. */
+  synchronized void willWrite(long bytes) throws IOException {
+    if (volume.freeBytes() - bytes < ownersReserve) {
+      throw full();
+    }
+    unwritten -= bytes;
+  }
+
+  synchronized void release(long size, long neverWritten) {
+    promised -= size;
+    unwritten -= neverWritten;
+  }
+
+  private void requireRoom(long bytes) throws IOException {
+    if (bytes > aboveReserve()) {
+      throw full();
+    }
+  }
+
+  private long aboveReserve() throws IOException {
+    return volume.freeBytes() - ownersReserve - unwritten;
+  }
+
+  private IOException full() {
+    return new IOException(
+        "its disk is full, but for the " + ownersReserve + " bytes that are left to its owner");
+  }
+}

@@ -1,0 +1,192 @@
+package org.deskfarm.peer.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.deskfarm.format.ObjectIds;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The layout of a store's folder, and the steps that change it durably. */
+final class ObjectFolder implements Closeable {
+  private static final Logger log = LoggerFactory.getLogger(ObjectFolder.class);
+
+  private static final String LABEL = "deskfarm objects 1\ndisk ";
+  private static final Pattern LABEL_PATTERN = Pattern.compile(LABEL + "([0-9a-f]{16})\n");
+  private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
+
+  /** Pauses that double from 10 ms: about 2.5 s in all. */
+  private static final int RETRIES = 8;
+
+  /** Damaged copies are kept for a person to look at, each in one of this many places. */
+  private static final int QUARANTINE_PLACES = 4;
+
+  private final Path root;
+  private final Path objects;
+  private final Path incoming;
+  private final Volume volume;
+  private final FileChannel lockFile;
+  private final long diskId;
+  private final AtomicLong temporaries = new AtomicLong();
+  private final AtomicLong renames = new AtomicLong();
+  private final ReentrantLock syncing = new ReentrantLock();
+
+  // Guarded by syncing.
+  private long syncedRenames;
+
+  ObjectFolder(Path root, Volume volume) throws IOException, InterruptedException {
+    this.root = root;
+    this.volume = volume;
+    lockFile = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    try {
+      lock();
+      objects = Files.createDirectories(root.resolve("objects"));
+      incoming = Files.createDirectories(root.resolve("incoming"));
+      try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(incoming)) {
+        unfinished.forEach(this::discard);
+      }
+      diskId = readOrWriteLabel();
+      // The last process may have died between a rename and its sync.
+      for (Path folder : List.of(objects, root, root.resolve(".."))) {
+        volume.syncFolder(folder);
+      }
+    } catch (IOException | InterruptedException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  long diskId() {
+    return diskId;
+  }
+
+  /** The size of each object, from names alone: no file is opened. */
+  Map<Long, Long> list() throws IOException {
+    Map<Long, Long> sizes = new HashMap<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(objects)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (OBJECT_NAME.matcher(name).matches()) {
+          sizes.put(HexFormat.fromHexDigitsToLong(name), Files.size(file));
+        }
+      }
+    }
+    return sizes;
+  }
+
+  Path fileOf(long id) {
+    return objects.resolve(ObjectIds.name(id));
+  }
+
+  Path newTemporary() {
+    return incoming.resolve(Long.toString(temporaries.incrementAndGet()));
+  }
+
+  /** Gives a synced file its lasting name. Writers that finish together share one folder sync. */
+  void install(Path temporary, long id) throws IOException, InterruptedException {
+    retrying(() -> volume.rename(temporary, fileOf(id)));
+    long mine = renames.incrementAndGet();
+    syncing.lockInterruptibly();
+    try {
+      if (syncedRenames < mine) {
+        long covered = renames.get();
+        volume.syncFolder(objects);
+        syncedRenames = covered;
+      }
+    } finally {
+      syncing.unlock();
+    }
+  }
+
+  void quarantine(long id) throws InterruptedException {
+    Path place = root.resolve("damaged-" + Math.floorMod(ObjectIds.hash(id), QUARANTINE_PLACES));
+    try {
+      retrying(() -> volume.rename(fileOf(id), place));
+    } catch (IOException e) {
+      discard(fileOf(id));
+    }
+  }
+
+  /** Deletes a file if it can. What stays behind is found at the next start. */
+  void discard(Path file) {
+    try {
+      retrying(() -> volume.delete(file));
+    } catch (IOException e) {
+      log.warn("Could not delete {}: {}", file, e.toString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private void lock() throws IOException {
+    try {
+      if (lockFile.tryLock() != null) {
+        return;
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(root + " is already open in this process", e);
+    }
+    throw new IOException("another peer is running on " + root);
+  }
+
+  private long readOrWriteLabel() throws IOException, InterruptedException {
+    Path file = root.resolve("disk");
+    if (!Files.exists(file)) {
+      Path temporary = newTemporary();
+      String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+      Files.writeString(temporary, LABEL + id + "\n");
+      try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
+        volume.syncFile(channel);
+      }
+      retrying(() -> volume.rename(temporary, file));
+    }
+    Matcher label = LABEL_PATTERN.matcher(Files.readString(file, ISO_8859_1));
+    if (!label.matches()) {
+      throw new IOException(file + " is damaged, or was written by a newer version of deskfarm");
+    }
+    return HexFormat.fromHexDigitsToLong(label.group(1));
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  /** Windows won't rename or delete a file that a reader or a virus scanner has open. */
+  private static void retrying(Step step) throws IOException, InterruptedException {
+    for (int retry = 0; ; retry++) {
+      try {
+        step.run();
+        return;
+      } catch (FileSystemException e) {
+        if (retry == RETRIES || e instanceof NoSuchFileException) {
+          throw e;
+        }
+        Thread.sleep(10L << retry);
+      }
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package org.deskfarm.peer.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.function.BooleanSupplier;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.ObjectVerifier;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.transfer.Bytes;
+import org.deskfarm.transfer.LocalStore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The objects on one disk. An object is held only once it is whole, verified and synced. */
+final class ObjectStore implements LocalStore {
+  private static final Logger log = LoggerFactory.getLogger(ObjectStore.class);
+
+  private final Copy identity;
+  private final ObjectFolder folder;
+  private final Volume volume;
+  private final Holdings holdings;
+  private final ObjectLocks locks = new ObjectLocks();
+
+  ObjectStore(String peer, ObjectFolder folder, Volume volume, Holdings holdings)
+      throws IOException {
+    this.identity = Copy.newBuilder().setPeer(peer).setDisk(folder.diskId()).build();
+    this.folder = folder;
+    this.volume = volume;
+    this.holdings = holdings;
+    folder.list().forEach((id, size) -> holdings.add(id, size, () -> true));
+  }
+
+  @Override
+  public Copy identity() {
+    return identity;
+  }
+
+  @Override
+  public @Nullable Path find(long id) {
+    return holdings.contains(id) ? folder.fileOf(id) : null;
+  }
+
+  @Override
+  public List<Long> objects() {
+    return holdings.ids();
+  }
+
+  @Override
+  public boolean announce(long id) {
+    return holdings.announce(id);
+  }
+
+  @Override
+  public Incoming receive(ObjectRef object) throws IOException {
+    return receive(object, () -> true);
+  }
+
+  /** For an object that may be ordered deleted before it has arrived. */
+  Incoming receive(ObjectRef object, BooleanSupplier wanted) throws IOException {
+    return new Arrival(object, wanted);
+  }
+
+  @Override
+  public void adopt(ObjectRef object, Path file) throws IOException, InterruptedException {
+    Path temporary = folder.newTemporary();
+    try {
+      Files.createLink(temporary, file);
+    } catch (FileSystemException | UnsupportedOperationException e) {
+      // The file is on another volume, or this one has no hard links.
+      try (Incoming incoming = receive(object)) {
+        read(file).writeTo(incoming::write);
+        incoming.commit();
+      }
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
+      holdings.promise(object.getSize(), 0);
+      try {
+        verify(object.getId(), temporary);
+        volume.syncFile(channel);
+        install(object, temporary, () -> true);
+      } finally {
+        holdings.release(object.getSize(), 0);
+      }
+    } finally {
+      folder.discard(temporary);
+    }
+  }
+
+  @Override
+  public boolean removeIfDamaged(long id) throws IOException, InterruptedException {
+    locks.lock(id);
+    try {
+      return holdings.contains(id) && quarantineIfDamaged(id);
+    } finally {
+      locks.unlock(id);
+    }
+  }
+
+  /** The objects stop being held at once; their files go on {@code background}. */
+  void delete(List<Long> ids, ExecutorService background) {
+    ids.forEach(holdings::remove);
+    var _ =
+        background.submit(
+            () -> {
+              for (long id : ids) {
+                unlinkUnlessHeld(id);
+              }
+              return ids;
+            });
+  }
+
+  /** The object may have been written again since it was deleted. */
+  private void unlinkUnlessHeld(long id) throws InterruptedException {
+    locks.lock(id);
+    try {
+      if (!holdings.contains(id)) {
+        folder.discard(folder.fileOf(id));
+      }
+    } finally {
+      locks.unlock(id);
+    }
+  }
+
+  private void install(ObjectRef object, Path synced, BooleanSupplier wanted)
+      throws IOException, InterruptedException {
+    long id = object.getId();
+    locks.lock(id);
+    try {
+      // Objects are immutable: a good copy is never replaced, so no writer can overwrite another's.
+      if (holdings.contains(id) && !quarantineIfDamaged(id) && holdings.contains(id)) {
+        return;
+      }
+      boolean added = false;
+      try {
+        folder.install(synced, id);
+        added = holdings.add(id, object.getSize(), wanted);
+      } finally {
+        if (!added) {
+          folder.discard(folder.fileOf(id));
+        }
+      }
+      if (!added) {
+        throw new IOException("the object was deleted as it arrived");
+      }
+    } finally {
+      locks.unlock(id);
+    }
+  }
+
+  private boolean quarantineIfDamaged(long id) throws IOException, InterruptedException {
+    try {
+      verify(id, folder.fileOf(id));
+      return false;
+    } catch (IOException e) {
+      // Failing to open a file that is there (in use, too many open) says nothing of its content.
+      boolean unopened = e instanceof FileSystemException && !(e instanceof NoSuchFileException);
+      if (unopened || Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      if (!holdings.removeAsDamaged(id)) {
+        return false;
+      }
+      log.warn("A copy is taken out of service: {}", e.toString());
+      folder.quarantine(id);
+      return true;
+    }
+  }
+
+  private static void verify(long id, Path file) throws IOException {
+    read(file).checkedBy(ObjectVerifier.ofObject(id)).writeTo(_ -> {});
+  }
+
+  private static Bytes read(Path file) {
+    return sink -> {
+      try (FileChannel channel = FileChannel.open(file)) {
+        Bytes.of(channel).writeTo(sink);
+      }
+    };
+  }
+
+  /** An object that is being written to a temporary file. */
+  private final class Arrival implements Incoming {
+    private final ObjectRef object;
+    private final BooleanSupplier wanted;
+    private final ObjectVerifier verifier;
+    private final Path temporary = folder.newTemporary();
+    private final FileChannel file;
+    private long left;
+
+    Arrival(ObjectRef object, BooleanSupplier wanted) throws IOException {
+      this.object = object;
+      this.wanted = wanted;
+      verifier = ObjectVerifier.ofObject(object.getId());
+      left = object.getSize();
+      holdings.promise(left, left);
+      try {
+        file = FileChannel.open(temporary, CREATE_NEW, WRITE);
+      } catch (IOException e) {
+        holdings.release(left, left);
+        throw e;
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer bytes) throws IOException {
+      verifier.update(bytes);
+      holdings.willWrite(bytes.remaining());
+      left -= bytes.remaining();
+      while (bytes.hasRemaining()) {
+        file.write(bytes);
+      }
+    }
+
+    @Override
+    public void commit() throws IOException, InterruptedException {
+      verifier.finish();
+      if (left != 0) {
+        throw new DamagedObjectException(object.getId(), "it is not of the size that was stated");
+      }
+      volume.syncFile(file);
+      file.close();
+      install(object, temporary, wanted);
+    }
+
+    @Override
+    public void close() throws IOException {
+      holdings.release(object.getSize(), left);
+      try {
+        file.close();
+      } finally {
+        folder.discard(temporary);
+      }
+    }
+  }
+}

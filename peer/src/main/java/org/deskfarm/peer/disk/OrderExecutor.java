@@ -1,0 +1,100 @@
+package org.deskfarm.peer.disk;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.transfer.Holders;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the coordinator's orders. Deletes and inventories take effect within the call, so
+ * they are in order with each other and with every later write; copies are fetched a few at a time.
+ */
+final class OrderExecutor {
+  private static final Logger log = LoggerFactory.getLogger(OrderExecutor.class);
+
+  private static final int MOST_RUNNING = 4;
+
+  private final ObjectStore store;
+  private final Holdings holdings;
+  private final Holders holders;
+  private final Consumer<StoreEvent> events;
+  private final ExecutorService background;
+
+  // Guarded by this.
+  private final Queue<Acquisition> waiting = new ArrayDeque<>();
+  private final List<Acquisition> running = new ArrayList<>();
+
+  OrderExecutor(
+      ObjectStore store,
+      Holdings holdings,
+      Holders holders,
+      Consumer<StoreEvent> events,
+      ExecutorService background) {
+    this.store = store;
+    this.holdings = holdings;
+    this.holders = holders;
+    this.events = events;
+    this.background = background;
+  }
+
+  synchronized void execute(StoreOrder order) {
+    switch (order.getKindCase()) {
+      case LIST_INVENTORY -> holdings.announceAll();
+      case DELETE -> delete(order.getDelete().getObjectsList());
+      case ACQUIRE -> {
+        waiting.add(new Acquisition(order.getAcquire(), store, holders));
+        startMore();
+      }
+      case KIND_NOT_SET -> log.warn("Ignored an order of an unknown kind");
+    }
+  }
+
+  synchronized void dropUnstarted() {
+    waiting.clear();
+  }
+
+  private void delete(List<Long> ids) {
+    Set<Long> doomed = Set.copyOf(ids);
+    Stream.concat(waiting.stream(), running.stream())
+        .filter(acquisition -> doomed.contains(acquisition.id()))
+        .forEach(Acquisition::cancel);
+    store.delete(ids, background);
+  }
+
+  private void startMore() {
+    while (running.size() < MOST_RUNNING && !waiting.isEmpty()) {
+      Acquisition next = waiting.remove();
+      running.add(next);
+      background.execute(() -> run(next));
+    }
+  }
+
+  private void run(Acquisition acquisition) {
+    try {
+      acquisition.run();
+    } catch (IOException | InterruptedException e) {
+      log.info("Did not acquire object {}: {}", ObjectIds.name(acquisition.id()), e.toString());
+    } finally {
+      finished(acquisition);
+    }
+  }
+
+  private synchronized void finished(Acquisition acquisition) {
+    if (!holdings.announce(acquisition.id())) {
+      events.accept(StoreEvent.newBuilder().setAcquireFailed(acquisition.id()).build());
+    }
+    running.remove(acquisition);
+    startMore();
+  }
+}

@@ -1,0 +1,103 @@
+package org.deskfarm.peer.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.net.Streams;
+import org.deskfarm.transfer.Holders;
+import org.deskfarm.transfer.TransferServer;
+import org.deskfarm.transfer.Transfers;
+
+/**
+ * A peer's part in the store: it keeps objects in a folder, serves them, scrubs them and carries
+ * out the coordinator's orders. Any thread may call it, and no call waits for the disk or the
+ * network unless it says so.
+ */
+public final class PeerStorage implements Closeable {
+  private static final Duration SHORTEST_SCRUB_REST = Duration.ofSeconds(30);
+
+  private final ObjectFolder folder;
+  private final Holdings holdings;
+  private final ObjectStore store;
+  private final Holders holders;
+  private final OrderExecutor orders;
+  private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+
+  /**
+   * Opens or creates the store in {@code root}, a folder of its own, and serves {@code streams}.
+   *
+   * @param events is called from any thread, under a lock and in order: it must only queue them
+   */
+  public static PeerStorage open(
+      Path root, PeerConfig config, Streams streams, Consumer<StoreEvent> events)
+      throws IOException, InterruptedException {
+    var volume = new SystemVolume(Files.createDirectories(root));
+    return new PeerStorage(root, volume, config, streams, events);
+  }
+
+  PeerStorage(
+      Path root, Volume volume, PeerConfig config, Streams streams, Consumer<StoreEvent> events)
+      throws IOException, InterruptedException {
+    folder = new ObjectFolder(root, volume);
+    holdings = new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
+    store = new ObjectStore(config.name(), folder, volume, holdings);
+    holders = new Holders(streams, config.contact().getFloor(), store);
+    orders = new OrderExecutor(store, holdings, holders, events, background);
+    streams.serveWith(new TransferServer(holders, store));
+    background.execute(new Scrubber(store, SHORTEST_SCRUB_REST));
+  }
+
+  /** Random, drawn when the folder was first used. */
+  public long diskId() {
+    return folder.diskId();
+  }
+
+  public DiskState state() {
+    return holdings.state();
+  }
+
+  /** Call it with each order, in the order given. */
+  public void execute(StoreOrder order) {
+    orders.execute(order);
+  }
+
+  /** Drops the orders that have not begun. Copies that are on their way still arrive. */
+  public void sessionEnded() {
+    orders.dropUnstarted();
+  }
+
+  /**
+   * For this peer's tasks; make one and share it. Keep scratch folders on the store's volume, so
+   * that storing a file from one links it instead of copying it.
+   */
+  public Transfers transfers(Requests requests) {
+    return new Transfers(holders, requests);
+  }
+
+  /**
+   * Reads this peer's copy of an object that a task found damaged, if it has one. If it is damaged
+   * indeed, it is reported and no longer used. This blocks.
+   */
+  public void check(long id) throws IOException, InterruptedException {
+    store.removeIfDamaged(id);
+  }
+
+  /** Stops the background work, waits for it and unlocks the folder. */
+  @Override
+  public void close() throws IOException {
+    orders.dropUnstarted();
+    background.shutdownNow();
+    background.close();
+    folder.close();
+  }
+}

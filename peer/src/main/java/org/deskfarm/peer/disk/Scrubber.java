@@ -1,0 +1,68 @@
+package org.deskfarm.peer.disk;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.transfer.LocalStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads every copy now and then, slowly, so that rot is found while other copies are good. */
+final class Scrubber implements Runnable {
+  private static final Logger log = LoggerFactory.getLogger(Scrubber.class);
+
+  private static final long BYTES_PER_SECOND = 8_000_000;
+
+  /** What a file's seek costs a spinning disk, in bytes that it could have read instead. */
+  private static final long BYTES_PER_FILE = 100_000;
+
+  /** So 15 GB takes half an hour, and is read twice a day. */
+  private static final int REST_PER_WORK = 20;
+
+  private final LocalStore store;
+  private final Duration shortestRest;
+
+  Scrubber(LocalStore store, Duration shortestRest) {
+    this.store = store;
+    this.shortestRest = shortestRest;
+  }
+
+  /** Runs until it is interrupted. */
+  @Override
+  public void run() {
+    try {
+      Duration worked = Duration.ZERO;
+      while (true) {
+        Thread.sleep(Collections.max(List.of(shortestRest, worked.multipliedBy(REST_PER_WORK))));
+        long start = System.nanoTime();
+        scrub();
+        worked = Duration.ofNanos(System.nanoTime() - start);
+      }
+    } catch (InterruptedException | InterruptedIOException _) {
+      // The peer is stopping.
+    }
+  }
+
+  /** In random order, so that a PC that is never on for a whole pass still reaches every copy. */
+  private void scrub() throws InterruptedException, InterruptedIOException {
+    List<Long> ids = new ArrayList<>(store.objects());
+    Collections.shuffle(ids);
+    for (long id : ids) {
+      var pace = new Pace(BYTES_PER_SECOND);
+      long size = 0;
+      try {
+        Path file = store.find(id);
+        size = file == null ? 0 : file.toFile().length();
+        store.removeIfDamaged(id);
+      } catch (IOException e) {
+        log.info("Could not check object {}: {}", ObjectIds.name(id), e.toString());
+      }
+      pace.spend(size + BYTES_PER_FILE);
+    }
+  }
+}

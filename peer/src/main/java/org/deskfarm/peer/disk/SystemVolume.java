@@ -1,0 +1,49 @@
+package org.deskfarm.peer.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** The real disk. */
+class SystemVolume implements Volume {
+  private final FileStore store;
+  private final boolean canSyncFolders;
+
+  SystemVolume(Path folder) throws IOException {
+    store = Files.getFileStore(folder);
+    // Java can't open a folder on Windows, where NTFS journals a rename in order.
+    canSyncFolders = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
+  }
+
+  @Override
+  public void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(Path file) throws IOException {
+    Files.deleteIfExists(file);
+  }
+
+  @Override
+  public void syncFile(FileChannel file) throws IOException {
+    file.force(false);
+  }
+
+  @Override
+  public void syncFolder(Path folder) throws IOException {
+    if (canSyncFolders) {
+      try (FileChannel channel = FileChannel.open(folder)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return store.getUsableSpace();
+  }
+}

@@ -1,0 +1,79 @@
+package org.deskfarm.transfer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.function.LongConsumer;
+import org.deskfarm.format.object.ObjectVerifier;
+import org.deskfarm.net.BulkStream;
+
+/** Bytes that come from elsewhere, once. They are good only if {@link #writeTo} returns. */
+public interface Bytes {
+  /** Large enough that a write to a file is cheap, small enough to stay in the cache. */
+  int BLOCK_BYTES = 256 << 10;
+
+  /** The sink may move each buffer's position, but must not keep the buffer. */
+  void writeTo(BulkStream.Sink sink) throws IOException;
+
+  /** The next bytes of a stream, gathered from TLS records into blocks. */
+  static Bytes of(BulkStream stream, long length) {
+    return inBlocks(length, stream::receive);
+  }
+
+  /** All of a file that has just been opened. */
+  static Bytes of(FileChannel file) throws IOException {
+    return inBlocks(
+        file.size(),
+        block -> {
+          while (block.hasRemaining()) {
+            if (file.read(block) < 0) {
+              throw new EOFException("the file shrank as it was read");
+            }
+          }
+        });
+  }
+
+  private static Bytes inBlocks(long length, BulkStream.Sink filler) {
+    return sink -> {
+      int size = (int) Math.min(length, BLOCK_BYTES);
+      ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(size);
+      try {
+        ByteBuffer block = memory.nioBuffer(0, size).slice();
+        for (long left = length; left > 0; left -= size) {
+          filler.accept(block.clear().limit((int) Math.min(left, size)));
+          sink.accept(block.flip());
+        }
+      } finally {
+        memory.release();
+      }
+    };
+  }
+
+  default Bytes checkedBy(ObjectVerifier verifier) {
+    return sink -> {
+      writeTo(
+          block -> {
+            verifier.update(block);
+            sink.accept(block);
+          });
+      verifier.finish();
+    };
+  }
+
+  default Bytes countedBy(LongConsumer progress) {
+    return sink ->
+        writeTo(
+            block -> {
+              progress.accept(block.remaining());
+              sink.accept(block);
+            });
+  }
+
+  /** Takes bytes. If they fail, it is called again with others and must start afresh. */
+  interface Receiver<T> {
+    T receive(Bytes bytes) throws IOException, InterruptedException;
+  }
+}

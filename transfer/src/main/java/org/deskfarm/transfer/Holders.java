@@ -1,0 +1,140 @@
+package org.deskfarm.transfer;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.ObjectVerifier;
+import org.deskfarm.format.wire.CheckObjects;
+import org.deskfarm.format.wire.CheckReport;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.ReadObject;
+import org.deskfarm.format.wire.ReadObjects;
+import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.TransferRequest;
+import org.deskfarm.net.BulkStream;
+import org.deskfarm.net.Streams;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The peers that hold objects, as one process sees them from where it sits. */
+public final class Holders {
+  private static final Logger log = LoggerFactory.getLogger(Holders.class);
+
+  /** In place of a piece's length. */
+  static final long ABSENT = -1;
+
+  private final Streams streams;
+  private final String floor;
+  private final @Nullable LocalStore local;
+  private final Suspects suspects = new Suspects();
+
+  /** {@code local} is null in a client. */
+  public Holders(Streams streams, String floor, @Nullable LocalStore local) {
+    this.streams = streams;
+    this.floor = floor;
+    this.local = local;
+  }
+
+  /** Copies a whole object from the first source that has a good copy. */
+  public <T> T copy(ObjectRef object, List<Contact> sources, Bytes.Receiver<T> receiver)
+      throws IOException, InterruptedException {
+    long id = object.getId();
+    var read = ReadObjects.newBuilder().addObjects(ReadObject.newBuilder().setObject(id));
+    var request = TransferRequest.newBuilder().setRead(read);
+    Set<String> suspected = suspects.names();
+    List<Contact> ordered = new ArrayList<>(sources);
+    ordered.sort(Comparator.comparing(source -> suspected.contains(source.getName())));
+    for (Contact source : ordered) {
+      try (BulkStream stream = open(source, request)) {
+        long length = receiveLength(stream);
+        if (length == object.getSize()) {
+          return receiver.receive(Bytes.of(stream, length).checkedBy(ObjectVerifier.ofObject(id)));
+        }
+      } catch (BulkStream.Broken e) {
+        suspects.add(source.getName());
+      } catch (DamagedObjectException e) {
+        reportDamage(source, e);
+      }
+    }
+    throw new IOException("no source has a good copy of object " + ObjectIds.name(id));
+  }
+
+  /** Computes the first {@code length} bytes of a recipe's sum, trying all its holders. */
+  public <T> T sum(Recipe recipe, long length, Bytes.Receiver<T> receiver)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return receiver.receive(new Sum(this, recipe, length));
+      } catch (Sum.TermFailed e) {
+        Recipe remaining = e.removeFrom(recipe);
+        if (remaining.equals(recipe)) {
+          throw e;
+        }
+        recipe = remaining;
+      }
+    }
+  }
+
+  String floor() {
+    return floor;
+  }
+
+  @Nullable LocalStore local() {
+    return local;
+  }
+
+  boolean isSelf(Contact peer) {
+    return local != null && local.identity().getPeer().equals(peer.getName());
+  }
+
+  Suspects suspects() {
+    return suspects;
+  }
+
+  BulkStream open(Contact peer, TransferRequest.Builder request) throws IOException {
+    BulkStream stream = streams.open(peer);
+    try {
+      stream.sendMessage(request.build().toByteArray());
+      return stream;
+    } catch (IOException e) {
+      stream.close();
+      throw e;
+    }
+  }
+
+  static long receiveLength(BulkStream stream) throws IOException {
+    ByteBuffer length = ByteBuffer.allocate(Long.BYTES);
+    stream.receive(length);
+    return length.getLong(0);
+  }
+
+  /** Has a holder check its copies, and passes on each that it found damaged. */
+  void check(Contact holder, CheckObjects.Builder request, LongConsumer damaged)
+      throws IOException {
+    try (BulkStream stream = open(holder, TransferRequest.newBuilder().setCheck(request))) {
+      CheckReport report;
+      do {
+        report = CheckReport.parseFrom(stream.receiveMessage());
+        report.getDamagedList().forEach(damaged::accept);
+      } while (!report.getDone());
+    }
+  }
+
+  /** A holder takes nobody's word for damage: it looks for itself. */
+  void reportDamage(Contact holder, DamagedObjectException damage) throws IOException {
+    log.warn("From {}: {}", holder.getName(), damage.getMessage());
+    try {
+      check(holder, CheckObjects.newBuilder().addObjects(damage.object()), _ -> {});
+    } catch (BulkStream.Broken e) {
+      suspects.add(holder.getName());
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.deskfarm.transfer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.ObjectRef;
+import org.jspecify.annotations.Nullable;
+
+/** A peer's own disk, as transfers see it. */
+public interface LocalStore {
+  /** This peer's name and disk id, with which it acknowledges a write. */
+  Copy identity();
+
+  /** The file of an object that is held here. It may be deleted at any time. */
+  @Nullable Path find(long id);
+
+  List<Long> objects();
+
+  /** Sets room aside for an object, or fails if there is none. */
+  Incoming receive(ObjectRef object) throws IOException;
+
+  /** Verifies, keeps and syncs the object in {@code file}, which stays where it is. */
+  void adopt(ObjectRef object, Path file) throws IOException, InterruptedException;
+
+  /** Tells the coordinator of a copy that no writer will report. False if it isn't held. */
+  boolean announce(long id);
+
+  /** Reads a copy through. If it is damaged, takes it out of service and returns true. */
+  boolean removeIfDamaged(long id) throws IOException, InterruptedException;
+
+  /** An object on its way to the disk. Closing it before the commit leaves no trace. */
+  interface Incoming extends Closeable {
+    /** Verifies and writes all that remains in {@code bytes}. */
+    void write(ByteBuffer bytes) throws IOException;
+
+    /** Returns once the whole object would survive a power cut. */
+    void commit() throws IOException, InterruptedException;
+  }
+}

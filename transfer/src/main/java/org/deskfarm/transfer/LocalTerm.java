@@ -1,0 +1,90 @@
+package org.deskfarm.transfer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.ObjectHeader;
+import org.deskfarm.format.object.ObjectVerifier;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.wire.Term;
+import org.jspecify.annotations.Nullable;
+
+/** A term whose object is on this disk: a parity object's payload, or any other's whole file. */
+final class LocalTerm implements Summand {
+  private final LocalStore store;
+  private final long id;
+  private final int coefficient;
+  private final Path path;
+  private @Nullable FileChannel file;
+  private @Nullable InputStream content;
+
+  /** Null for parity, whose reader checks each frame. */
+  private @Nullable ObjectVerifier verifier;
+
+  LocalTerm(LocalStore store, Term term, Path path) {
+    this.store = store;
+    this.id = term.getObject().getId();
+    this.coefficient = term.getCoefficient() & 0xff;
+    this.path = path;
+  }
+
+  @Override
+  public void addTo(byte[] sum, int length, byte[] spare) throws IOException {
+    Galois.multiplyAndAdd(coefficient, spare, sum, read(spare, length));
+  }
+
+  /** A term may be longer than the sum, and its last checksum comes after the bytes that count. */
+  @Override
+  public void finish(byte[] spare) throws IOException {
+    int count;
+    do {
+      count = read(spare, spare.length);
+    } while (count == spare.length);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private int read(byte[] into, int length) throws IOException {
+    try {
+      if (content == null) {
+        content = open();
+      }
+      int count = content.readNBytes(into, 0, length);
+      if (verifier != null) {
+        verifier.update(ByteBuffer.wrap(into, 0, count));
+        if (count < length) {
+          verifier.finish();
+        }
+      }
+      return count;
+    } catch (IOException e) {
+      try {
+        store.removeIfDamaged(id);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw e;
+      }
+      throw new Sum.TermFailed(store.identity().getPeer(), id, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private InputStream open() throws IOException {
+    file = FileChannel.open(path);
+    ByteSource source = ByteSource.of(file);
+    if (ObjectHeader.isParity(id, source)) {
+      return SectionReader.ofObject(id, null, 0, source, file.size()).asStream();
+    }
+    verifier = ObjectVerifier.ofObject(id);
+    return Channels.newInputStream(file);
+  }
+}

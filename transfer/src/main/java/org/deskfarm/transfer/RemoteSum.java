@@ -1,0 +1,82 @@
+package org.deskfarm.transfer;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.HolderFailure;
+import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.SumTerms;
+import org.deskfarm.format.wire.Term;
+import org.deskfarm.format.wire.TransferRequest;
+import org.deskfarm.net.BulkStream;
+
+/** The sum of some terms, which another peer computes and streams. */
+final class RemoteSum implements Summand {
+  private final Holders holders;
+  private final Contact peer;
+  private final BulkStream stream;
+
+  RemoteSum(Holders holders, Contact peer, List<Term> terms, long length) throws IOException {
+    this.holders = holders;
+    this.peer = peer;
+    var sum =
+        SumTerms.newBuilder().setRecipe(Recipe.newBuilder().addAllTerms(terms)).setLength(length);
+    try {
+      stream = holders.open(peer, TransferRequest.newBuilder().setSum(sum));
+    } catch (BulkStream.Broken e) {
+      throw unreachable(e);
+    }
+  }
+
+  /** The other end of this class. */
+  static void serve(Holders holders, SumTerms request, BulkStream stream) throws IOException {
+    byte[] allWell = new byte[0];
+    try {
+      new Sum(holders, request.getRecipe(), request.getLength())
+          .writeTo(
+              block -> {
+                stream.sendMessage(allWell);
+                stream.send(block);
+              });
+      stream.sendMessage(allWell);
+    } catch (Sum.TermFailed e) {
+      stream.sendMessage(e.failure().toByteArray());
+    }
+  }
+
+  @Override
+  public void addTo(byte[] sum, int length, byte[] spare) throws IOException {
+    receive(spare, length);
+    Galois.multiplyAndAdd(1, spare, sum, length);
+  }
+
+  @Override
+  public void finish(byte[] spare) throws IOException {
+    receive(spare, 0);
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+  }
+
+  private void receive(byte[] into, int length) throws IOException {
+    try {
+      byte[] status = stream.receiveMessage();
+      if (status.length > 0) {
+        HolderFailure failure = HolderFailure.parseFrom(status);
+        throw new Sum.TermFailed(failure.getPeer(), failure.getObject(), failure.getReason());
+      }
+      stream.receive(ByteBuffer.wrap(into, 0, length));
+    } catch (BulkStream.Broken e) {
+      throw unreachable(e);
+    }
+  }
+
+  private Sum.TermFailed unreachable(BulkStream.Broken cause) {
+    holders.suspects().add(peer.getName());
+    return new Sum.TermFailed(peer.getName(), 0, String.valueOf(cause.getMessage()));
+  }
+}

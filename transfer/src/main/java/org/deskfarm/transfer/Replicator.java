@@ -1,0 +1,126 @@
+package org.deskfarm.transfer;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.WriteOutcome;
+
+/** Gets an object onto three disks, replacing the targets that fail. */
+final class Replicator {
+  private static final int COPIES = 3;
+
+  /** An object that this many peers fail to take is unlikely to be their fault. */
+  private static final int MOST_FAILURES = 16;
+
+  private final Holders holders;
+  private final Placer placer;
+
+  Replicator(Holders holders, Placer placer) {
+    this.holders = holders;
+    this.placer = placer;
+  }
+
+  StoredObject store(ObjectRef object, ByteBuffer bytes, Purpose purpose)
+      throws IOException, InterruptedException {
+    return new Write(object, purpose, stream -> stream.send(bytes.duplicate())).complete();
+  }
+
+  StoredObject store(ObjectRef object, Path file, Purpose purpose)
+      throws IOException, InterruptedException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      if (channel.size() != object.getSize()) {
+        throw new DamagedObjectException(object.getId(), "its file has the wrong size");
+      }
+      var write = new Write(object, purpose, stream -> stream.send(channel, 0, object.getSize()));
+      LocalStore local = holders.local();
+      if (local != null) {
+        // This peer syncs its own copy while the others receive theirs.
+        Set<String> self = Set.of(local.identity().getPeer());
+        Parallel.forEach(
+            List.of(true, false),
+            here -> write.record(here ? adopt(local, object, file) : write.send(self, Set.of())));
+      }
+      return write.complete();
+    }
+  }
+
+  private static WriteOutcome adopt(LocalStore local, ObjectRef object, Path file)
+      throws DamagedObjectException, InterruptedException {
+    try {
+      local.adopt(object, file);
+      return WriteOutcome.newBuilder().addCopies(local.identity()).build();
+    } catch (DamagedObjectException e) {
+      throw e;
+    } catch (IOException e) {
+      return Chain.failure(local.identity().getPeer(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** One object's progress. */
+  private final class Write {
+    private final ObjectRef object;
+    private final Purpose purpose;
+    private final Chain.Content content;
+    private final Map<String, Copy> copies = new LinkedHashMap<>();
+    private final Map<String, String> failures = new LinkedHashMap<>();
+
+    Write(ObjectRef object, Purpose purpose, Chain.Content content) {
+      this.object = object;
+      this.purpose = purpose;
+      this.content = content;
+    }
+
+    StoredObject complete() throws IOException, InterruptedException {
+      while (copies.size() < COPIES) {
+        int before = copies.size() + failures.size();
+        try {
+          record(send(copies.keySet(), failures.keySet()));
+        } catch (Refused refusal) {
+          throw explained(refusal.reason(), String.valueOf(refusal.getMessage()));
+        }
+        boolean stuck =
+            copies.size() + failures.size() == before || failures.size() >= MOST_FAILURES;
+        if (stuck && copies.size() < COPIES) {
+          throw explained(Refusal.Reason.UNAVAILABLE, "three copies could not be written");
+        }
+      }
+      return StoredObject.newBuilder().setObject(object).addAllCopies(copies.values()).build();
+    }
+
+    WriteOutcome send(Set<String> have, Set<String> failed)
+        throws IOException, InterruptedException {
+      List<Contact> targets = placer.targets(purpose, object.getSize(), have, failed);
+      try (var chain = new Chain(holders, object, targets)) {
+        chain.send(content);
+        return chain.outcome();
+      }
+    }
+
+    synchronized void record(WriteOutcome outcome) {
+      outcome.getCopiesList().forEach(copy -> copies.put(copy.getPeer(), copy));
+      if (outcome.hasFailure()) {
+        failures.put(outcome.getFailure().getPeer(), outcome.getFailure().getReason());
+        holders.suspects().add(outcome.getFailure().getPeer());
+      }
+    }
+
+    private Refused explained(Refusal.Reason reason, String message) {
+      var text = new StringBuilder(message);
+      failures.forEach((peer, why) -> text.append("; peer ").append(peer).append(": ").append(why));
+      return new Refused(reason, text.toString());
+    }
+  }
+}

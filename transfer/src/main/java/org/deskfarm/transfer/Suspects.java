@@ -1,0 +1,24 @@
+package org.deskfarm.transfer;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Peers that failed a moment ago, so that each call needn't find that out for itself. */
+final class Suspects {
+  /** Long enough for the coordinator to notice a silent peer and stop naming it. */
+  private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
+
+  void add(String peer) {
+    failedAt.put(peer, System.nanoTime());
+  }
+
+  Set<String> names() {
+    long now = System.nanoTime();
+    failedAt.values().removeIf(time -> now - time > MEMORY_NANOS);
+    return Set.copyOf(failedAt.keySet());
+  }
+}

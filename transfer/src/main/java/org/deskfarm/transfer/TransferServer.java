@@ -1,0 +1,82 @@
+package org.deskfarm.transfer;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.CheckObjects;
+import org.deskfarm.format.wire.CheckReport;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.TransferRequest;
+import org.deskfarm.format.wire.WriteObject;
+import org.deskfarm.format.wire.WriteOutcome;
+import org.deskfarm.net.BulkStream;
+import org.deskfarm.net.Streams;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A holder's end of the transfer protocol. */
+public final class TransferServer implements Streams.Handler {
+  private static final Logger log = LoggerFactory.getLogger(TransferServer.class);
+
+  private static final long CHECK_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Holders holders;
+  private final LocalStore store;
+
+  public TransferServer(Holders holders, LocalStore store) {
+    this.holders = holders;
+    this.store = store;
+  }
+
+  @Override
+  public void serve(BulkStream stream) throws IOException, InterruptedException {
+    TransferRequest request = TransferRequest.parseFrom(stream.receiveMessage());
+    switch (request.getKindCase()) {
+      case WRITE -> stream.sendMessage(write(request.getWrite(), stream).toByteArray());
+      case READ -> new PieceSender(store, request.getRead(), stream).sendAll();
+      case SUM -> RemoteSum.serve(holders, request.getSum(), stream);
+      case CHECK -> check(request.getCheck(), stream);
+      case KIND_NOT_SET -> throw new IOException("a request of an unknown kind");
+    }
+  }
+
+  /** Passes each block on before writing it, so that the whole chain writes and syncs at once. */
+  private WriteOutcome write(WriteObject request, BulkStream stream) throws InterruptedException {
+    ObjectRef object = request.getObject();
+    try (LocalStore.Incoming incoming = store.receive(object);
+        var onward = new Chain(holders, object, request.getOnwardList())) {
+      Bytes.of(stream, object.getSize())
+          .writeTo(
+              block -> {
+                onward.send(next -> next.send(block.duplicate()));
+                incoming.write(block);
+              });
+      incoming.commit();
+      return WriteOutcome.newBuilder()
+          .addCopies(store.identity())
+          .mergeFrom(onward.outcome())
+          .build();
+    } catch (IOException e) {
+      log.info("Did not store object {}: {}", ObjectIds.name(object.getId()), e.getMessage());
+      return Chain.failure(store.identity().getPeer(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reports now and then, which keeps the stream alive and stops the work if the asker left. */
+  private void check(CheckObjects request, BulkStream stream)
+      throws IOException, InterruptedException {
+    CheckReport.Builder report = CheckReport.newBuilder();
+    long reportedAt = System.nanoTime();
+    for (long id : request.getEverything() ? store.objects() : request.getObjectsList()) {
+      if (store.removeIfDamaged(id)) {
+        report.addDamaged(id);
+      }
+      if (System.nanoTime() - reportedAt > CHECK_REPORT_NANOS) {
+        stream.sendMessage(report.build().toByteArray());
+        report.clear();
+        reportedAt = System.nanoTime();
+      }
+    }
+    stream.sendMessage(report.setDone(true).build().toByteArray());
+  }
+}

@@ -1,0 +1,126 @@
+package org.deskfarm.transfer;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.net.Streams;
+
+/**
+ * Stores and fetches objects, for a client or a peer. One serves a whole process: any number of
+ * threads, best virtual ones, may call it at once. Every call blocks and can be interrupted.
+ *
+ * <p>A call tries every holder or target that the coordinator knows of now, and never waits for an
+ * absent one to return: how long to keep trying is the caller's decision.
+ */
+public final class Transfers {
+  private final Holders holders;
+  private final Requests requests;
+  private final Replicator replicator;
+
+  /** For a client. {@code floor} is where it sits, or "" if that isn't known. */
+  public Transfers(Streams streams, Requests requests, String floor) {
+    this(new Holders(streams, floor, null), requests);
+  }
+
+  /** For a peer, which keeps the first copy of what it stores and reads its own copies in place. */
+  public Transfers(Holders holders, Requests requests) {
+    this.holders = holders;
+    this.requests = requests;
+    this.replicator = new Replicator(holders, new Placer(requests, holders.suspects()));
+  }
+
+  /**
+   * Stores the object that remains in {@code bytes}, and returns once three copies are synced.
+   *
+   * @throws Refused if three copies can't be had just now; the message says why
+   */
+  public StoredObject store(ObjectRef object, ByteBuffer bytes, Purpose purpose)
+      throws IOException, InterruptedException {
+    if (bytes.remaining() != object.getSize()) {
+      throw new IllegalArgumentException("the object's size is not that of its bytes");
+    }
+    return interruptibly(() -> replicator.store(object, bytes, purpose));
+  }
+
+  /**
+   * The same for an object in a file, which stays where it is but must not be changed afterwards.
+   * After a failure the call may be repeated.
+   */
+  public StoredObject store(ObjectRef object, Path file, Purpose purpose)
+      throws IOException, InterruptedException {
+    return interruptibly(() -> replicator.store(object, file, purpose));
+  }
+
+  /**
+   * Makes pieces of many objects local, any number of each. An extent lies in this peer's own copy,
+   * or in a new file in {@code scratch}, which the caller deletes. Its digest is not set.
+   *
+   * @param known spares a request to the coordinator; it may be stale, partial or empty
+   * @param progress hears each number of bytes that arrives, from any thread
+   */
+  public Fetched<Extent> fetchToFiles(
+      Collection<Piece> pieces, Locations known, Path scratch, LongConsumer progress)
+      throws IOException, InterruptedException {
+    try (var files = new ScratchDestination(scratch, holders.local())) {
+      return fetch(pieces, known, files, progress);
+    }
+  }
+
+  /** The same into memory. Read each buffer with {@code SectionReader.ofSections}. */
+  public Fetched<ByteBuffer> fetchToMemory(
+      Collection<Piece> pieces, Locations known, LongConsumer progress)
+      throws IOException, InterruptedException {
+    return fetch(pieces, known, new MemoryDestination(), progress);
+  }
+
+  /** Asks where objects are, so that many small fetches can share one request. */
+  public Locations locate(Collection<Long> objects) throws IOException, InterruptedException {
+    return Fetch.locate(requests, objects, List.of());
+  }
+
+  /**
+   * Has every present holder read and check its copies of these objects. A holder takes a damaged
+   * copy out of service and tells the coordinator, which repairs it.
+   */
+  public CopyCheck checkCopies(Collection<Long> objects) throws IOException, InterruptedException {
+    return interruptibly(() -> CopyCheck.ofObjects(holders, locate(objects)));
+  }
+
+  /** The same for everything that these peers hold, parity and map outputs included. */
+  public CopyCheck checkPeers(Collection<Contact> peers) throws IOException, InterruptedException {
+    return interruptibly(() -> CopyCheck.ofPeers(holders, peers));
+  }
+
+  private <T> Fetched<T> fetch(
+      Collection<Piece> pieces, Locations known, Destination<T> destination, LongConsumer progress)
+      throws IOException, InterruptedException {
+    var fetch = new Fetch<>(holders, requests, pieces, destination, progress);
+    return interruptibly(() -> fetch.run(known));
+  }
+
+  private interface Call<T> {
+    T run() throws IOException, InterruptedException;
+  }
+
+  /** Streams and file channels report an interrupt as an IOException, with the flag still set. */
+  private static <T> T interruptibly(Call<T> call) throws IOException, InterruptedException {
+    try {
+      return call.run();
+    } catch (IOException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException(e.getMessage());
+      }
+      throw e;
+    }
+  }
+}
