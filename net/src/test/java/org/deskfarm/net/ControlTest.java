@@ -1,0 +1,191 @@
+package org.deskfarm.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.net.Office.next;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.Dismissal;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.net.Office.Arrival;
+import org.deskfarm.net.Office.Node;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ControlTest {
+  @AutoClose private final Office office = new Office();
+  private Node ann;
+  private Node bob;
+
+  @BeforeEach
+  void start() throws Exception {
+    ann = office.peer("ann");
+    bob = office.peer("bob");
+  }
+
+  private static Message message(long number, int padding) {
+    var body = Dismissal.newBuilder().setSession(number).setReason("x".repeat(padding));
+    return Message.newBuilder().setDismissal(body).build();
+  }
+
+  @Test
+  void messagesArriveInOrderAndRepliesReturnOnTheSameLink() throws Exception {
+    Link link = ann.transport.to(bob.contact);
+    for (int number = 1; number <= 2_000; number++) {
+      link.send(message(number, number));
+    }
+    Link back = null;
+    for (int number = 1; number <= 2_000; number++) {
+      Arrival arrival = next(bob.arrivals);
+      assertThat(arrival.message()).isEqualTo(message(number, number));
+      back = arrival.from();
+    }
+    assertThat(back.remote()).isEqualTo(new Identity(Role.PEER, "ann"));
+    back.send(message(7, 0));
+    assertThat(next(ann.arrivals)).isEqualTo(new Arrival(link, message(7, 0)));
+    assertThat(ann.transport.to(bob.contact.toBuilder().setFloor("2").build())).isSameAs(link);
+  }
+
+  @Test
+  void aHugeMessagePassesAndSoDoesTheOneBehindIt() throws Exception {
+    Link link = ann.transport.to(bob.contact);
+    link.send(message(1, 100_000_000));
+    link.send(message(2, 0));
+    assertThat(next(bob.arrivals).message().getDismissal().getReason().length())
+        .isEqualTo(100_000_000);
+    assertThat(next(bob.arrivals).message()).isEqualTo(message(2, 0));
+  }
+
+  @Test
+  void theQueueToASilentPeerIsBounded() throws Exception {
+    Cable cable = office.own(new Cable(bob.contact));
+    cable.silent = true;
+    Link link = ann.transport.to(cable.contact);
+    Message megabyte = message(1, 1_000_000);
+    for (int count = 0; count < 500; count++) {
+      link.send(megabyte);
+    }
+    cable.silent = false;
+    int arrived = 0;
+    while (next(bob.arrivals).message().equals(megabyte)) {
+      if (++arrived == 32) {
+        link.send(message(2, 0));
+      }
+    }
+    assertThat(arrived).isEqualTo(ControlLink.MAX_BACKLOG_BYTES / 1_000_000);
+  }
+
+  @Test
+  void aPeerThatMovesIsFollowed() throws Exception {
+    Link old = ann.transport.to(bob.contact);
+    old.send(message(1, 0));
+    next(bob.arrivals);
+    bob.transport.close();
+    assertThat(next(ann.broken)).isSameAs(old);
+
+    Link refused = ann.transport.to(bob.contact);
+    assertThat(next(ann.broken)).isSameAs(refused).isNotSameAs(old);
+
+    Node moved = office.peer("bob");
+    ann.transport.to(moved.contact).send(message(2, 0));
+    assertThat(next(moved.arrivals).message()).isEqualTo(message(2, 0));
+  }
+
+  @Test
+  void anAddressThatNowBelongsToAnotherPeerGetsNothing() throws Exception {
+    Link link = ann.transport.to(bob.contact.toBuilder().setName("carol").build());
+    link.send(message(1, 0));
+    assertThat(next(ann.broken)).isSameAs(link);
+    assertThat(bob.arrivals).isEmpty();
+  }
+
+  @Test
+  void aUserIsNotTakenForThePeerOfTheSameName() throws Exception {
+    Node user = office.node(office.authority.issue(new Identity(Role.USER, "bob")));
+    ann.transport.to(user.contact).send(message(1, 0));
+    next(ann.broken);
+    assertThat(user.arrivals).isEmpty();
+  }
+
+  @Test
+  void anotherClustersCertificateIsRefusedInBothDirections() throws Exception {
+    Credentials foreign = Authority.create().issue(new Identity(Role.PEER, "eve"));
+    // She trusts our authority, so any refusal is ours.
+    var trusting =
+        new Credentials(
+            foreign.key, foreign.certificate, office.authority.issue(foreign.identity()).authority);
+    Node eve = office.node(trusting);
+
+    eve.transport.to(ann.contact).send(message(1, 0));
+    next(eve.broken);
+    ann.transport.to(eve.contact).send(message(2, 0));
+    next(ann.broken);
+    assertThat(ann.arrivals).isEmpty();
+    assertThat(eve.arrivals).isEmpty();
+  }
+
+  @Test
+  void plainTextOnThePortHarmsNothing() throws Exception {
+    try (var socket = new Socket(bob.contact.getHost(), bob.contact.getPort())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(16);
+    }
+    ann.transport.to(bob.contact).send(message(1, 0));
+    assertThat(next(bob.arrivals).message()).isEqualTo(message(1, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7fffffff", "ffffffff", "00000002ffff"})
+  void aMalformedOrOversizedFrameIsAnErrorOfItsConnectionAlone(String hex) {
+    var channel =
+        new EmbeddedChannel(new ControlLink(new Identity(Role.USER, "u"), bob.loop, () -> bob));
+    var frame = Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex));
+    assertThatThrownBy(() -> channel.writeInbound(frame)).isInstanceOf(DecoderException.class);
+    assertThat(bob.arrivals).isEmpty();
+  }
+
+  @Test
+  void aLinkClosesWithoutReceiptsButNotWithThem() {
+    var sender = new ControlLink(new Identity(Role.PEER, "bob"), ann.loop, () -> ann);
+    var near = new EmbeddedChannel(sender);
+    var far =
+        new EmbeddedChannel(new ControlLink(new Identity(Role.PEER, "ann"), bob.loop, () -> bob));
+    for (int second = 0; second < 60; second++) {
+      sender.send(message(1, 0));
+      passOneSecond(near, far);
+      carry(near, far);
+      carry(far, near);
+    }
+    assertThat(near.isOpen()).isTrue();
+    for (int second = 0; second < 30; second++) {
+      sender.send(message(1, 0));
+      passOneSecond(near);
+    }
+    assertThat(sender.isBroken()).isTrue();
+  }
+
+  private static void passOneSecond(EmbeddedChannel... channels) {
+    for (EmbeddedChannel channel : channels) {
+      channel.advanceTimeBy(1, SECONDS);
+      channel.runPendingTasks();
+    }
+  }
+
+  private static void carry(EmbeddedChannel from, EmbeddedChannel to) {
+    for (Object bytes; (bytes = from.readOutbound()) != null; ) {
+      to.writeInbound(bytes);
+    }
+  }
+}

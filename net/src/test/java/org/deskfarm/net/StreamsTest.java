@@ -1,0 +1,232 @@
+package org.deskfarm.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.net.Office.next;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.WhoLeads;
+import org.deskfarm.net.BulkStream.Broken;
+import org.deskfarm.net.Office.Node;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class StreamsTest {
+  private static final byte[] HELLO = {1, 2, 3};
+
+  @AutoClose private final Office office = new Office();
+  private Node ann;
+  private Node bob;
+  private Cable cable;
+
+  @BeforeEach
+  void start() throws Exception {
+    ann = office.peer("ann");
+    bob = office.peer("bob");
+    cable = office.own(new Cable(bob.contact));
+    serve(stream -> stream.sendMessage(stream.receiveMessage()));
+  }
+
+  private void serve(Streams.Handler handler) {
+    bob.transport.streams().serveWith(handler);
+  }
+
+  private BulkStream open() throws IOException {
+    return ann.transport.streams().open(cable.contact);
+  }
+
+  private byte[] echo(byte[] message) throws IOException {
+    try (BulkStream stream = open()) {
+      stream.sendMessage(message);
+      return stream.receiveMessage();
+    }
+  }
+
+  private static byte[] noise(int seed, int length) {
+    byte[] bytes = new byte[length];
+    new Random(seed).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Test
+  void manyStreamsShareOneConnectionWithoutMixing() throws Exception {
+    List<Callable<Boolean>> calls = new ArrayList<>();
+    for (int seed = 0; seed < 60; seed++) {
+      byte[] sent = noise(seed, seed * seed * 700);
+      calls.add(() -> Arrays.equals(echo(sent), sent));
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> intact : threads.invokeAll(calls)) {
+        assertThat(intact.get()).isTrue();
+      }
+    }
+    assertThat(cable.connections).hasValue(1);
+  }
+
+  @Test
+  void aFileRegionReachesAChannel(@TempDir Path folder) throws Exception {
+    byte[] content = noise(1, 3_000_000);
+    try (FileChannel file = FileChannel.open(Files.write(folder.resolve("file"), content))) {
+      serve(stream -> stream.send(file, 17, 2_500_000));
+      var received = new ByteArrayOutputStream();
+      try (BulkStream stream = open()) {
+        stream.receive(Channels.newChannel(received), 2_500_000);
+        assertThatThrownBy(stream::receiveMessage).isInstanceOf(Broken.class);
+      }
+      assertThat(received.toByteArray()).isEqualTo(Arrays.copyOfRange(content, 17, 2_500_017));
+      serve(_ -> Thread.sleep(5_000));
+      try (BulkStream stream = open()) {
+        assertThatThrownBy(() -> stream.send(file, 2_999_999, 2)).isInstanceOf(EOFException.class);
+      }
+    }
+  }
+
+  @Test
+  void aRefusalCanBeReadAfterTheSendFails() throws Exception {
+    serve(stream -> stream.sendMessage(stream.remote().name().getBytes(UTF_8)));
+    try (BulkStream stream = open()) {
+      assertThatThrownBy(() -> stream.send(ByteBuffer.allocate(5_000_000)))
+          .isInstanceOf(Broken.class);
+      assertThat(stream.receiveMessage()).asString(UTF_8).isEqualTo("ann");
+    }
+  }
+
+  @Test
+  void aStalledReaderHoldsUpOnlyItsOwnWriterAndIsNotTakenForDead() throws Exception {
+    var sent = new AtomicLong();
+    var serving = new CountDownLatch(1);
+    serve(
+        stream -> {
+          serving.countDown();
+          while (sent.get() < 4_000_000) {
+            stream.send(ByteBuffer.allocate(10_000));
+            sent.addAndGet(10_000);
+          }
+        });
+    try (BulkStream stalled = open()) {
+      serving.await();
+      serve(stream -> stream.sendMessage(stream.receiveMessage()));
+      // As long as a slow sync, and longer than the limit on silence.
+      Thread.sleep(5_000);
+      assertThat(echo(HELLO)).isEqualTo(HELLO);
+      assertThat(sent.get()).isLessThanOrEqualTo(BulkStream.WINDOW_BYTES);
+      stalled.receive(ByteBuffer.allocate(4_000_000));
+    }
+  }
+
+  @Test
+  void aSlowLinkIsWaitedForAndControlDoesNotQueueBehindIt() throws Exception {
+    cable.bytesPerSecond = 100_000;
+    var done = new CountDownLatch(1);
+    serve(
+        stream -> {
+          stream.receive(ByteBuffer.allocate(550_000));
+          done.countDown();
+          stream.sendMessage(HELLO);
+        });
+    try (BulkStream stream = open()) {
+      stream.send(ByteBuffer.allocate(550_000));
+      ann.transport
+          .to(cable.contact)
+          .send(Message.newBuilder().setWhoLeads(WhoLeads.getDefaultInstance()).build());
+      next(bob.arrivals);
+      assertThat(done.getCount()).isOne();
+      assertThat(stream.receiveMessage()).isEqualTo(HELLO);
+    }
+  }
+
+  @Test
+  void aFrozenPeerIsGivenUpOnAndUsedAgainWhenItWakes() throws Exception {
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+    cable.silent = true;
+    assertThatThrownBy(() -> echo(HELLO)).hasMessage("lost bob: it is silent");
+    cable.silent = false;
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void openingFailsIfThePeerIsGoneOrIsAnother() {
+    var other = bob.contact.toBuilder().setName("carol").build();
+    assertThatThrownBy(() -> ann.transport.streams().open(other))
+        .hasMessage("lost carol: its address now belongs to bob");
+    bob.transport.close();
+    assertThatThrownBy(() -> ann.transport.streams().open(bob.contact))
+        .isInstanceOf(Broken.class)
+        .hasMessageContaining("refused");
+  }
+
+  @Test
+  void abortAndInterruptEndAWait() throws Exception {
+    try (BulkStream stream = open()) {
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(stream::receiveMessage).isInstanceOf(InterruptedIOException.class);
+      assertThat(Thread.interrupted()).isTrue();
+
+      ann.loop.after(100, () -> ann.transport.streams().abort("bob"));
+      assertThatThrownBy(stream::receiveMessage).hasMessageContaining("called off");
+    }
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void anOversizedMessageIsRefusedUnread() throws Exception {
+    serve(stream -> stream.send(ByteBuffer.allocate(4).putInt(0, Integer.MAX_VALUE)));
+    try (BulkStream stream = open()) {
+      assertThatThrownBy(stream::receiveMessage).hasMessageContaining("2147483647 bytes");
+    }
+  }
+
+  /** After an OPEN: an unknown kind, two bad counts, the same OPEN, and more than a window. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "090000000100000000",
+        "01000000017fffffff",
+        "0200000001ffffffff",
+        "000000000100000000",
+        "01000000010000000100010000000100100000"
+      })
+  void aMalformedFrameEndsItsConnection(String hex) {
+    List<BulkStream> opened = new ArrayList<>();
+    var channel =
+        new EmbeddedChannel(
+            new BulkConnection(new Identity(Identity.Role.USER, "u"), opened::add, _ -> {}));
+    var bytes =
+        Unpooled.copiedBuffer(
+            HexFormat.of().parseHex("000000000100000000" + hex), new byte[BulkStream.WINDOW_BYTES]);
+    assertThatThrownBy(() -> channel.writeInbound(bytes))
+        .isInstanceOf(CorruptedFrameException.class);
+    assertThat(channel.isOpen()).isFalse();
+    assertThatThrownBy(() -> opened.getFirst().sendMessage(HELLO)).isInstanceOf(Broken.class);
+  }
+}
