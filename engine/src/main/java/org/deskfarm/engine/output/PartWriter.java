@@ -16,6 +16,7 @@ import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a task's part of the job's output into the scratch folder, cut as a put would cut it, so
@@ -27,6 +28,9 @@ public final class PartWriter extends OutputStream {
   private final byte[] key;
   private final ChunkCutter cutter;
   private final List<Chunk> chunks = new ArrayList<>();
+
+  /** Kept, so that a job which swallows the exception can't finish with a chunk missing. */
+  private @Nullable TaskException failure;
 
   public PartWriter(Workload workload) {
     this(workload, ChunkCutter.DEFAULT_CHUNK_SIZE);
@@ -51,13 +55,16 @@ public final class PartWriter extends OutputStream {
 
   /** Writes what is left, and returns {@code TaskOutput.chunks}: none if nothing was written. */
   public List<Chunk> finish() throws IOException {
+    if (failure != null) {
+      throw failure;
+    }
     cutter.close();
     return List.copyOf(chunks);
   }
 
   private void store(Cut cut) {
     if (chunks.size() == ObjectIds.PER_ATTEMPT) {
-      throw new TaskException(
+      throw fail(
           Blame.INPUT,
           "One task's output is limited to " + ObjectIds.PER_ATTEMPT + " chunks; use more tasks.");
     }
@@ -65,9 +72,13 @@ public final class PartWriter extends OutputStream {
     try (var file = FileChannel.open(scratch.resolve(ObjectIds.name(id)), CREATE_NEW, WRITE)) {
       chunks.add(cut.seal(id, key, file));
     } catch (IOException e) {
-      // Unchecked, so that a job which swallows an IOException can't go on without this chunk.
-      throw new TaskException(Blame.HOST, "Could not write the task's output: " + e, e);
+      throw fail(Blame.HOST, "Could not write the task's output: " + e);
     }
     cut.release();
+  }
+
+  private TaskException fail(Blame blame, String message) {
+    failure = new TaskException(blame, message);
+    return failure;
   }
 }

@@ -1,0 +1,65 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.deskfarm.format.wire.TextOptions;
+
+/** Reads sources to the end, as strings that start with each record's line number. */
+public final class Records {
+  public static final TextOptions DEFAULTS = TextOptions.getDefaultInstance();
+
+  private Records() {}
+
+  public static List<String> lines(List<Source> sources, TextOptions options) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Source source : sources) {
+      try (var reader = new LineReader(source, options)) {
+        while (reader.next()) {
+          lines.add(reader.lineNumber() + ":" + reader.text());
+        }
+      }
+    }
+    return lines;
+  }
+
+  public static List<String> rows(List<Source> sources, TextOptions options) throws IOException {
+    List<String> rows = new ArrayList<>();
+    for (Source source : sources) {
+      try (var reader = new RowReader(source, options)) {
+        while (reader.next()) {
+          List<String> fields =
+              IntStream.range(0, reader.fieldCount())
+                  .mapToObj(i -> reader.columnNames().get(i) + "=" + reader.field(i))
+                  .toList();
+          rows.add(reader.lineNumber() + ":" + fields);
+        }
+      }
+    }
+    return rows;
+  }
+
+  static List<Source> local(String content) {
+    return local(content.getBytes(UTF_8));
+  }
+
+  static List<Source> local(byte[] content) {
+    return List.of(Source.ofBytes(StoredFile.PATH, content));
+  }
+
+  /** One gzip member for each string. */
+  static byte[] gzip(String... members) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    for (String member : members) {
+      try (var out = new GZIPOutputStream(packed)) {
+        out.write(member.getBytes(UTF_8));
+      }
+    }
+    return packed.toByteArray();
+  }
+}
