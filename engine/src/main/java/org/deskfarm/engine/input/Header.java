@@ -21,10 +21,11 @@ import org.deskfarm.format.wire.TextOptions;
  *
  * @param names empty if the file's head has no such row
  * @param text the row as it was written
- * @param line the line that it starts on
+ * @param padded a space follows each delimiter, so the spaces around values are layout too
  * @param bodyLine the first line after it, or after the head if there is no header
  */
-record Header(List<String> names, Text text, byte delimiter, long line, long bodyLine) {
+record Header(
+    List<String> names, Text text, byte delimiter, boolean padded, long line, long bodyLine) {
   private static final Pattern BLANK = Pattern.compile("[\\s,;|\"]*+");
 
   /** Excel reads such a line as naming the delimiter, and some programs write one for it. */
@@ -33,8 +34,28 @@ record Header(List<String> names, Text text, byte delimiter, long line, long bod
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
   private static final int NAMES_SHOWN = 30;
 
-  /** Finds the header's row. It isn't split yet, so that an error in it can name its line. */
-  static Header find(byte[] head, TextOptions options) {
+  /** The header's row, not yet split, so that an error in splitting it can name its line. */
+  record Found(Text row, byte delimiter, long line) {
+    Header split() throws IOException {
+      var bytes = new ByteArrayInputStream(row.bytes(), row.offset(), row.length());
+      var window = new Window(bytes, Marker.forRows(delimiter), line, row.length());
+      var splitter = new RowSplitter(window, delimiter);
+      if (!splitter.next()) {
+        return new Header(List.of(), row, delimiter, false, line, line);
+      }
+      List<String> names = new ArrayList<>();
+      boolean padded = splitter.fields() > 1;
+      for (int field = 0; field < splitter.fields(); field++) {
+        // A name that isn't UTF-8 matters only to a job that asks for it, and is then not found.
+        names.add(new String(splitter.value(field, new Text()).toByteArray(), UTF_8).strip());
+        padded &= field == 0 || window.bytes[splitter.start(field)] == ' ';
+      }
+      Text written = new Text().wrap(window.bytes, window.start, window.end - window.start);
+      return new Header(List.copyOf(names), written, delimiter, padded, line, window.nextLine);
+    }
+  }
+
+  static Found find(byte[] head, TextOptions options) {
     var scanner = new RecordScanner();
     String delimiter = options.getDelimiter();
     for (int row = 0, start = 0, end; start < head.length; row++, start = end) {
@@ -45,32 +66,11 @@ record Header(List<String> names, Text text, byte delimiter, long line, long bod
       if (hint.matches()) {
         delimiter = delimiter.isEmpty() ? hint.group(1) : delimiter;
       } else if (row >= options.getSkipRows() && !BLANK.matcher(written).matches()) {
-        return new Header(
-            List.of(),
-            new Text().wrap(head, start, end - start),
-            (byte) (delimiter.isEmpty() ? delimiterOf(written) : delimiter.charAt(0)),
-            line,
-            Math.max(scanner.line(), line + 1));
+        char chosen = delimiter.isEmpty() ? delimiterOf(written) : delimiter.charAt(0);
+        return new Found(new Text().wrap(head, start, end - start), (byte) chosen, line);
       }
     }
-    return new Header(List.of(), new Text(), (byte) ',', scanner.line(), scanner.line());
-  }
-
-  /** This header with its names filled in, and its line end taken off. */
-  Header split() throws IOException {
-    var row = new ByteArrayInputStream(text.bytes(), text.offset(), text.length());
-    var window = new Window(row, Marker.forRows(delimiter), line, text.length());
-    var splitter = new RowSplitter(window, delimiter);
-    if (!splitter.next()) {
-      return this;
-    }
-    List<String> split = new ArrayList<>();
-    for (int field = 0; field < splitter.fields(); field++) {
-      // A name that isn't UTF-8 matters only to a job that asks for it, and is then not found.
-      split.add(new String(splitter.value(field, new Text()).toByteArray(), UTF_8).strip());
-    }
-    Text written = new Text().wrap(window.bytes, window.start, window.end - window.start);
-    return new Header(List.copyOf(split), written, delimiter, line, window.nextLine);
+    return new Found(new Text(), (byte) ',', scanner.line());
   }
 
   /**

@@ -101,10 +101,11 @@ final class Numbers {
     }
     String written = text.toString();
     Matcher parts = parts(column, written, decimalMark.isEmpty());
-    if (parts.group("exponent") != null) {
+    BigDecimal value = value(parts);
+    // R writes 100000 as 1e+05, exactly. A spreadsheet writes 123456789012 as 1.23457E+11.
+    if (value.scale() < 0 && written.contains("E")) {
       throw bad(column, written, "has an exponent, so digits may have been lost");
     }
-    BigDecimal value = value(parts);
     if (value.stripTrailingZeros().scale() > 0) {
       throw bad(column, written, "is not a whole number");
     }

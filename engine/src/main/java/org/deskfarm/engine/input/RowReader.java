@@ -28,7 +28,7 @@ public final class RowReader extends RecordReader implements Row {
 
   public RowReader(Source source, TextOptions options) throws IOException {
     Opened opened = Opened.of(source, RecordKind.CSV_ROWS, options);
-    Header found = Header.find(opened.content().head(), options);
+    Header.Found found = Header.find(opened.content().head(), options);
     super(opened, Marker.forRows(found.delimiter()));
     try {
       window.line = found.line();
@@ -80,7 +80,8 @@ public final class RowReader extends RecordReader implements Row {
 
   /** A value, without its quotes, by its place from 0. */
   public Text field(int index) {
-    return splitter.value(index, values[Objects.checkIndex(index, fieldCount)]);
+    Text value = splitter.value(index, values[Objects.checkIndex(index, fieldCount)]);
+    return header.padded() ? withoutSpaces(value) : value;
   }
 
   @Override
@@ -156,6 +157,18 @@ public final class RowReader extends RecordReader implements Row {
     }
     places[column.id()] = place;
     return place;
+  }
+
+  private static Text withoutSpaces(Text value) {
+    int start = 0;
+    int end = value.length();
+    while (start < end && value.byteAt(start) == ' ') {
+      start++;
+    }
+    while (start < end && value.byteAt(end - 1) == ' ') {
+      end--;
+    }
+    return value.wrap(value.bytes(), value.offset() + start, end - start);
   }
 
   private BadRecordException wrongFieldCount() {

@@ -39,6 +39,7 @@ class SavedFilesTest {
         "\"full_name\",\"paid\"\n\"Zoë\",\"12\"\n\"Al\",\"-3\"\n",
         "PAID,extra, Full Name \n12,x,Zoë\n-3,y,Al\n",
         "full_name,paid,\nZoë,12,\nAl,-3,\n",
+        "paid, full_name\n12, Zoë\n-3,  Al \n",
         "full_name;paid\nZoë;12\nAl;-3\n",
         "full_name\tpaid\nZoë\t12\nAl\t-3\n",
         "full_name|paid\nZoë|12\nAl|-3\n",
