@@ -127,13 +127,13 @@ final class Holdings {
     if (peer == null) {
       return;
     }
+    repairBytes += change.getRepairBytes();
     for (ObjectRef object : change.getAcquiredList()) {
       long id = object.getId();
       if (table.contains(id) && !table.heldBy(id, peer)) {
         if (table.kind(id) == Kind.PARITY) {
           table.setParitySize(id, object.getSize());
         }
-        repairBytes += table.size(id);
         gain(id, peer);
       }
     }

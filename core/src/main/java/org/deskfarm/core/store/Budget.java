@@ -1,0 +1,88 @@
+package org.deskfarm.core.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A share of every port and of every link between floors. Each link is booked for as long as a
+ * transfer's bytes take at that share, and takes on nothing new until its bookings have run out.
+ */
+final class Budget {
+  /** Bytes that a transfer reads from one peer. */
+  record Read(Member from, long bytes) {}
+
+  private static final long USUAL_BITS_PER_SECOND = 1_000_000_000;
+
+  /** A link may be booked this far ahead, so that it isn't idle until the next tick. */
+  private static final long LOOKAHEAD_MILLIS = 100;
+
+  /** Further for senders, or a rebuild would seldom find all of its many sources free at once. */
+  private static final long SENDER_LOOKAHEAD_MILLIS = 1_000;
+
+  private enum Part {
+    IN,
+    OUT,
+    LEAVING_FLOOR,
+    ENTERING_FLOOR
+  }
+
+  private record Lane(Part part, String name) {}
+
+  private final Map<Lane, Double> bookedUntil = new HashMap<>();
+
+  boolean canReceive(Member target, long now) {
+    return free(new Lane(Part.IN, target.name()), now);
+  }
+
+  boolean allows(Member target, List<Read> reads, long now) {
+    return fullSpeedMillis(target, reads).keySet().stream().allMatch(lane -> free(lane, now));
+  }
+
+  /** Books a transfer, and returns the bytes per second at which it keeps within every share. */
+  long book(Member target, List<Read> reads, double share, long now) {
+    double longest = 0;
+    for (var use : fullSpeedMillis(target, reads).entrySet()) {
+      double millis = use.getValue() / share;
+      double start = Math.max(now, bookedUntil.getOrDefault(use.getKey(), (double) now));
+      bookedUntil.put(use.getKey(), start + millis);
+      longest = Math.max(longest, millis);
+    }
+    long bytes = reads.stream().mapToLong(Read::bytes).sum();
+    return (long) (longest == 0 ? share * port(target) / 8 : bytes * 1000 / longest);
+  }
+
+  private boolean free(Lane lane, long now) {
+    long lookahead = lane.part == Part.OUT ? SENDER_LOOKAHEAD_MILLIS : LOOKAHEAD_MILLIS;
+    return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
+  }
+
+  private static Map<Lane, Double> fullSpeedMillis(Member target, List<Read> reads) {
+    var uses = new HashMap<Lane, Double>();
+    for (Read read : reads) {
+      Member from = read.from;
+      double millibits = read.bytes * 8_000.0;
+      if (!from.equals(target)) {
+        uses.merge(new Lane(Part.OUT, from.name()), millibits / port(from), Double::sum);
+        uses.merge(new Lane(Part.IN, target.name()), millibits / port(target), Double::sum);
+      }
+      if (!from.floor().equals(target.floor())) {
+        uses.merge(
+            new Lane(Part.LEAVING_FLOOR, from.floor()), millibits / trunk(from), Double::sum);
+        uses.merge(
+            new Lane(Part.ENTERING_FLOOR, target.floor()), millibits / trunk(target), Double::sum);
+      }
+    }
+    return uses;
+  }
+
+  private static long port(Member member) {
+    long stated = member.session.info().getPortBitsPerSecond();
+    return stated > 0 ? stated : USUAL_BITS_PER_SECOND;
+  }
+
+  private static long trunk(Member member) {
+    long stated = member.session.info().getTrunkBitsPerSecond();
+    return stated > 0 ? stated : port(member);
+  }
+}

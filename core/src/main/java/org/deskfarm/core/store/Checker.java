@@ -1,0 +1,90 @@
+package org.deskfarm.core.store;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.FsckReport;
+
+/** Answers {@code fsck}, from the catalogue and from who is present. It reads no object. */
+final class Checker {
+  private static final int PROBLEMS_SHOWN = 20;
+
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+
+  Checker(Catalogue catalogue, Members members, Locator locator) {
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    table = catalogue.objects;
+  }
+
+  FsckReport check(String typed) {
+    String top = Paths.tidy(typed);
+    var report = FsckReport.newBuilder();
+    var parityBuilt = new HashMap<Group, Boolean>();
+    var lesserProblems = new ArrayList<String>();
+    catalogue
+        .names
+        .get(top)
+        .forEachFile(
+            top,
+            (path, file) -> {
+              for (Chunk chunk : file.getChunksList()) {
+                long id = chunk.getObject().getId();
+                report.setObjects(report.getObjects() + 1);
+                if (unprotected(id, parityBuilt)) {
+                  report.setUnprotected(report.getUnprotected() + 1);
+                }
+                if (table.copies(id) < Layout.COPIES) {
+                  report.setUnderReplicated(report.getUnderReplicated() + 1);
+                  if (lesserProblems.size() < PROBLEMS_SHOWN) {
+                    lesserProblems.add(
+                        where(path, chunk) + " has " + table.copies(id) + " of 3 copies");
+                  }
+                }
+                if (!locator.readable(id)) {
+                  unreadable(path, chunk, report);
+                }
+              }
+            });
+    lesserProblems.stream()
+        .limit(PROBLEMS_SHOWN - report.getProblemsCount())
+        .forEach(report::addProblems);
+    return report.build();
+  }
+
+  private void unreadable(String path, Chunk chunk, FsckReport.Builder report) {
+    long id = chunk.getObject().getId();
+    report.setUnreachable(report.getUnreachable() + 1);
+    report.setCorrupt(report.getCorrupt() + (table.damaged(id) ? 1 : 0));
+    if (report.getProblemsCount() < PROBLEMS_SHOWN) {
+      List<Peer> away = table.holders(id);
+      report.addProblems(
+          where(path, chunk)
+              + " can't be read: "
+              + (table.damaged(id) ? "a copy was damaged, and " : "")
+              + (away.isEmpty() ? "no copy is left" : "it waits for one of the peers " + away));
+    }
+  }
+
+  private boolean unprotected(long id, Map<Group, Boolean> parityBuilt) {
+    Group group = table.group(id);
+    if (group != null
+        && !parityBuilt.computeIfAbsent(
+            group, _ -> group.parity().allMatch(parity -> table.copies(parity) > 0))) {
+      return true;
+    }
+    // An extra copy isn't awaited while every peer that is present has one.
+    return table.copies(id) < catalogue.holdings.wantedCopies(id)
+        && locator.present(id).size() < members.reconciledCount();
+  }
+
+  private static String where(String path, Chunk chunk) {
+    return path + ": the chunk at byte " + chunk.getOffset();
+  }
+}

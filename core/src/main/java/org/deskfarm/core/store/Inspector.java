@@ -1,0 +1,97 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the objects that need something, a bounded number at a time, and queues them. */
+final class Inspector {
+  private static final int LOOKS_PER_TICK = 5_000;
+
+  /** The sweep finds what no event points to, such as a repair for which there now is room. */
+  private static final int SWEEP_ROWS_PER_TICK = 1_000;
+
+  private static final long SWEEP_REST_MILLIS = 1_000;
+
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final RepairQueue queue;
+  private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
+  private final LinkedHashSet<Peer> suspectPeers = new LinkedHashSet<>();
+  private int sweepRow;
+  private long sweepAt = Long.MIN_VALUE;
+
+  Inspector(Catalogue catalogue, Members members, Locator locator, RepairQueue queue) {
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    this.queue = queue;
+    table = catalogue.objects;
+  }
+
+  void suspect(long id) {
+    suspects.add(id);
+  }
+
+  void suspect(Peer peer) {
+    suspectPeers.add(peer);
+  }
+
+  void tick(long now) {
+    while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
+      suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
+    }
+    for (int i = 0; i < LOOKS_PER_TICK && !suspects.isEmpty(); i++) {
+      inspect(suspects.removeFirstLong());
+    }
+    for (int i = 0; i < SWEEP_ROWS_PER_TICK && now >= sweepAt; i++) {
+      if (sweepRow < table.rows()) {
+        inspect(table.idAt(sweepRow++));
+      } else {
+        sweepRow = 0;
+        sweepAt = now + SWEEP_REST_MILLIS;
+      }
+    }
+  }
+
+  void inspect(long id) {
+    RepairQueue.Need need = need(id);
+    if (need == null) {
+      queue.remove(id);
+    } else {
+      queue.put(id, need, awaited(id));
+    }
+  }
+
+  /** Whether a running job reads the object. */
+  boolean awaited(long id) {
+    return table.holds(id) > 1 || table.kind(id) == Kind.MAP_OUTPUT;
+  }
+
+  RepairQueue.@Nullable Need need(long id) {
+    if (!table.contains(id)) {
+      return null;
+    }
+    List<Peer> holders = table.holders(id);
+    int present = (int) holders.stream().filter(members::around).count();
+    Kind kind = table.kind(id);
+    if (kind == Kind.PARITY) {
+      if (holders.isEmpty()) {
+        return RepairQueue.protectionOf(table.kind(requireNonNull(table.group(id)).id(0)));
+      }
+      return present > 1 ? RepairQueue.Need.SURPLUS : null;
+    }
+    if (table.holds(id) == 0) {
+      return null;
+    }
+    boolean rebuildable = present <= 1 && locator.rebuildable(id);
+    int wanted = catalogue.holdings.wantedCopies(id);
+    return new RepairQueue.Health(kind, present, holders.size(), wanted, rebuildable).need();
+  }
+}

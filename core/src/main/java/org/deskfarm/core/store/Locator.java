@@ -1,0 +1,138 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.Recipe;
+
+/** Says where an object can be read, or what it can be rebuilt from. */
+final class Locator {
+  /** Who wants to read: a peer's name and floor, or else empty ones. */
+  record Reader(String name, String floor, Set<String> avoid) {
+    static Reader at(Member member) {
+      return new Reader(member.name(), member.floor(), Set.of());
+    }
+  }
+
+  /** A block of a parity group, with its present holders, nearest first. */
+  record Source(int block, long id, List<Member> holders) {}
+
+  private final Loop loop;
+  private final ObjectTable table;
+  private final Members members;
+
+  Locator(Loop loop, ObjectTable table, Members members) {
+    this.loop = loop;
+    this.table = table;
+    this.members = members;
+  }
+
+  List<Member> present(long id) {
+    return table.contains(id) ? members.reconciled(table.holders(id)) : List.of();
+  }
+
+  boolean readable(long id) {
+    return table.contains(id) && (!present(id).isEmpty() || rebuildable(id));
+  }
+
+  /** Whether parity could rebuild it now without using any of its own copies. */
+  boolean rebuildable(long id) {
+    Group group = table.group(id);
+    return group != null
+        && group
+                .all()
+                .filter(other -> other != id && !present(other).isEmpty())
+                .limit(group.width())
+                .count()
+            == group.width();
+  }
+
+  /** Present holders, nearest first, and otherwise in an order that shares out the readers. */
+  List<Member> nearest(long id, Reader reader) {
+    var holders = new ArrayList<>(present(id));
+    holders.removeIf(holder -> reader.avoid.contains(holder.name()));
+    Collections.shuffle(holders, loop.random());
+    holders.sort(Comparator.comparingInt(holder -> distance(holder, reader)));
+    return holders;
+  }
+
+  /** The nearest blocks that together give this object; none if too few are present. */
+  List<Source> sources(long id, Reader reader) {
+    Group group = table.group(id);
+    if (group == null) {
+      return List.of();
+    }
+    var sources = new ArrayList<Source>();
+    for (int block = 0; block < group.blocks(); block++) {
+      List<Member> holders = nearest(group.id(block), reader);
+      if (group.id(block) != id && !holders.isEmpty()) {
+        sources.add(new Source(block, group.id(block), holders));
+      }
+    }
+    Collections.shuffle(sources, loop.random());
+    sources.sort(Comparator.comparingInt(source -> distance(source.holders.getFirst(), reader)));
+    return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
+  }
+
+  Recipe recipe(long id, List<Source> sources) {
+    int[] blocks = sources.stream().mapToInt(Source::block).toArray();
+    int[] coefficients = Cauchy.coefficients(blocks, requireNonNull(table.group(id)).block(id));
+    var recipe = Recipe.newBuilder();
+    for (int i = 0; i < blocks.length; i++) {
+      Source source = sources.get(i);
+      recipe
+          .addTermsBuilder()
+          .setObject(table.ref(source.id))
+          .setCoefficient(coefficients[i])
+          .addAllHolders(source.holders.stream().map(Member::contact).toList());
+    }
+    return recipe.build();
+  }
+
+  Locations locate(List<Long> objects, Reader reader) {
+    var locations = Locations.newBuilder();
+    var numbers = new HashMap<String, Integer>();
+    ToIntFunction<Contact> number =
+        contact ->
+            numbers.computeIfAbsent(
+                contact.getName(), _ -> locations.addPeers(contact).getPeersCount() - 1);
+    for (long id : objects) {
+      if (!table.contains(id)) {
+        continue;
+      }
+      var location = Location.newBuilder().setObject(table.ref(id));
+      List<Peer> away = table.holders(id);
+      for (Member holder : nearest(id, reader)) {
+        location.addPresent(number.applyAsInt(holder.contact()));
+        away.remove(holder.peer);
+      }
+      away.forEach(peer -> location.addAway(number.applyAsInt(peer.info.getContact())));
+      List<Source> sources = location.getPresentCount() == 0 ? sources(id, reader) : List.of();
+      if (!sources.isEmpty()) {
+        location.setRecipe(recipe(id, sources));
+      }
+      locations.addLocations(location);
+    }
+    return locations.build();
+  }
+
+  private int distance(Member holder, Reader reader) {
+    if (holder.name().equals(reader.name)) {
+      return 0;
+    }
+    if (holder.session.quiet(loop.now())) {
+      return 3;
+    }
+    return holder.floor().equals(reader.floor) ? 1 : 2;
+  }
+}

@@ -1,0 +1,123 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** The peers that are here, arranged so that no question needs a scan of all of them. */
+final class Members {
+  /** A peer that has only lost its connection is back within this time, so repair waits as long. */
+  static final long GRACE_MILLIS = 1_000;
+
+  /** How many peers of each floor compete for one copy. */
+  private static final int SAMPLE = 32;
+
+  private final Loop loop;
+  private final Roster roster;
+  private final Map<String, Member> byName = new HashMap<>();
+  private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
+  private final Map<String, Long> leftAt = new HashMap<>();
+  private int reconciledCount;
+
+  Members(Loop loop, Roster roster) {
+    this.loop = loop;
+    this.roster = roster;
+  }
+
+  @Nullable Member named(String name) {
+    return byName.get(name);
+  }
+
+  @Nullable Member reconciled(Peer peer) {
+    Member member = byName.get(peer.name());
+    return member != null && member.reconciled ? member : null;
+  }
+
+  /** Those of these peers that are here and reconciled. */
+  List<Member> reconciled(List<Peer> peers) {
+    var found = new ArrayList<Member>(peers.size());
+    for (Peer peer : peers) {
+      Member member = reconciled(peer);
+      if (member != null) {
+        found.add(member);
+      }
+    }
+    return found;
+  }
+
+  int reconciledCount() {
+    return reconciledCount;
+  }
+
+  /** Whether the peer is here, or left only a moment ago. */
+  boolean around(Peer peer) {
+    if (byName.containsKey(peer.name())) {
+      return true;
+    }
+    Long left = leftAt.get(peer.name());
+    return left != null && loop.now() - left < GRACE_MILLIS;
+  }
+
+  /** Whether there is no reason to think that more copies are about to count. */
+  boolean complete() {
+    return roster.settled() && reconciledCount == roster.present().size();
+  }
+
+  /** Every reconciled peer of a small floor, and a random few of a large one. */
+  List<Member> sample() {
+    var sample = new ArrayList<Member>();
+    for (List<Member> floor : reconciledByFloor.values()) {
+      if (floor.size() <= SAMPLE) {
+        sample.addAll(floor);
+      } else {
+        for (int i = 0; i < SAMPLE; i++) {
+          sample.add(any(floor));
+        }
+      }
+    }
+    return sample;
+  }
+
+  /** For when a sample has failed. */
+  List<Member> everyReconciled() {
+    return reconciledByFloor.values().stream().flatMap(List::stream).toList();
+  }
+
+  void add(Member member) {
+    byName.put(member.name(), member);
+  }
+
+  void markReconciled(Member member) {
+    List<Member> floor = reconciledByFloor.computeIfAbsent(member.floor(), _ -> new ArrayList<>());
+    if (!floor.isEmpty()) {
+      // Level with the others, or it would get every new object until it had caught up.
+      Member neighbour = any(floor);
+      member.fileLoad = neighbour.fileLoad;
+      member.mapOutputLoad = neighbour.mapOutputLoad;
+    }
+    floor.add(member);
+    member.reconciled = true;
+    reconciledCount++;
+  }
+
+  void remove(Member member) {
+    byName.remove(member.name());
+    leftAt.put(member.name(), loop.now());
+    if (member.reconciled) {
+      requireNonNull(reconciledByFloor.get(member.floor())).remove(member);
+      member.reconciled = false;
+      reconciledCount--;
+    }
+  }
+
+  private Member any(List<Member> floor) {
+    return floor.get(loop.random().nextInt(floor.size()));
+  }
+}

@@ -1,0 +1,159 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Placement;
+import org.deskfarm.format.wire.Placements;
+import org.deskfarm.format.wire.Purpose;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the peers that get new copies. */
+final class Placer {
+  static final int COUNT_LIMIT = 10_000;
+
+  /** A nearly full disk still gets this share of what the emptiest one gets. */
+  private static final double LEAST_WEIGHT = 0.05;
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Members members;
+
+  Placer(Loop loop, Peers peers, Members members) {
+    this.loop = loop;
+    this.peers = peers;
+    this.members = members;
+  }
+
+  Placements place(Place request, String writerFloor) {
+    if (request.getCount() < 0 || request.getCount() > COUNT_LIMIT) {
+      throw new Refused(INVALID, "one request can place " + COUNT_LIMIT + " objects at most");
+    }
+    List<Peer> holders =
+        request.getHoldersList().stream()
+            .map(peers::named)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
+    var placements = Placements.newBuilder();
+    for (int i = 0; i < request.getCount(); i++) {
+      placements.addPlacements(inPassingOrder(targets(request, holders), floor));
+    }
+    return placements.build();
+  }
+
+  /**
+   * The eligible peer of the lowest rank, and of those the one that has been given least. Peers
+   * that seem asleep come last.
+   */
+  @Nullable Member choose(
+      long size, Predicate<Member> eligible, ToLongFunction<Member> rank, boolean mapOutput) {
+    Predicate<Member> fits = member -> member.freeBytes() > size && eligible.test(member);
+    Member best = best(members.sample(), fits, rank, mapOutput);
+    return best != null ? best : best(members.everyReconciled(), fits, rank, mapOutput);
+  }
+
+  /** Notes that the peer got an object. The less room it has, the longer it waits for the next. */
+  void charge(Member member, boolean mapOutput) {
+    long mostFree = members.sample().stream().mapToLong(Member::freeBytes).max().orElse(0);
+    double weight =
+        Math.clamp((double) member.freeBytes() / Math.max(1, mostFree), LEAST_WEIGHT, 1);
+    if (mapOutput) {
+      member.mapOutputLoad += 1 / weight;
+    } else {
+      member.fileLoad += 1 / weight;
+    }
+  }
+
+  private List<Member> targets(Place request, List<Peer> holders) {
+    boolean mapOutput = request.getPurpose() == Purpose.MAP_OUTPUT;
+    var spread = new Spread(holders);
+    var targets = new ArrayList<Member>();
+    while (holders.size() + targets.size() < Layout.COPIES) {
+      // A file's second copy goes to another floor. Every other copy stays where one is already.
+      boolean wantsNewFloor = !mapOutput && spread.floors() < 2;
+      Member target =
+          choose(
+              request.getSize(),
+              member ->
+                  spread.onPeer(member.peer) == 0
+                      && !request.getAvoidList().contains(member.name()),
+              member ->
+                  Spread.rank(
+                      spread.onMachine(member.peer),
+                      (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
+                      spread.onSwitch(member.peer)),
+              mapOutput);
+      if (target == null) {
+        throw refusal(request);
+      }
+      charge(target, mapOutput);
+      spread.add(target.peer);
+      targets.add(target);
+    }
+    return targets;
+  }
+
+  private @Nullable Member best(
+      List<Member> candidates,
+      Predicate<Member> fits,
+      ToLongFunction<Member> rank,
+      boolean mapOutput) {
+    long now = loop.now();
+    Member best = null;
+    long bestRank = Long.MAX_VALUE;
+    double bestLoad = 0;
+    for (Member member : candidates) {
+      if (fits.test(member)) {
+        long memberRank = rank.applyAsLong(member) + (member.session.quiet(now) ? 1L << 60 : 0);
+        // The dice keep the same three peers from being chosen together again and again.
+        double load =
+            (mapOutput ? member.mapOutputLoad : member.fileLoad) + loop.random().nextDouble();
+        if (memberRank < bestRank || (memberRank == bestRank && load < bestLoad)) {
+          best = member;
+          bestRank = memberRank;
+          bestLoad = load;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** The writer's floor first, then floor by floor, so that no link is crossed twice. */
+  private static Placement inPassingOrder(List<Member> targets, String writerFloor) {
+    var floors = new ArrayList<>(List.of(writerFloor));
+    targets.forEach(target -> floors.add(target.floor()));
+    targets.sort(Comparator.comparingInt(target -> floors.indexOf(target.floor())));
+    return Placement.newBuilder()
+        .addAllTargets(targets.stream().map(Member::contact).toList())
+        .build();
+  }
+
+  private Refused refusal(Place request) {
+    List<Member> present = members.everyReconciled();
+    long full = present.stream().filter(member -> member.freeBytes() <= request.getSize()).count();
+    long avoided =
+        present.stream().filter(member -> request.getAvoidList().contains(member.name())).count();
+    return new Refused(
+        UNAVAILABLE,
+        "three copies need three peers, but "
+            + present.size()
+            + " of "
+            + peers.members()
+            + " are present"
+            + (full > 0
+                ? "; " + full + " of those have no room for " + request.getSize() + " more bytes"
+                : "")
+            + (avoided > 0 ? "; " + avoided + " of those could not be written to" : ""));
+  }
+}

@@ -1,0 +1,198 @@
+package org.deskfarm.core.store;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.DeleteObjects;
+import org.deskfarm.format.wire.Inventory;
+import org.deskfarm.format.wire.ListInventory;
+import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TrimCopy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the catalogue's list of one peer's copies true to its disk, for one session. Every order to
+ * delete is given here, and each rests on a fact that is already in the log: either the object is
+ * garbage for good, or this copy was trimmed. An order dies with its session, so none can outlive
+ * its leader and meet a later leader's decisions.
+ */
+final class Reconciler {
+  /** Digests differ for a moment whenever an object is on its way into or out of the catalogue. */
+  private static final long SAME_MISMATCH_MILLIS = 2_000;
+
+  private static final long ANY_MISMATCH_MILLIS = 30_000;
+
+  private final Member member;
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Recorder recorder;
+  private final Runnable agreed;
+
+  /**
+   * Set while an inventory is awaited: what the catalogue listed when it was asked for. Only those
+   * objects can be missing from it, and only others can be news.
+   */
+  private @Nullable LongSet expected;
+
+  /** Trimmed here since the disk was last known. Any word that these are held is out of date. */
+  private final LongSet trimmed = new LongOpenHashSet();
+
+  /** The digest of what the disk rightly holds beyond the catalogue, and its open leases. */
+  private long excused;
+
+  private final IntSet excusedLeases = new IntOpenHashSet();
+  private int unappliedRecords;
+  private long mismatch;
+  private long mismatchChangedAt;
+  private long agreedAt;
+
+  /** {@code agreed} runs whenever the catalogue is found, or has been made, to match the disk. */
+  Reconciler(Member member, Catalogue catalogue, Recorder recorder, Runnable agreed) {
+    this.member = member;
+    this.catalogue = catalogue;
+    this.recorder = recorder;
+    this.agreed = agreed;
+    table = catalogue.objects;
+  }
+
+  /** Compares the digests, and asks for the inventory if their difference needs explaining. */
+  void check() {
+    if (expected != null || unappliedRecords > 0) {
+      return;
+    }
+    long now = recorder.loop().now();
+    long difference = member.session.disk().getInventoryDigest() - table.digest(member.peer);
+    if (difference != mismatch) {
+      mismatch = difference;
+      mismatchChangedAt = now;
+    }
+    if (difference == 0) {
+      forgetDifferences();
+    }
+    if (excusedLeases.intStream().anyMatch(catalogue.leases::isClosed)) {
+      askForInventory();
+    } else if (difference == excused) {
+      agree();
+    } else if (!member.reconciled
+        || now - mismatchChangedAt >= SAME_MISMATCH_MILLIS
+        || now - agreedAt >= ANY_MISMATCH_MILLIS) {
+      askForInventory();
+    }
+  }
+
+  void inventory(Inventory inventory) {
+    LongSet unseen = expected;
+    if (unseen == null) {
+      return;
+    }
+    expected = null;
+    forgetDifferences();
+    var change = CopiesChanged.newBuilder();
+    var garbage = new LongArrayList();
+    for (long id : inventory.getObjectsList()) {
+      if (unseen.remove(id) || table.heldBy(id, member.peer)) {
+        continue;
+      }
+      int lease = ObjectIds.lease(id);
+      if (table.contains(id)) {
+        change.addFound(id);
+      } else if (catalogue.leases.isClosed(lease)) {
+        garbage.add(id);
+      } else {
+        excused += ObjectIds.hash(id);
+        excusedLeases.add(lease);
+      }
+    }
+    delete(garbage);
+    unseen
+        .longStream()
+        .filter(id -> table.heldBy(id, member.peer))
+        .sorted()
+        .forEach(change::addMissing);
+    if (change.getFoundCount() + change.getMissingCount() == 0) {
+      agree();
+    } else {
+      log(change, this::agree);
+    }
+  }
+
+  /** Logs the copies that the peer says it has acquired or found damaged. */
+  void changed(CopiesChanged.Builder change, Runnable applied) {
+    var acquired =
+        change.getAcquiredList().stream()
+            .filter(object -> !trimmed.contains(object.getId()))
+            .toList();
+    log(change.clearAcquired().addAllAcquired(acquired), applied);
+  }
+
+  /** False while a copy that is given up or newly ordered could be confused with an older one. */
+  boolean canChange(long id) {
+    return !trimmed.contains(id);
+  }
+
+  boolean canTrim() {
+    return expected == null;
+  }
+
+  /** Gives up this peer's copy, if the log agrees that the keepers have theirs. */
+  void trim(long id, List<Member> keepers, Runnable applied) {
+    trimmed.add(id);
+    var trim = TrimCopy.newBuilder().setObject(id).setPeer(member.name());
+    keepers.forEach(keeper -> trim.addKeepers(keeper.name()));
+    append(
+        StoreRecord.newBuilder().setTrim(trim),
+        () -> {
+          if (!table.heldBy(id, member.peer) && table.contains(id)) {
+            delete(LongList.of(id));
+          }
+          applied.run();
+        });
+  }
+
+  void delete(LongList objects) {
+    if (!objects.isEmpty()) {
+      var delete = DeleteObjects.newBuilder().addAllObjects(objects);
+      member.session.order(StoreOrder.newBuilder().setDelete(delete).build());
+    }
+  }
+
+  private void askForInventory() {
+    expected = new LongOpenHashSet(table.objectsOf(member.peer));
+    member.session.order(
+        StoreOrder.newBuilder().setListInventory(ListInventory.getDefaultInstance()).build());
+  }
+
+  private void forgetDifferences() {
+    trimmed.clear();
+    excused = 0;
+    excusedLeases.clear();
+  }
+
+  private void agree() {
+    agreedAt = recorder.loop().now();
+    mismatchChangedAt = agreedAt;
+    agreed.run();
+  }
+
+  private void log(CopiesChanged.Builder change, Runnable applied) {
+    change.getHolderBuilder().setPeer(member.name()).setDisk(member.session.info().getDisk());
+    append(StoreRecord.newBuilder().setCopies(change), applied);
+  }
+
+  private void append(StoreRecord.Builder record, Runnable applied) {
+    unappliedRecords++;
+    recorder.append(
+        record,
+        () -> {
+          unappliedRecords--;
+          applied.run();
+        });
+  }
+}

@@ -1,0 +1,332 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.StoreOrder;
+import org.jspecify.annotations.Nullable;
+
+/** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
+final class Repairer {
+  /** Last copies have a share of each link to themselves, so nothing else can hold them up. */
+  private static final double LAST_COPY_SHARE = 0.3;
+
+  private static final double SHUFFLING_SHARE = 0.2;
+  private static final double IDLE_SHARE = 0.5;
+
+  /** One more for a last copy. */
+  private static final int ACQUIRES_PER_PEER = 3;
+
+  /** Output is protected once no job has run for a moment, or if jobs have left no gap for long. */
+  private static final long LULL_MILLIS = 5_000;
+
+  private static final long LULL_PATIENCE_MILLIS = Duration.ofHours(1).toMillis();
+
+  /**
+   * While most peers are away, as on a working morning, nearly everything is down to a last copy.
+   * Then only this much for each present peer is rescued, of what no job reads.
+   */
+  static final long MOSTLY_AWAY_BYTES_PER_PEER = 1_000_000_000;
+
+  private static final long RETRY_MILLIS = 1_000;
+  private static final long ANSWER_PATIENCE_MILLIS = 60_000;
+
+  /** For each need in one pass: how many objects are tried, and how many may have to wait. */
+  private static final int TRIES = 256;
+
+  private static final int WAITS = 24;
+
+  private enum Outcome {
+    STARTED,
+    MUST_WAIT,
+    NOT_POSSIBLE
+  }
+
+  private record Transfer(Member target, long bytes, boolean protection, long deadline) {}
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final RepairTargets targets;
+  private final Function<Member, Reconciler> reconcilers;
+  private final RepairQueue queue = new RepairQueue();
+  final Inspector inspector;
+  private final Budget lastCopyBudget = new Budget();
+  private final Budget routineBudget = new Budget();
+  private final Long2ObjectMap<Transfer> transfers = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Being trimmed, or waiting after a failure. */
+  private final LongSet resting = new LongOpenHashSet();
+
+  /** The peer that last failed to acquire an object is passed over once. */
+  private final Long2ObjectMap<Member> failedAt = new Long2ObjectOpenHashMap<>();
+
+  private long bytesUnderway;
+  private long rescuedWhileMostlyAway;
+  private boolean shuffling;
+  private long shuffledAt;
+  private long lullAt;
+
+  Repairer(
+      Loop loop,
+      Catalogue catalogue,
+      Members members,
+      Locator locator,
+      Placer placer,
+      Function<Member, Reconciler> reconcilers) {
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    this.placer = placer;
+    this.reconcilers = reconcilers;
+    table = catalogue.objects;
+    targets = new RepairTargets(table, locator, placer);
+    inspector = new Inspector(catalogue, members, locator, queue);
+    shuffledAt = loop.now();
+    lullAt = shuffledAt;
+  }
+
+  void shuffling(boolean value) {
+    if (shuffling) {
+      shuffledAt = loop.now();
+    }
+    shuffling = value;
+  }
+
+  int backlog() {
+    return queue.size() + transfers.size();
+  }
+
+  void tick() {
+    long now = loop.now();
+    if (!shuffling && now - shuffledAt >= LULL_MILLIS) {
+      lullAt = now;
+    }
+    if (!mostlyAway()) {
+      rescuedWhileMostlyAway = 0;
+    }
+    failWhere(transfer -> transfer.deadline < now || !transfer.target.reconciled);
+    inspector.tick(now);
+    pass();
+  }
+
+  /** Starts whatever can be started. */
+  void pass() {
+    for (RepairQueue.Need need : RepairQueue.Need.values()) {
+      if (need == RepairQueue.Need.OUTPUT_PROTECTION && !outputMayBeProtected()) {
+        continue;
+      }
+      int waits = 0;
+      for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < WAITS; tries--) {
+        long id = queue.take(need);
+        if (transfers.containsKey(id) || resting.contains(id)) {
+          continue;
+        }
+        if (inspector.need(id) != need) {
+          inspector.inspect(id);
+        } else if ((need == RepairQueue.Need.SURPLUS ? trim(id) : acquire(id, need))
+            == Outcome.MUST_WAIT) {
+          queue.put(id, need, false);
+          waits++;
+        }
+      }
+    }
+  }
+
+  /** Whether a copy that a peer has acquired counts as repair. */
+  boolean isRepair(long id) {
+    Transfer transfer = transfers.get(id);
+    return transfer != null
+        ? !transfer.protection
+        : table.contains(id) && table.kind(id) != Kind.PARITY;
+  }
+
+  /** Called once the log has the new copy. */
+  void acquired(Member member, long id) {
+    if (end(member, id)) {
+      inspector.inspect(id);
+    }
+  }
+
+  void failed(Member member, long id) {
+    if (end(member, id)) {
+      resting.add(id);
+      if (table.contains(id)) {
+        failedAt.put(id, member);
+      }
+      loop.after(RETRY_MILLIS, () -> wake(id));
+    }
+  }
+
+  void discarded(long id) {
+    queue.remove(id);
+    failedAt.remove(id);
+  }
+
+  private Outcome acquire(long id, RepairQueue.Need need) {
+    boolean parity = table.kind(id) == Kind.PARITY;
+    boolean required = !parity && table.copies(id) < Layout.COPIES;
+    boolean rescue = !required && !need.protection();
+    boolean rationed = rescue && mostlyAway() && !inspector.awaited(id);
+    if ((!required && !hasRoom(id, need))
+        || (rationed
+            && rescuedWhileMostlyAway >= MOSTLY_AWAY_BYTES_PER_PEER * members.reconciledCount())) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    Member target = target(id, need, rescue);
+    if (target == null) {
+      failedAt.remove(id);
+      return Outcome.NOT_POSSIBLE;
+    }
+    if (!ready(target, need)) {
+      return Outcome.MUST_WAIT;
+    }
+    Outcome outcome = order(id, need, target);
+    if (outcome == Outcome.STARTED && rationed) {
+      rescuedWhileMostlyAway += table.size(id);
+    }
+    return outcome;
+  }
+
+  private @Nullable Member target(long id, RepairQueue.Need need, boolean rescue) {
+    Predicate<Member> eligible =
+        member -> !member.equals(failedAt.get(id)) && reconcilers.apply(member).canChange(id);
+    Predicate<Member> ready = member -> ready(member, need);
+    if (table.kind(id) != Kind.PARITY) {
+      return targets.forCopy(id, rescue, eligible, ready);
+    }
+    Group group = requireNonNull(table.group(id));
+    List<Peer> building =
+        group
+            .parity()
+            .mapToObj(transfers::get)
+            .filter(Objects::nonNull)
+            .map(transfer -> transfer.target.peer)
+            .toList();
+    return targets.forParity(group, building, eligible, ready);
+  }
+
+  private Outcome order(long id, RepairQueue.Need need, Member target) {
+    var reader = Locator.Reader.at(target);
+    List<Member> holders = locator.nearest(id, reader);
+    List<Locator.Source> sources = holders.isEmpty() ? locator.sources(id, reader) : List.of();
+    var reads = new ArrayList<Budget.Read>();
+    holders.stream().limit(1).forEach(holder -> reads.add(new Budget.Read(holder, table.size(id))));
+    sources.forEach(
+        source -> reads.add(new Budget.Read(source.holders().getFirst(), table.size(source.id()))));
+    if (reads.isEmpty()) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    long now = loop.now();
+    if (!budget(need).allows(target, reads, now)) {
+      return Outcome.MUST_WAIT;
+    }
+    double share = need.lastCopy() ? LAST_COPY_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+    long rate = Math.max(1, budget(need).book(target, reads, share, now));
+    var acquire = Acquire.newBuilder().setObject(table.ref(id)).setBytesPerSecond(rate);
+    holders.forEach(holder -> acquire.addSources(holder.contact()));
+    if (!sources.isEmpty()) {
+      acquire.setRecipe(locator.recipe(id, sources));
+    }
+    if (table.kind(id) == Kind.PARITY) {
+      acquire.setParity(true).getObjectBuilder().setSize(requireNonNull(table.group(id)).length);
+    }
+    target.session.order(StoreOrder.newBuilder().setAcquire(acquire).build());
+
+    long millis = reads.stream().mapToLong(Budget.Read::bytes).sum() * 1000 / rate;
+    long deadline = now + ANSWER_PATIENCE_MILLIS + 4 * millis;
+    transfers.put(id, new Transfer(target, table.size(id), need.protection(), deadline));
+    target.acquiring++;
+    bytesUnderway += table.size(id);
+    failedAt.remove(id);
+    placer.charge(target, table.kind(id) == Kind.MAP_OUTPUT);
+    return Outcome.STARTED;
+  }
+
+  private Outcome trim(long id) {
+    var keepers = new ArrayList<>(locator.present(id));
+    if (keepers.size() <= catalogue.holdings.wantedCopies(id)) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    Member surplus = RepairTargets.toTrim(keepers);
+    Reconciler reconciler = reconcilers.apply(surplus);
+    if (!reconciler.canTrim()) {
+      return Outcome.MUST_WAIT;
+    }
+    keepers.remove(surplus);
+    resting.add(id);
+    reconciler.trim(id, keepers, () -> wake(id));
+    return Outcome.STARTED;
+  }
+
+  /** The last of the room is kept for what has nothing else to fall back on. */
+  private boolean hasRoom(long id, RepairQueue.Need need) {
+    double limit = Layout.DISK_LIMIT - (need == RepairQueue.Need.COVERED_LAST_COPY ? 0.2 : 0);
+    return table.copies(id) < ObjectTable.MAX_HOLDERS
+        && table.storedBytes() + bytesUnderway + table.size(id) <= limit * table.dataBytes();
+  }
+
+  private boolean ready(Member target, RepairQueue.Need need) {
+    return target.acquiring < ACQUIRES_PER_PEER + (need.lastCopy() ? 1 : 0)
+        && budget(need).canReceive(target, loop.now());
+  }
+
+  private Budget budget(RepairQueue.Need need) {
+    return need.lastCopy() ? lastCopyBudget : routineBudget;
+  }
+
+  private boolean mostlyAway() {
+    return members.reconciledCount() * 2 < catalogue.peers.members();
+  }
+
+  private boolean outputMayBeProtected() {
+    long now = loop.now();
+    return (!shuffling && now - shuffledAt >= LULL_MILLIS) || now - lullAt >= LULL_PATIENCE_MILLIS;
+  }
+
+  private void failWhere(Predicate<Transfer> hopeless) {
+    var ids = new LongArrayList();
+    transfers
+        .long2ObjectEntrySet()
+        .forEach(
+            entry -> {
+              if (hopeless.test(entry.getValue())) {
+                ids.add(entry.getLongKey());
+              }
+            });
+    ids.forEach(id -> failed(transfers.get(id).target, id));
+  }
+
+  private boolean end(Member member, long id) {
+    Transfer transfer = transfers.get(id);
+    if (transfer == null || !transfer.target.equals(member)) {
+      return false;
+    }
+    transfers.remove(id);
+    member.acquiring--;
+    bytesUnderway -= transfer.bytes;
+    return true;
+  }
+
+  private void wake(long id) {
+    resting.remove(id);
+    inspector.suspect(id);
+  }
+}

@@ -1,0 +1,314 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.roster.Roster;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Fsck;
+import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TimePassed;
+
+/** The leader's half of the store, for one spell of leading. All of it runs on the loop. */
+public final class StoreLeader implements Whereabouts, Roster.Listener {
+  /** How often the passing of time is logged, and so how late anything expires. */
+  static final long CLOCK_STEP_MILLIS = 10_000;
+
+  /** The longest that a request waits for peers that may be about to be counted. */
+  private static final long HOLD_MILLIS = 3_000;
+
+  /** A request that is tried until it is answered. Its last try has to answer. */
+  private record Held(Predicate<Boolean> tryToAnswer, long until) {}
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final Roster roster;
+  private final Recorder recorder;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final Checker checker;
+  private final Holders holders;
+  private final List<Held> held = new ArrayList<>();
+  private long tickedAt;
+  private long unloggedMillis;
+  private boolean everSettled;
+
+  public StoreLeader(Loop loop, Catalogue catalogue, Roster roster, Replica.Log log) {
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.roster = roster;
+    recorder = new Recorder(loop, log);
+    members = new Members(loop, roster);
+    locator = new Locator(loop, catalogue.objects, members);
+    placer = new Placer(loop, catalogue.peers, members);
+    checker = new Checker(catalogue, members, locator);
+    holders = new Holders(catalogue, roster, recorder, members, locator, placer, this::retryHeld);
+    catalogue.holdings.watch(holders);
+    tickedAt = loop.now();
+  }
+
+  /** Ends this spell of leading. */
+  public void close() {
+    catalogue.holdings.watch(null);
+  }
+
+  /** Answers the call, now or later, or throws {@link Refused}. */
+  public void handle(StoreRequest request, Call call) {
+    if (call.caller().role() == Identity.Role.PEER && !request.hasPlace() && !request.hasLocate()) {
+      throw new Refused(FORBIDDEN, "a peer's credentials can't read or change files");
+    }
+    var record = StoreRecord.newBuilder();
+    switch (request.getKindCase()) {
+      case BEGIN_PUT -> change(call, record.setBeginPut(request.getBeginPut()));
+      case ADD_CHUNKS -> change(call, record.setAddChunks(request.getAddChunks()));
+      case COMMIT_PUT -> change(call, record.setCommitPut(request.getCommitPut()));
+      case ABORT_PUT -> change(call, record.setAbortPut(request.getAbortPut()));
+      case MOVE -> change(call, record.setMove(request.getMove()));
+      case REMOVE -> change(call, record.setRemove(request.getRemove()));
+      case RESTORE -> change(call, record.setRestore(request.getRestore()));
+      case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
+      case LIST ->
+          call.read(
+              () ->
+                  reply(
+                      StoreReply.newBuilder().setListing(catalogue.names.list(request.getList()))));
+      case OPEN ->
+          call.read(
+              () ->
+                  reply(
+                      StoreReply.newBuilder()
+                          .setOpened(catalogue.names.open(request.getOpen().getPath()))));
+      case PLACE -> hold(last -> place(request.getPlace(), call, last));
+      case LOCATE -> hold(last -> locate(request.getLocate(), call, last));
+      case FSCK -> hold(last -> fsck(request.getFsck(), call, last));
+      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
+    }
+  }
+
+  /** To be called every 100 ms. */
+  public void tick() {
+    long now = loop.now();
+    long passed = now - tickedAt;
+    tickedAt = now;
+    retryHeld();
+    holders.deleteDiscarded();
+    if (!roster.settled()) {
+      return;
+    }
+    if (!everSettled) {
+      everSettled = true;
+      absent().forEach(holders.repairer.inspector::suspect);
+    }
+    holders.repairer.tick();
+    unloggedMillis += passed;
+    if (unloggedMillis >= CLOCK_STEP_MILLIS) {
+      logTime();
+    }
+  }
+
+  /** Fills in the peers, and the figures on objects and repair. */
+  public void describe(ClusterStatus.Builder status) {
+    for (Peer peer : catalogue.peers.all()) {
+      var described = status.addPeersBuilder().setInfo(peer.info);
+      Member member = members.reconciled(peer);
+      if (member != null) {
+        described.setPresence(Presence.PRESENT).setDisk(member.session.disk());
+      } else {
+        described.setPresence(peer.lost ? Presence.LOST : Presence.AWAY);
+      }
+    }
+    status
+        .setObjects(catalogue.objects.count())
+        .setRepairBytes(catalogue.holdings.repairBytes())
+        .setRepairBacklog(holders.repairer.backlog());
+  }
+
+  /**
+   * Present peers that may hold a seat: those that were least away first, then the longest here.
+   */
+  public List<PeerInfo> candidates() {
+    return roster.present().stream()
+        .filter(session -> session.info().getMayHoldSeat())
+        .sorted(
+            Comparator.comparing((Session session) -> session.quiet(loop.now()))
+                .thenComparingDouble(this::absence))
+        .map(Session::info)
+        .toList();
+  }
+
+  /** How many peers that may hold a seat are present or away. */
+  public int eligible() {
+    return catalogue.peers.seatable();
+  }
+
+  @Override
+  public void joined(Session peer) {
+    holders.joined(peer);
+  }
+
+  @Override
+  public void reported(Session peer, Report report) {
+    holders.reported(peer, report);
+  }
+
+  @Override
+  public void left(Session peer) {
+    holders.left(peer);
+  }
+
+  @Override
+  public List<Session> presentHolders(long object) {
+    return locator.present(object).stream().map(member -> member.session).toList();
+  }
+
+  @Override
+  public List<String> awayHolders(long object) {
+    if (!catalogue.objects.contains(object)) {
+      return List.of();
+    }
+    return catalogue.objects.holders(object).stream()
+        .filter(peer -> members.reconciled(peer) == null)
+        .map(Peer::name)
+        .toList();
+  }
+
+  @Override
+  public boolean readable(long object) {
+    return locator.readable(object);
+  }
+
+  @Override
+  public Locations locate(List<Long> objects, String readerFloor) {
+    return locator.locate(objects, new Locator.Reader("", readerFloor, Set.of()));
+  }
+
+  @Override
+  public boolean reconciled(Session peer) {
+    Member member = members.named(peer.name());
+    return member != null && member.reconciled && member.session.equals(peer);
+  }
+
+  @Override
+  public void shuffling(boolean shuffling) {
+    holders.repairer.shuffling(shuffling);
+  }
+
+  private boolean place(Place request, Call call, boolean last) {
+    boolean moreToCome = !roster.settled() && !everyoneCounts();
+    if (moreToCome && !last && call.caller().role() != Identity.Role.PEER) {
+      // A put would pile up on the first few peers to have found this leader.
+      return false;
+    }
+    try {
+      call.answer(
+          reply(StoreReply.newBuilder().setPlacements(placer.place(request, floorOf(call)))));
+    } catch (Refused refused) {
+      if (!last && refused.reason() == UNAVAILABLE) {
+        return false;
+      }
+      call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+    }
+    return true;
+  }
+
+  private boolean locate(Locate request, Call call, boolean last) {
+    if (!last
+        && request.getObjectsList().stream()
+            .anyMatch(id -> catalogue.objects.contains(id) && !readable(id))) {
+      return false;
+    }
+    String name = call.caller().role() == Identity.Role.PEER ? call.caller().name() : "";
+    var reader = new Locator.Reader(name, floorOf(call), new HashSet<>(request.getAvoidList()));
+    call.answer(
+        reply(
+            StoreReply.newBuilder()
+                .setLocations(locator.locate(request.getObjectsList(), reader))));
+    return true;
+  }
+
+  private boolean fsck(Fsck request, Call call, boolean last) {
+    boolean informed = last || everyoneCounts();
+    if (informed) {
+      call.read(() -> reply(StoreReply.newBuilder().setFsck(checker.check(request.getPath()))));
+    }
+    return informed;
+  }
+
+  private void hold(Predicate<Boolean> tryToAnswer) {
+    if (!tryToAnswer.test(members.complete())) {
+      held.add(new Held(tryToAnswer, loop.now() + HOLD_MILLIS));
+    }
+  }
+
+  private void retryHeld() {
+    var waiting = List.copyOf(held);
+    held.clear();
+    for (Held request : waiting) {
+      if (!request.tryToAnswer.test(members.complete() || loop.now() >= request.until)) {
+        held.add(request);
+      }
+    }
+  }
+
+  private void logTime() {
+    var away = absent().filter(peer -> !peer.away).map(Peer::name).toList();
+    var passed = TimePassed.newBuilder().setMillis(unloggedMillis).addAllAway(away);
+    unloggedMillis = 0;
+    // One of them may be back before the record is applied.
+    recorder.append(
+        StoreRecord.newBuilder().setTimePassed(passed), () -> away.forEach(holders::logIfChanged));
+  }
+
+  private Stream<Peer> absent() {
+    return catalogue.peers.all().stream().filter(peer -> roster.session(peer.name()) == null);
+  }
+
+  private boolean everyoneCounts() {
+    return members.reconciledCount()
+        >= Math.max(catalogue.peers.members(), roster.present().size());
+  }
+
+  private double absence(Session session) {
+    Peer peer = catalogue.peers.named(session.name());
+    return peer == null ? 0 : peer.absence(catalogue.clock.elapsed);
+  }
+
+  private String floorOf(Call call) {
+    Session session =
+        call.caller().role() == Identity.Role.PEER ? roster.session(call.caller().name()) : null;
+    return session == null ? "" : session.floor();
+  }
+
+  private static void change(Call call, StoreRecord.Builder record) {
+    call.change(LogRecord.newBuilder().setStore(record));
+  }
+
+  private static Reply.Builder reply(StoreReply.Builder reply) {
+    return Reply.newBuilder().setStore(reply);
+  }
+}
