@@ -1,0 +1,134 @@
+package org.deskfarm.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.Root;
+import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.files.CatCommand;
+import org.deskfarm.cli.files.FsckCommand;
+import org.deskfarm.cli.files.GetCommand;
+import org.deskfarm.cli.files.ListCommand;
+import org.deskfarm.cli.files.MoveCommand;
+import org.deskfarm.cli.files.PutCommand;
+import org.deskfarm.cli.files.RemoveCommand;
+import org.deskfarm.cli.files.TrashCommand;
+import org.deskfarm.cli.jobs.JobCommand;
+import org.deskfarm.cli.jobs.RunCommand;
+import org.deskfarm.cli.jobs.StreamCommand;
+import org.deskfarm.cli.lab.GenerateCommand;
+import org.deskfarm.cli.lab.LocalCommand;
+import org.deskfarm.cli.office.StatusCommand;
+import org.deskfarm.cli.text.Causes;
+import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.engine.job.InvalidJobException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Parses a command line, runs it, and turns what went wrong into a message and an exit status. */
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          ListCommand.class,
+          PutCommand.class,
+          GetCommand.class,
+          CatCommand.class,
+          MoveCommand.class,
+          RemoveCommand.class,
+          TrashCommand.class,
+          FsckCommand.class,
+          RunCommand.class,
+          StreamCommand.class,
+          JobCommand.class,
+          StatusCommand.class,
+          GenerateCommand.class,
+          LocalCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(Terminal.standard(), arguments));
+  }
+
+  static int run(Terminal terminal, String... arguments) {
+    var parser = new CommandLine(new Root(terminal));
+    commandsFor(arguments).forEach(parser::addSubcommand);
+    var help = new StringWriter();
+    int status =
+        parser
+            .setExpandAtFiles(false)
+            .setOut(new PrintWriter(help))
+            .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
+            .registerConverter(Duration.class, converter(Units::parseDuration))
+            .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))))
+            .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))
+            .setExecutionExceptionHandler((error, _, _) -> explainFailure(terminal, error))
+            .execute(arguments);
+    terminal.result(help);
+    return status;
+  }
+
+  /** Reflecting on every command's options is slow, so only the one that is named is loaded. */
+  private static List<Class<?>> commandsFor(String[] arguments) {
+    int first = 0;
+    while (first < arguments.length
+        && Root.VALUE_OPTIONS.contains(arguments[first].split("=", 2)[0])) {
+      first += arguments[first].contains("=") ? 1 : 2;
+    }
+    for (Class<?> command : COMMANDS) {
+      String name = command.getAnnotation(Command.class).name();
+      if (first < arguments.length && name.equals(arguments[first])) {
+        return List.of(command);
+      }
+    }
+    return COMMANDS;
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int explainUsage(Terminal terminal, ParameterException error) {
+    terminal.message("deskfarm: " + error.getMessage());
+    CommandLine command = error.getCommandLine();
+    if (error instanceof UnmatchedArgumentException unmatched) {
+      var suggestions = new StringWriter();
+      unmatched.printSuggestions(new PrintWriter(suggestions));
+      terminal.message(suggestions.toString());
+    }
+    terminal.message("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    return ExitStatus.USAGE;
+  }
+
+  /** Anything but a refusal or a failure of input or output is a bug, and keeps its stack trace. */
+  private static int explainFailure(Terminal terminal, Exception error) throws Exception {
+    String cause =
+        switch (error) {
+          case Refused _, InvalidJobException _ -> error.getMessage();
+          case IOException failure -> Causes.of(failure);
+          case UncheckedIOException failure -> Causes.of(failure.getCause());
+          case InterruptedException _ -> "interrupted";
+          default -> throw error;
+        };
+    terminal.message("deskfarm: " + cause);
+    return error instanceof Unreachable ? ExitStatus.UNREACHABLE : ExitStatus.FAILED;
+  }
+}

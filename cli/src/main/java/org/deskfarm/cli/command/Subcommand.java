@@ -1,0 +1,67 @@
+package org.deskfarm.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.client.Cluster;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** What every command needs: the terminal, the cluster, and a way to object to its arguments. */
+@Command(abbreviateSynopsis = true, sortOptions = false, synopsisSubcommandLabel = "COMMAND")
+public abstract class Subcommand {
+  @Spec private @Nullable CommandSpec spec;
+
+  protected final Terminal terminal() {
+    return root().terminal;
+  }
+
+  protected final Cluster connect() throws IOException {
+    return connect(Duration.ofSeconds(30));
+  }
+
+  /** Connects with this patience, unless the user gave {@code --timeout}. */
+  protected final Cluster connect(Duration patience) throws IOException {
+    return Cluster.connect(profile(), Objects.requireNonNullElse(root().timeout, patience));
+  }
+
+  protected final Path profile() {
+    Path profile = root().profile;
+    if (profile != null) {
+      return profile;
+    }
+    String named = Objects.requireNonNullElse(System.getenv("DESKFARM_PROFILE"), "");
+    require(!named.isEmpty(), "no cluster is named: set DESKFARM_PROFILE or pass --profile PATH");
+    return Path.of(named);
+  }
+
+  /** Ends the command as wrong usage unless the condition holds. */
+  public final void require(boolean condition, String objection) {
+    if (!condition) {
+      throw usage(objection);
+    }
+  }
+
+  /** Runs a check that objects to an argument by throwing {@link IllegalArgumentException}. */
+  public final <T> T checked(Supplier<T> check) {
+    try {
+      return check.get();
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
+    }
+  }
+
+  public final ParameterException usage(String objection) {
+    return new ParameterException(Objects.requireNonNull(spec).commandLine(), objection);
+  }
+
+  private Root root() {
+    return (Root) Objects.requireNonNull(spec).root().userObject();
+  }
+}

@@ -1,0 +1,49 @@
+package org.deskfarm.cli.files;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import java.time.Instant;
+import java.util.List;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.format.wire.Entry;
+
+/** A listing of a folder or of the trash. */
+final class Entries {
+  private Entries() {}
+
+  static JsonArray json(List<Entry> entries) {
+    return JsonOption.array(entries, Entries::json);
+  }
+
+  private static JsonObject json(Entry entry) {
+    var json = new JsonObject();
+    json.addProperty("name", entry.getPath().substring(entry.getPath().lastIndexOf('/') + 1));
+    json.addProperty("path", entry.getPath());
+    json.addProperty("type", type(entry));
+    json.addProperty("size", entry.getSize());
+    json.addProperty("owner", entry.getOwner());
+    json.addProperty("created", Instant.ofEpochMilli(entry.getCreatedMillis()).toString());
+    if (entry.getExpiresMillis() != 0) {
+      json.addProperty("expires", Instant.ofEpochMilli(entry.getExpiresMillis()).toString());
+    }
+    return json;
+  }
+
+  static Table table(List<Entry> entries) {
+    var table = new Table("lrlll");
+    for (Entry entry : entries) {
+      String date =
+          entry.getExpiresMillis() == 0
+              ? Units.date(entry.getCreatedMillis())
+              : "kept until " + Units.date(entry.getExpiresMillis());
+      table.row(type(entry), Units.bytes(entry.getSize()), entry.getOwner(), date, entry.getPath());
+    }
+    return table;
+  }
+
+  private static String type(Entry entry) {
+    return entry.getFolder() ? "folder" : "file";
+  }
+}

@@ -1,0 +1,128 @@
+package org.deskfarm.cli.jobs;
+
+import static org.deskfarm.cli.text.Units.bytes;
+import static org.deskfarm.cli.text.Units.count;
+import static org.deskfarm.cli.text.Units.duration;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.TaskTimes;
+
+/** Says where a job's time went. */
+final class Explanation {
+  /** A task or partition counts as an outlier at this multiple of the mean. */
+  private static final int SKEW = 3;
+
+  /** Outliers shorter than this are start-up noise. */
+  private static final long NOTICEABLE_MILLIS = 2_000;
+
+  private final JobStatus job;
+  private final JobFigures figures;
+
+  Explanation(JobStatus job) {
+    this.job = job;
+    this.figures = job.getFigures();
+  }
+
+  @Override
+  public String toString() {
+    String headline =
+        job.getState() == JobState.RUNNING ? JobText.progress(job) : JobText.outcome(job);
+    return String.join("\n", headline + "\n", phases(), tasks(), String.join("\n", findings()));
+  }
+
+  private String phases() {
+    long elapsed = job.getElapsedMillis();
+    long firstMap = job.getMapsDone() > 0 ? figures.getFirstMapDoneMillis() : elapsed;
+    long allMaps = figures.getMapsDoneMillis() > 0 ? figures.getMapsDoneMillis() : elapsed;
+    var table = new Table("lr");
+    table.row("PHASE", "TIME");
+    table.row("submit to first finished map", duration(firstMap));
+    table.row("other maps", duration(Math.max(0, allMaps - firstMap)));
+    table.row(
+        job.getReducers() > 0 ? "reduce and commit" : "commit",
+        duration(Math.max(0, elapsed - allMaps)));
+    return table.toString();
+  }
+
+  private String tasks() {
+    var table = new Table("lrrrrr");
+    table.row("TASKS", "DONE", "FETCHING", "COMPUTING", "STORING", "LONGEST");
+    addTasks(table, "maps", job.getMapsDone(), figures.getMapTimes());
+    if (job.getReducers() > 0) {
+      addTasks(table, "reducers", job.getReducersDone(), figures.getReduceTimes());
+    }
+    return table.toString();
+  }
+
+  private static void addTasks(Table table, String name, int done, TaskTimes times) {
+    table.row(
+        name,
+        done,
+        duration(times.getFetchMillis()),
+        duration(times.getRunMillis()),
+        duration(times.getStoreMillis()),
+        duration(times.getLongestRunMillis()));
+  }
+
+  private List<String> findings() {
+    List<String> findings = new ArrayList<>();
+    if (job.hasStall()) {
+      findings.add("Stalled: " + JobText.stall(job.getStall()) + ".");
+    }
+    if (figures.getStalledMillis() > 0) {
+      findings.add("Absent PCs: waited " + duration(figures.getStalledMillis()) + " for data.");
+    }
+    addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
+    addSlowTask(findings, "reducer", job.getReducersDone(), figures.getReduceTimes());
+    long meanPartition = figures.getShuffleBytes() / Math.max(1, job.getReducers());
+    if (figures.getLargestPartitionBytes() > SKEW * meanPartition) {
+      findings.add(
+          "Skew: one reducer gets "
+              + bytes(figures.getLargestPartitionBytes())
+              + " and the mean is "
+              + bytes(meanPartition)
+              + ". A finer key or a combiner would spread it.");
+    }
+    addCount(findings, "Departures", figures.getDepartedAttempts(), "attempt", "lost with a PC");
+    addCount(
+        findings, "Failures", figures.getFailedAttempts(), "attempt", "failed; see `job logs`");
+    addCount(findings, "Stragglers", figures.getBackupAttempts(), "backup attempt", "started");
+    addCount(findings, "Reruns", figures.getFinishedMapsRerun(), "finished map", "ran again");
+    addCount(
+        findings, "Reruns", figures.getFinishedReducesRerun(), "finished reducer", "ran again");
+    addCount(findings, "Coordinator", figures.getLeaderChanges(), "change", "of leader");
+    if (figures.getWastedTaskMillis() > 0) {
+      findings.add("Waste: " + duration(figures.getWastedTaskMillis()) + " of task time in all.");
+    }
+    if (findings.isEmpty()) {
+      findings.add("No time was lost to skew, departures, failures or absent PCs.");
+    }
+    return findings;
+  }
+
+  private static void addSlowTask(List<String> findings, String kind, int done, TaskTimes times) {
+    long mean = times.getRunMillis() / Math.max(1, done);
+    if (times.getLongestRunMillis() > Math.max(SKEW * mean, NOTICEABLE_MILLIS)) {
+      findings.add(
+          "Skew: the slowest "
+              + kind
+              + " computed for "
+              + duration(times.getLongestRunMillis())
+              + " and the mean is "
+              + duration(mean)
+              + ".");
+    }
+  }
+
+  private static void addCount(
+      List<String> findings, String topic, long count, String noun, String event) {
+    if (count > 0) {
+      findings.add(topic + ": " + count(count, noun) + " " + event + ".");
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.deskfarm.cli.jobs;
+
+import static org.deskfarm.cli.text.Units.bytes;
+import static org.deskfarm.cli.text.Units.count;
+import static org.deskfarm.cli.text.Units.duration;
+import static org.deskfarm.cli.text.Units.percent;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.cli.text.ProgressLine;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Stall;
+
+/** Jobs, described for people. */
+final class JobText {
+  private JobText() {}
+
+  static String state(JobStatus job) {
+    return job.getState().name().toLowerCase(Locale.ROOT);
+  }
+
+  static String progress(JobStatus job) {
+    long working = job.getElapsedMillis() - job.getFigures().getStalledMillis();
+    var text = new StringBuilder("job " + job.getJob() + ": " + percent(job.getProgress()));
+    text.append(job.hasStall() ? ", waiting" : ProgressLine.remaining(job.getProgress(), working));
+    text.append(", ").append(count(job.getMapsDone(), "map")).append(" done");
+    if (job.getReducers() > 0) {
+      text.append(", " + job.getReducersDone() + "/" + job.getReducers() + " reducers");
+    }
+    text.append(", ").append(job.getRunningAttempts()).append(" running");
+    if (!job.getTaskStatus().isEmpty()) {
+      text.append(": ").append(job.getTaskStatus());
+    }
+    return text.toString();
+  }
+
+  static String stall(Stall stall) {
+    return "waiting for "
+        + count(stall.getChunks(), "chunk")
+        + " of "
+        + String.join(", ", stall.getFilesList())
+        + "; absent PCs that hold them: "
+        + (stall.getAbsentPeersCount() == 0
+            ? "none known"
+            : String.join(", ", stall.getAbsentPeersList()));
+  }
+
+  /** One line for a job that has ended, and then the cause if it failed. */
+  static String outcome(JobStatus job) {
+    String ended = "job " + job.getJob() + " " + state(job);
+    String time = duration(job.getElapsedMillis());
+    return switch (job.getState()) {
+      case COMMITTED ->
+          ended + " " + job.getOutput() + " in " + time + ": " + records(job.getFigures());
+      case FAILED -> ended + " after " + time + ": " + job.getFailure();
+      default -> ended + " after " + time;
+    };
+  }
+
+  private static String records(JobFigures figures) {
+    return count(figures.getInputRecords(), "record")
+        + " in, "
+        + count(figures.getOutputRecords(), "record")
+        + " out";
+  }
+
+  static String counters(Map<String, Long> counters) {
+    var table = new Table("llr");
+    new TreeMap<>(counters).forEach((name, value) -> table.row("counter", name, value));
+    return table.toString();
+  }
+
+  static String details(JobStatus job) {
+    var table = new Table("ll");
+    table.row("job", job.getJob() + " (" + job.getName() + ")");
+    table.row("state", state(job) + ", " + percent(job.getProgress()));
+    table.row("user", job.getUser());
+    table.row("priority", job.getPriority());
+    table.row("submitted", Units.date(job.getSubmittedMillis()));
+    table.row("time", duration(job.getElapsedMillis()));
+    table.row("input", bytes(job.getMappedBytes()) + " of " + bytes(job.getInputBytes()) + " read");
+    table.row("output", job.getOutput());
+    table.row("maps", job.getMapsDone() + " done");
+    table.row("reducers", job.getReducersDone() + " of " + job.getReducers() + " done");
+    if (job.hasStall()) {
+      table.row("stalled", stall(job.getStall()));
+    }
+    String failure = job.getState() == JobState.FAILED ? "\n" + job.getFailure() : "";
+    return table + counters(job.getFigures().getCountersMap()) + failure;
+  }
+
+  static String list(List<JobStatus> jobs) {
+    var table = new Table("rlrlrlll");
+    table.row("ID", "STATE", "DONE", "SUBMITTED", "TIME", "USER", "NAME", "OUTPUT");
+    for (JobStatus job : jobs) {
+      table.row(
+          job.getJob(),
+          job.hasStall() ? "stalled" : state(job),
+          percent(job.getProgress()),
+          Units.date(job.getSubmittedMillis()),
+          duration(job.getElapsedMillis()),
+          job.getUser(),
+          job.getName(),
+          job.getOutput());
+    }
+    return table.toString();
+  }
+
+  static String log(AttemptLog attempt) {
+    String input = attempt.getInput().isEmpty() ? "" : ", reading " + attempt.getInput();
+    String failure = attempt.getFailure().isEmpty() ? "" : ", failed: " + attempt.getFailure();
+    return "== "
+        + attempt.getTask()
+        + " on PC "
+        + attempt.getPeer()
+        + input
+        + failure
+        + "\n"
+        + attempt.getLog();
+  }
+}

@@ -1,0 +1,64 @@
+package org.deskfarm.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.deskfarm.client.JavaJob;
+import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code deskfarm run}. */
+@Command(
+    name = "run",
+    description = "Run a Java job, and wait for its commit.",
+    customSynopsis = {
+      "deskfarm run risk --input REMOTE --output REMOTE [OPTIONS]",
+      "       deskfarm run --jar JAR --class NAME --input REMOTE --output REMOTE"
+    })
+public final class RunCommand extends SubmitCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "risk", description = "The nightly risk job.")
+  private @Nullable String example;
+
+  @Option(
+      names = "--jar",
+      paramLabel = "JAR",
+      description = "A jar with the job and its libraries.")
+  private @Nullable Path jar;
+
+  @Option(
+      names = "--class",
+      paramLabel = "NAME",
+      description = "The job's class, with its package.")
+  private @Nullable String className;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, InvalidJobException {
+    JavaJob program = program();
+    SubmitJob job = complete(program.toSubmit());
+    if (program.shape().takesInput()) {
+      require(!inputs.isEmpty(), "--input is missing");
+    } else {
+      require(
+          inputs.isEmpty() && job.getMaps() > 0,
+          "this job generates its data: give it --maps, and no --input");
+    }
+    require(
+        program.shape().hasReducer() || job.getReducers() == 0,
+        "this job has no reducer, so --reducers must be 0");
+    return submit(job);
+  }
+
+  private JavaJob program() throws IOException, InvalidJobException {
+    if (example == null && jar != null && className != null) {
+      return JavaJob.inspect(jar, className, parameters());
+    }
+    require(
+        "risk".equals(example) && jar == null && className == null,
+        "name the job: either `risk`, or both --jar and --class");
+    return Examples.risk(parameters());
+  }
+}

@@ -1,0 +1,208 @@
+package org.deskfarm.cli.jobs;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** What {@code run} and {@code stream} have in common: their options, and submitting. */
+abstract class SubmitCommand extends Subcommand {
+  private static final long LEAST_MEMORY = 32_000_000;
+
+  @Option(
+      names = "--input",
+      paramLabel = "REMOTE",
+      description = "A file, or a folder with all that is under it. May be repeated.")
+  List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "--output",
+      paramLabel = "REMOTE",
+      description = "The folder of results, which appears when the job commits.")
+  String output = "";
+
+  @Option(names = "--replace", description = "Swap an existing output for the new one, at commit.")
+  private boolean replace;
+
+  @Option(
+      names = "--reducers",
+      paramLabel = "R",
+      description = "Exactly this many part files; 0 means maps only.")
+  private @Nullable Integer reducers;
+
+  @Option(names = "--maps", paramLabel = "M", description = "Aim for this many maps.")
+  private @Nullable Integer maps;
+
+  @Option(
+      names = {"--param", "-D"},
+      paramLabel = "NAME=VALUE",
+      description = "A parameter for the job, or a Hadoop setting. May be repeated.")
+  private List<String> parameters = new ArrayList<>();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "The most that one task may use. Default: 1GB.")
+  private @Nullable Size memory;
+
+  @Option(
+      names = "--task-timeout",
+      paramLabel = "TIME",
+      description = "Fail a task that is silent this long; 0 never does. Default: 600s.")
+  private @Nullable Duration taskTimeout;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "P",
+      converter = Priority.class,
+      description = "A number, or low (-1), normal (0) or high (1). Higher goes first.")
+  private int priority;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "What `job list` calls the job.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--token",
+      paramLabel = "TEXT",
+      description =
+          "Makes the command safe to repeat: it joins your job with this token, unless that one"
+              + " failed.")
+  private String token = "";
+
+  @Option(names = "--detach", description = "Print the job's id, and don't wait.")
+  private boolean detach;
+
+  @Mixin private Waiting waiting = new Waiting();
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "C",
+      description = "Between CSV fields: , ; | or tab. Default: as in the header.")
+  private String delimiter = "";
+
+  @Option(
+      names = "--skip-rows",
+      paramLabel = "N",
+      description = "Leave out this many title rows at the top of each file.")
+  private int skipRows;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Such as windows-1252. Default: UTF-8.")
+  private String encoding = "";
+
+  @Option(names = "--date-format", paramLabel = "PATTERN", description = "Such as dd/MM/yyyy.")
+  private String dateFormat = "";
+
+  @Option(
+      names = "--decimal-mark",
+      paramLabel = "C",
+      description = "A point or a comma; the other then groups thousands.")
+  private String decimalMark = "";
+
+  final Map<String, String> parameters() {
+    return assignments("--param", parameters);
+  }
+
+  /** Splits each at its first equals sign. Picocli's own splitting gives quotes a meaning. */
+  final Map<String, String> assignments(String option, List<String> given) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (String assignment : given) {
+      int sign = assignment.indexOf('=');
+      require(sign > 0, option + " takes NAME=VALUE, not '" + assignment + "'");
+      values.put(assignment.substring(0, sign), assignment.substring(sign + 1));
+    }
+    return values;
+  }
+
+  /** Lays the options that were given over the job's defaults. */
+  final SubmitJob complete(SubmitJob.Builder job) {
+    job.addAllInputs(inputs).setOutput(output).setReplace(replace);
+    job.setPriority(priority).setToken(token);
+    if (name != null) {
+      job.setName(name);
+    }
+    if (reducers != null) {
+      require(reducers >= 0, "--reducers can't be negative");
+      job.setReducers(reducers);
+    }
+    if (maps != null) {
+      require(maps > 0, "--maps must be at least 1");
+      job.setMaps(maps);
+    }
+    Program.Builder program = job.getProgramBuilder().setText(checked(this::textOptions));
+    if (memory != null) {
+      require(memory.bytes() >= LEAST_MEMORY, "--memory must be at least 32MB");
+      program.setMemoryBytes(memory.bytes());
+    }
+    if (taskTimeout != null) {
+      program.setTimeoutMillis(taskTimeout.toMillis());
+    }
+    return job.build();
+  }
+
+  private TextOptions textOptions() {
+    return TextOptionsCheck.checked(
+        TextOptions.newBuilder()
+            .setDelimiter(delimiter)
+            .setSkipRows(skipRows)
+            .setEncoding(encoding)
+            .setDateFormat(dateFormat)
+            .setDecimalMark(decimalMark)
+            .build());
+  }
+
+  /** Returns the command's exit status. */
+  final int submit(SubmitJob job) throws IOException, InterruptedException {
+    require(!output.isEmpty(), "--output is missing");
+    require(
+        !(detach && waiting.wantsReport()),
+        "--detach doesn't wait for a report; ask `deskfarm job wait ID --report FILE` for it");
+    waiting.prepare();
+    try (Cluster cluster = connect()) {
+      JobStatus submitted = cluster.jobs().submit(job);
+      if (detach) {
+        waiting.printId(terminal(), submitted);
+        return ExitStatus.DONE;
+      }
+      terminal().message("job " + submitted.getJob() + " submitted; it goes on if you leave");
+      return waiting.await(terminal(), cluster.jobs(), submitted);
+    }
+  }
+
+  /** Reads a priority as a word or a number. */
+  static final class Priority implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return switch (text) {
+        case "low" -> -1;
+        case "normal" -> 0;
+        case "high" -> 1;
+        default -> {
+          if (!text.matches("[-+]?\\d{1,9}")) {
+            throw new TypeConversionException(
+                "'" + text + "' is not low, normal, high or a number");
+          }
+          yield Integer.parseInt(text);
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.deskfarm.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Waits for a job's end and reports it, for every command that does. */
+public final class Waiting {
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Write the job's figures there, as JSON, when it ends.")
+  private @Nullable Path report;
+
+  @Mixin private JsonOption format = new JsonOption();
+
+  boolean wantsReport() {
+    return report != null;
+  }
+
+  /** Finds a bad name now, rather than after a night's work. */
+  void prepare() throws IOException {
+    if (report == null) {
+      return;
+    }
+    Path folder = report.toAbsolutePath().resolve("..").normalize();
+    if (!Files.isDirectory(folder)) {
+      Files.createDirectories(folder);
+    }
+    if (Files.isDirectory(report) || !Files.isWritable(Files.exists(report) ? report : folder)) {
+      throw new IOException("the report can't be written to " + report);
+    }
+  }
+
+  void printId(Terminal terminal, JobStatus job) {
+    format.print(terminal, () -> JobJson.of(job), job::getJob);
+  }
+
+  /** Returns the command's exit status. */
+  public int await(Terminal terminal, Jobs jobs, JobStatus known)
+      throws IOException, InterruptedException {
+    JobStatus job;
+    try (var watch = new JobWatch(terminal)) {
+      job = jobs.await(known, watch);
+    }
+    terminal.message(JobText.outcome(job));
+    terminal.message(JobText.counters(job.getFigures().getCountersMap()));
+    format.print(terminal, () -> JobJson.of(job), () -> "");
+    if (report != null) {
+      Files.writeString(report, Terminal.toJson(JobJson.of(job)) + "\n");
+    }
+    return job.getState() == JobState.COMMITTED ? ExitStatus.DONE : ExitStatus.FAILED;
+  }
+}

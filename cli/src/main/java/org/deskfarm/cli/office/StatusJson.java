@@ -1,0 +1,56 @@
+package org.deskfarm.cli.office;
+
+import com.google.gson.JsonObject;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.core.seats.Directory.RollCall;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.PeerStatus;
+import org.deskfarm.format.wire.Presence;
+
+/** The cluster, described for scripts, which depend on these names. */
+final class StatusJson {
+  private StatusJson() {}
+
+  static JsonObject of(ClusterStatus status) {
+    var json = new JsonObject();
+    json.addProperty("quorum", true);
+    json.addProperty("peers_present", StatusText.count(status, Presence.PRESENT));
+    json.addProperty("peers_away", StatusText.count(status, Presence.AWAY));
+    json.addProperty("peers_lost", StatusText.count(status, Presence.LOST));
+    json.addProperty("leader", status.getLeader());
+    json.add("seats", JsonOption.strings(status.getSeatsList()));
+    json.add("missing_seats", JsonOption.strings(StatusText.missingSeats(status)));
+    json.add("standbys", JsonOption.strings(status.getStandbysList()));
+    json.addProperty("repair_bytes", status.getRepairBytes());
+    json.addProperty("repair_backlog", status.getRepairBacklog());
+    json.addProperty("objects", status.getObjects());
+    json.addProperty("running_jobs", status.getRunningJobs());
+    json.add("peers", JsonOption.array(status.getPeersList(), StatusJson::of));
+    return json;
+  }
+
+  /** With no leader, only the seats can be counted. */
+  static JsonObject of(RollCall roll) {
+    var json = new JsonObject();
+    json.addProperty("quorum", false);
+    json.addProperty("peers_present", roll.seats().size() - roll.missing().size());
+    json.addProperty("peers_away", roll.missing().size());
+    json.add("leader", null);
+    json.add("seats", JsonOption.strings(roll.seats()));
+    json.add("missing_seats", JsonOption.strings(roll.missing()));
+    json.add("repair_bytes", null);
+    return json;
+  }
+
+  private static JsonObject of(PeerStatus peer) {
+    var json = new JsonObject();
+    json.addProperty("name", StatusText.name(peer));
+    json.addProperty("state", StatusText.state(peer));
+    json.addProperty("floor", peer.getInfo().getContact().getFloor());
+    json.addProperty("slots", peer.getInfo().getSlots());
+    json.addProperty("running_attempts", peer.getRunningAttempts());
+    json.addProperty("used_bytes", peer.getDisk().getUsedBytes());
+    json.addProperty("free_bytes", peer.getDisk().getFreeBytes());
+    return json;
+  }
+}

@@ -1,0 +1,116 @@
+package org.deskfarm.cli.office;
+
+import static org.deskfarm.cli.text.Units.bytes;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.seats.Directory.RollCall;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.PeerStatus;
+import org.deskfarm.format.wire.Presence;
+
+/** The cluster, described for people. */
+final class StatusText {
+  private StatusText() {}
+
+  static String of(ClusterStatus status, boolean everyPeer) {
+    var table = new Table("ll");
+    table.row(
+        "peers",
+        count(status, Presence.PRESENT)
+            + " present, "
+            + count(status, Presence.AWAY)
+            + " away, "
+            + count(status, Presence.LOST)
+            + " lost");
+    table.row("leader", status.getLeader());
+    table.row("seats", names(status.getSeatsList()));
+    table.row("missing seats", names(missingSeats(status)));
+    table.row("standbys", names(status.getStandbysList()));
+    table.row(
+        "jobs",
+        status.getRunningJobs()
+            + " running, on "
+            + Units.count(sum(status, peer -> peer.getInfo().getSlots()), "slot"));
+    table.row(
+        "store",
+        Units.count(status.getObjects(), "object")
+            + "; present peers hold "
+            + bytes(sum(status, peer -> peer.getDisk().getUsedBytes()))
+            + " and have "
+            + bytes(sum(status, peer -> peer.getDisk().getFreeBytes()))
+            + " free");
+    table.row(
+        "repair",
+        bytes(status.getRepairBytes())
+            + " copied, "
+            + Units.count(status.getRepairBacklog(), "object")
+            + " waiting");
+    return table + (everyPeer ? "\n" + peers(status) : "");
+  }
+
+  static String of(RollCall roll) {
+    if (roll.seats().isEmpty()) {
+      return "no quorum: no peer that the profile names has answered";
+    }
+    var table = new Table("ll");
+    table.row("leader", "none");
+    table.row("seats", names(roll.seats()));
+    table.row("missing seats", names(roll.missing()));
+    int needed = roll.seats().size() / 2 + 1;
+    return table
+        + "no quorum: files and jobs wait until "
+        + needed
+        + " of the seats are back and have chosen a leader";
+  }
+
+  private static Table peers(ClusterStatus status) {
+    var table = new Table("lllrrrr");
+    table.row("PEER", "STATE", "FLOOR", "SLOTS", "ATTEMPTS", "USED", "FREE");
+    for (PeerStatus peer : status.getPeersList()) {
+      table.row(
+          name(peer),
+          state(peer),
+          peer.getInfo().getContact().getFloor(),
+          peer.getInfo().getSlots(),
+          peer.getRunningAttempts(),
+          bytes(peer.getDisk().getUsedBytes()),
+          bytes(peer.getDisk().getFreeBytes()));
+    }
+    return table;
+  }
+
+  static long count(ClusterStatus status, Presence presence) {
+    return status.getPeersList().stream().filter(peer -> peer.getPresence() == presence).count();
+  }
+
+  static List<String> missingSeats(ClusterStatus status) {
+    List<String> present = present(status).stream().map(StatusText::name).toList();
+    return status.getSeatsList().stream().filter(seat -> !present.contains(seat)).toList();
+  }
+
+  static String name(PeerStatus peer) {
+    return peer.getInfo().getContact().getName();
+  }
+
+  static String state(PeerStatus peer) {
+    return peer.getPresence().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static List<PeerStatus> present(ClusterStatus status) {
+    return status.getPeersList().stream()
+        .filter(peer -> peer.getPresence() == Presence.PRESENT)
+        .toList();
+  }
+
+  private static long sum(ClusterStatus status, ToLongFunction<PeerStatus> figure) {
+    return present(status).stream().mapToLong(figure).sum();
+  }
+
+  private static String names(List<String> names) {
+    return names.isEmpty() ? "none" : String.join(", ", names);
+  }
+}

@@ -1,0 +1,91 @@
+package org.deskfarm.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one thread's tasks in parallel, within a budget of memory or of cores. The first failure is
+ * thrown to that thread, and closing the crew stops whatever still runs.
+ */
+public final class Crew implements AutoCloseable {
+  /** Small tasks wait on round trips and on syncs, which this many at once hide. */
+  private static final int MOST_TASKS = 128;
+
+  /** Something to do. */
+  public interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("crew-", 0).daemon().factory());
+  private final int budget;
+  private final Semaphore free;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  public Crew(int budget) {
+    this.budget = budget;
+    this.free = new Semaphore(budget);
+  }
+
+  /** What one transfer may hold in flight. */
+  public static int transferBudget() {
+    return (int) Math.min(512_000_000, Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  /** Runs a few tasks at once, until all have ended or one has failed. */
+  public static void together(List<Task> tasks) throws IOException, InterruptedException {
+    try (var crew = new Crew(tasks.size())) {
+      for (Task task : tasks) {
+        crew.start(1, task);
+      }
+      crew.finish();
+    }
+  }
+
+  /** Waits for room, then starts a task. One that costs more than the budget runs alone. */
+  public void start(long cost, Task task) throws IOException, InterruptedException {
+    int share = Math.clamp(cost, budget / MOST_TASKS, budget);
+    free.acquire(share);
+    throwFailure();
+    threads.execute(
+        () -> {
+          try {
+            task.run();
+            free.release(share);
+          } catch (Throwable e) {
+            if (failure.compareAndSet(null, e)) {
+              // Wakes the owner, whatever it waits for.
+              free.release(budget);
+            }
+          }
+        });
+  }
+
+  /** Waits for every task that was started. */
+  public void finish() throws IOException, InterruptedException {
+    free.acquire(budget);
+    free.release(budget);
+    throwFailure();
+  }
+
+  private void throwFailure() throws IOException {
+    switch (failure.get()) {
+      case null -> {}
+      case IOException e -> throw e;
+      case RuntimeException e -> throw e;
+      case Error e -> throw e;
+      default -> throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}

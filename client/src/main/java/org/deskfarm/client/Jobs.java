@@ -1,0 +1,139 @@
+package org.deskfarm.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.Source;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.JobReply;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.ListJobs;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.WatchJob;
+
+/** Submits jobs and follows them. */
+public final class Jobs {
+  /** The coordinator answers at once when a job ends, so this only paces progress. */
+  private static final int WATCH_MILLIS = 250;
+
+  /** Hears of a job while {@link #await} waits for it. */
+  public interface Watcher {
+    void running(JobStatus job);
+
+    /** No leader answered for a while. The wait goes on. */
+    void outOfTouch(String cause);
+  }
+
+  private final Requests requests;
+  private final Store store;
+  private final String user;
+
+  Jobs(Requests requests, Store store, String user) {
+    this.requests = requests;
+    this.store = store;
+    this.user = user;
+  }
+
+  /** A submit with the default limits on its tasks. */
+  public static SubmitJob.Builder newSubmit(String name) {
+    var limits = Program.newBuilder().setMemoryBytes(1_000_000_000).setTimeoutMillis(600_000);
+    return SubmitJob.newBuilder().setName(name).setProgram(limits);
+  }
+
+  /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */
+  public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
+    SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
+    for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
+      ship(file);
+    }
+    try {
+      return ask(JobRequest.newBuilder().setSubmit(submit)).getStatus();
+    } catch (Unreachable e) {
+      throw new Unreachable(
+          e.getMessage() + "\nThe job may have been submitted: see `deskfarm job list`.");
+    }
+  }
+
+  /** Code is named by its digest, so it is sent once however many jobs use it. */
+  private void ship(ShippedFile.Builder file) throws IOException, InterruptedException {
+    Path local = Path.of(file.getPath());
+    // The source notes the file's state first, so a change during the digest is caught too.
+    Source source = Source.of(local);
+    MessageDigest digest = Secrets.sha256();
+    try (InputStream in = new DigestInputStream(Files.newInputStream(local), digest)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+    String hex = HexFormat.of().formatHex(digest.digest());
+    String remote = "/.code/" + user + "/" + hex;
+    file.setDigest(hex).setPath(remote).setExecutable(Files.isExecutable(local));
+    try {
+      store.put(source, remote, PutOptions.CODE, Progress.IGNORED);
+    } catch (Refused refused) {
+      if (refused.reason() != Refusal.Reason.EXISTS) {
+        throw refused;
+      }
+    }
+  }
+
+  /** Waits for a job's end, however long the coordinator may be away. */
+  public JobStatus await(JobStatus known, Watcher watcher) throws InterruptedException {
+    JobStatus job = known;
+    while (job.getState() == JobState.RUNNING) {
+      watcher.running(job);
+      job = nextStatus(job.getJob(), watcher);
+    }
+    return job;
+  }
+
+  private JobStatus nextStatus(long job, Watcher watcher) throws InterruptedException {
+    while (true) {
+      try {
+        return watch(job, WATCH_MILLIS);
+      } catch (Unreachable e) {
+        watcher.outOfTouch(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  public JobStatus status(long job) throws Unreachable, InterruptedException {
+    return watch(job, 0);
+  }
+
+  public List<JobStatus> list() throws Unreachable, InterruptedException {
+    var list = JobRequest.newBuilder().setList(ListJobs.getDefaultInstance());
+    return ask(list).getList().getJobsList();
+  }
+
+  public JobStatus cancel(long job) throws Unreachable, InterruptedException {
+    return ask(JobRequest.newBuilder().setCancel(job)).getStatus();
+  }
+
+  public List<AttemptLog> logs(long job) throws Unreachable, InterruptedException {
+    return ask(JobRequest.newBuilder().setLogs(job)).getLogs().getAttemptsList();
+  }
+
+  private JobStatus watch(long job, int waitMillis) throws Unreachable, InterruptedException {
+    var watch = WatchJob.newBuilder().setJob(job).setWaitMillis(waitMillis);
+    return ask(JobRequest.newBuilder().setWatch(watch)).getStatus();
+  }
+
+  private JobReply ask(JobRequest.Builder request) throws Unreachable, InterruptedException {
+    return requests.ask(Request.newBuilder().setJob(request)).getJob();
+  }
+}

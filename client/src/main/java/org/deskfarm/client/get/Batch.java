@@ -1,0 +1,124 @@
+package org.deskfarm.client.get;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.deskfarm.client.Patience;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.Transfers;
+
+/** Consecutive chunks that are fetched together: one large one, or many small ones. */
+final class Batch {
+  private static final long FULL_BYTES = 2 << 20;
+  private static final int MOST_CHUNKS = 256;
+
+  /** A chunk, and the file that it is of, with that file's place among those being read. */
+  record Part(int number, NamedFile file, Chunk chunk) {
+    long id() {
+      return chunk.getObject().getId();
+    }
+
+    Piece piece() {
+      return Piece.ofSection(id(), Cut.BODY_SECTION);
+    }
+  }
+
+  /** Takes the bytes of a chunk, a frame at a time. */
+  interface Sink {
+    void write(byte[] bytes, int length) throws IOException;
+  }
+
+  final List<Part> parts = new ArrayList<>();
+  private long storedBytes;
+  private final Map<Piece, ByteBuffer> fetched = new HashMap<>();
+
+  static List<Batch> of(List<NamedFile> files) {
+    List<Batch> batches = new ArrayList<>();
+    for (int number = 0; number < files.size(); number++) {
+      for (Chunk chunk : files.get(number).getManifest().getChunksList()) {
+        if (batches.isEmpty() || batches.getLast().isFull()) {
+          batches.add(new Batch());
+        }
+        batches.getLast().parts.add(new Part(number, files.get(number), chunk));
+        batches.getLast().storedBytes += chunk.getObject().getSize();
+      }
+    }
+    return batches;
+  }
+
+  private boolean isFull() {
+    return storedBytes >= FULL_BYTES || parts.size() == MOST_CHUNKS;
+  }
+
+  long storedBytes() {
+    return storedBytes;
+  }
+
+  /** Waits briefly for a chunk that is out of reach, and then fails with its holders' names. */
+  void fetch(Transfers transfers) throws IOException, InterruptedException {
+    var patience = new Patience();
+    List<Part> missing = parts;
+    while (true) {
+      List<Piece> pieces = missing.stream().map(Part::piece).toList();
+      fetched.putAll(
+          transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
+      missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();
+      if (missing.isEmpty()) {
+        return;
+      }
+      if (!patience.pause()) {
+        Part first = missing.getFirst();
+        throw new IOException(whyMissing(first, transfers.locate(List.of(first.id()))));
+      }
+    }
+  }
+
+  private static String whyMissing(Part part, Locations known) {
+    String path = part.file().getPath();
+    if (known.getLocationsCount() == 0) {
+      return path + " was discarded while it was being read";
+    }
+    Location location = known.getLocations(0);
+    List<String> holders =
+        Stream.concat(location.getAwayList().stream(), location.getPresentList().stream())
+            .map(peer -> known.getPeers(peer).getName())
+            .toList();
+    String chunk = path + " can't be read now: its chunk at byte " + part.chunk().getOffset();
+    return holders.isEmpty()
+        ? chunk + " has no sound copy on any PC; see `deskfarm fsck`"
+        : chunk + " is only on PCs that are absent or don't answer: " + String.join(", ", holders);
+  }
+
+  /** Decrypts a fetched chunk, once. */
+  void decode(Part part, Sink sink) throws IOException {
+    byte[] key = part.file().getManifest().getKey().toByteArray();
+    ByteBuffer sealed = Objects.requireNonNull(fetched.remove(part.piece()));
+    try {
+      SectionReader reader = SectionReader.ofSections(part.id(), key, Cut.BODY_SECTION, sealed);
+      byte[] frame = new byte[0];
+      long total = 0;
+      for (int length = reader.nextLength(); length > 0; length = reader.nextLength()) {
+        frame = frame.length < length ? new byte[length] : frame;
+        total += reader.read(frame, 0);
+        sink.write(frame, length);
+      }
+      if (total != part.chunk().getLength()) {
+        throw new DamagedObjectException(part.id(), "its length is not the manifest's");
+      }
+    } catch (DamagedObjectException e) {
+      throw new IOException(part.file().getPath() + " is damaged: " + e.getMessage(), e);
+    }
+  }
+}

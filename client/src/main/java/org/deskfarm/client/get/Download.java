@@ -1,0 +1,153 @@
+package org.deskfarm.client.get;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import org.deskfarm.client.Crew;
+import org.deskfarm.client.Progress;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.transfer.Transfers;
+
+/** Reads stored files, several chunks at once, in bounded memory. */
+public final class Download {
+  /** Stored bytes in flight: enough to keep a port, or a dozen cores, busy. */
+  private static final int BUDGET = Crew.transferBudget() / 4;
+
+  /** Where in a local file a stored file goes. */
+  private record Target(Path path, long start) {}
+
+  private final Transfers transfers;
+
+  public Download(Transfers transfers) {
+    this.transfers = transfers;
+  }
+
+  /**
+   * Copies a file or a folder. {@code remote} is its name, which starts each of its files' paths.
+   */
+  public void toTree(OpenedFiles opened, String remote, Path local, Progress progress)
+      throws IOException, InterruptedException {
+    int depth = names(remote).size();
+    try (var draft = new Draft(local)) {
+      if (opened.getFolder()) {
+        Files.createDirectory(draft.path());
+      }
+      for (String folder : opened.getEmptyFoldersList()) {
+        Files.createDirectories(below(draft.path(), folder, depth));
+      }
+      List<Target> targets = new ArrayList<>();
+      for (NamedFile file : opened.getFilesList()) {
+        Path path = below(draft.path(), file.getPath(), depth);
+        Path folder = Objects.requireNonNull(path.getParent());
+        if (!Files.isDirectory(folder)) {
+          Files.createDirectories(folder);
+        }
+        targets.add(new Target(Files.createFile(path), 0));
+      }
+      write(opened.getFilesList(), targets, progress);
+      draft.publish();
+    }
+  }
+
+  /** Joins files into one local file, after a header. */
+  public void toFile(List<NamedFile> files, Path local, byte[] header, Progress progress)
+      throws IOException, InterruptedException {
+    try (var draft = new Draft(local)) {
+      Files.write(draft.path(), header);
+      List<Target> targets = new ArrayList<>();
+      long start = header.length;
+      for (NamedFile file : files) {
+        targets.add(new Target(draft.path(), start));
+        start += file.getManifest().getSize();
+      }
+      write(files, targets, progress);
+      draft.publish();
+    }
+  }
+
+  /** Fetches ahead, and writes in order. */
+  public void toStream(List<NamedFile> files, OutputStream stream)
+      throws IOException, InterruptedException {
+    var out = new BufferedOutputStream(stream);
+    try (var crew = new Crew(BUDGET / 2)) {
+      var previous = new CountDownLatch(0);
+      for (Batch batch : Batch.of(files)) {
+        CountDownLatch turn = previous;
+        var written = new CountDownLatch(1);
+        crew.start(
+            batch.storedBytes(),
+            () -> {
+              batch.fetch(transfers);
+              turn.await();
+              for (Batch.Part part : batch.parts) {
+                batch.decode(part, (bytes, length) -> out.write(bytes, 0, length));
+              }
+              out.flush();
+              written.countDown();
+            });
+        previous = written;
+      }
+      crew.finish();
+    }
+  }
+
+  private void write(List<NamedFile> files, List<Target> targets, Progress progress)
+      throws IOException, InterruptedException {
+    long total = files.stream().mapToLong(file -> file.getManifest().getSize()).sum();
+    var done = new AtomicLong();
+    try (var crew = new Crew(BUDGET)) {
+      for (Batch batch : Batch.of(files)) {
+        crew.start(
+            batch.storedBytes(),
+            () -> {
+              batch.fetch(transfers);
+              for (Batch.Part part : batch.parts) {
+                write(batch, part, targets.get(part.number()));
+                progress.update(done.addAndGet(part.chunk().getLength()), total);
+              }
+            });
+      }
+      crew.finish();
+    }
+  }
+
+  private static void write(Batch batch, Batch.Part part, Target target) throws IOException {
+    try (FileChannel file = FileChannel.open(target.path(), WRITE)) {
+      OutputStream out =
+          Channels.newOutputStream(file.position(target.start() + part.chunk().getOffset()));
+      batch.decode(part, (bytes, length) -> out.write(bytes, 0, length));
+    }
+  }
+
+  /** The local path of a stored one, whose first {@code depth} names the root stands for. */
+  private static Path below(Path root, String stored, int depth) throws IOException {
+    Path path = root;
+    List<String> names = names(stored);
+    for (String name : names.subList(depth, names.size())) {
+      // Windows reads a backslash or a colon as a way to somewhere else.
+      Path child = path.resolve(name).normalize();
+      if (!path.equals(child.getParent())) {
+        throw new IOException(stored + " has a name that this PC can't give to a file");
+      }
+      path = child;
+    }
+    return path;
+  }
+
+  private static List<String> names(String path) {
+    return Arrays.stream(path.split("/", -1)).filter(name -> !name.isEmpty()).toList();
+  }
+}

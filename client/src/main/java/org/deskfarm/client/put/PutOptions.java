@@ -1,0 +1,26 @@
+package org.deskfarm.client.put;
+
+import org.deskfarm.format.text.ChunkCutter;
+
+/**
+ * How to put.
+ *
+ * @param resume carry on this user's unfinished put of the same name and the same local files
+ * @param code a job's code, which the store hides and keeps in extra copies
+ */
+public record PutOptions(int chunkSize, boolean resume, boolean code) {
+  /** Both ends hold a few whole chunks in memory. */
+  private static final int LARGEST_CHUNK_SIZE = 256 << 20;
+
+  public static final int DEFAULT_CHUNK_SIZE = ChunkCutter.DEFAULT_CHUNK_SIZE;
+  public static final PutOptions DEFAULT = new PutOptions(DEFAULT_CHUNK_SIZE, false, false);
+  public static final PutOptions CODE = new PutOptions(DEFAULT_CHUNK_SIZE, false, true);
+
+  /** Checks a chunk size as the user gave it. */
+  public static PutOptions forFiles(long chunkSize, boolean resume) {
+    if (chunkSize < 1 || chunkSize > LARGEST_CHUNK_SIZE) {
+      throw new IllegalArgumentException("--chunk-size must be from 1 byte to 256MiB");
+    }
+    return new PutOptions((int) chunkSize, resume, false);
+  }
+}
