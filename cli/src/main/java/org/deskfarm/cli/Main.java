@@ -21,6 +21,7 @@ import org.deskfarm.cli.files.TrashCommand;
 import org.deskfarm.cli.jobs.JobCommand;
 import org.deskfarm.cli.jobs.RunCommand;
 import org.deskfarm.cli.jobs.StreamCommand;
+import org.deskfarm.cli.lab.DemoCommand;
 import org.deskfarm.cli.lab.GenerateCommand;
 import org.deskfarm.cli.lab.LocalCommand;
 import org.deskfarm.cli.office.StatusCommand;
@@ -54,7 +55,8 @@ public final class Main {
           JobCommand.class,
           StatusCommand.class,
           GenerateCommand.class,
-          LocalCommand.class);
+          LocalCommand.class,
+          DemoCommand.class);
 
   private Main() {}
 

@@ -34,7 +34,7 @@ public final class Jobs {
 
   /** Hears of a job while {@link #await} waits for it. */
   public interface Watcher {
-    void running(JobStatus job);
+    void running(JobStatus job) throws IOException, InterruptedException;
 
     /** No leader answered for a while. The wait goes on. */
     void outOfTouch(String cause);
@@ -92,7 +92,8 @@ public final class Jobs {
   }
 
   /** Waits for a job's end, however long the coordinator may be away. */
-  public JobStatus await(JobStatus known, Watcher watcher) throws InterruptedException {
+  public JobStatus await(JobStatus known, Watcher watcher)
+      throws IOException, InterruptedException {
     JobStatus job = known;
     while (job.getState() == JobState.RUNNING) {
       watcher.running(job);

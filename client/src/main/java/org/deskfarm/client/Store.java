@@ -4,14 +4,20 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.Source;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.transfer.CopyCheck;
+import org.deskfarm.transfer.CopyCheck.DamagedCopy;
 import org.deskfarm.transfer.Transfers;
 
 /** Moves files' bytes in and out of the store. What it creates appears whole or not at all. */
@@ -40,6 +46,36 @@ public final class Store {
   public void merge(String remote, Path local, byte[] header, Progress progress)
       throws IOException, InterruptedException {
     new Download(transfers).toFile(names.open(remote).getFilesList(), local, header, progress);
+  }
+
+  /**
+   * Has every present holder read and check its copies of a path's chunks, and then adds what they
+   * found to the catalogue's own report. A holder drops a damaged copy, and repair replaces it.
+   */
+  public FsckReport verify(String remote) throws IOException, InterruptedException {
+    Map<Long, String> paths = new HashMap<>();
+    for (NamedFile file : names.open(remote).getFilesList()) {
+      for (Chunk chunk : file.getManifest().getChunksList()) {
+        paths.put(chunk.getObject().getId(), file.getPath());
+      }
+    }
+    CopyCheck check = transfers.checkCopies(paths.keySet());
+    FsckReport.Builder report = names.fsck(remote).toBuilder();
+    long damaged = check.damaged().stream().map(DamagedCopy::object).distinct().count();
+    report.setCorrupt(Math.max(report.getCorrupt(), damaged));
+    for (DamagedCopy copy : check.damaged()) {
+      report.addProblems(
+          paths.get(copy.object())
+              + ": PC "
+              + copy.peer()
+              + " had a damaged copy of a chunk, and has dropped it");
+    }
+    if (!check.unreached().isEmpty()) {
+      report.addProblems(
+          "not checked, for want of an answer: the copies on "
+              + String.join(", ", check.unreached()));
+    }
+    return report.build();
   }
 
   /** Writes nothing unless every name exists. */

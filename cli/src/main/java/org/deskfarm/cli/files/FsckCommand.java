@@ -11,6 +11,7 @@ import org.deskfarm.client.Cluster;
 import org.deskfarm.format.wire.FsckReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm fsck}. */
@@ -24,12 +25,15 @@ public final class FsckCommand extends Subcommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "REMOTE", description = "Default: /")
   private String remote = "/";
 
+  @Option(names = "--quick", description = "Only count copies; don't have their holders read them.")
+  private boolean quick;
+
   @Mixin private JsonOption format = new JsonOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      FsckReport report = cluster.names().fsck(remote);
+      FsckReport report = quick ? cluster.names().fsck(remote) : cluster.store().verify(remote);
       format.print(terminal(), () -> json(report), () -> text(report));
       boolean readable = report.getUnreachable() == 0 && report.getCorrupt() == 0;
       return readable ? ExitStatus.DONE : ExitStatus.FAILED;
