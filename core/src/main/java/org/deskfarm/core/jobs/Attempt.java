@@ -23,6 +23,8 @@ final class Attempt {
   /** Its result is on the way into the log, and no longer depends on its host. */
   boolean reported;
 
+  private long fetchedBytes;
+
   Attempt(long id, long job, TaskName task, Hand hand, long replaces, long now) {
     this.id = id;
     this.job = job;
@@ -38,11 +40,12 @@ final class Attempt {
     if (progress.getStage() != stage) {
       stageSince = now;
     }
-    if (progress.getStage() != stage || progress.getFraction() != fraction) {
+    if (progress.getStage() != stage || progress.getFraction() != fraction || progress.getFetchedBytes() != fetchedBytes) {
       advancedAt = now;
     }
     stage = progress.getStage();
     fraction = progress.getFraction();
+    fetchedBytes = progress.getFetchedBytes();
   }
 
   /** How much of its computing is done, from 0 to 1. */

@@ -38,7 +38,11 @@ final class Homes {
         unfinished.add(partition);
       }
     }
-    homes.values().forEach(partitions -> partitions.retainAll(unfinished));
+    for (var home : homes.entrySet()) {
+      if (home.getValue().retainAll(unfinished)) {
+        tell(home.getKey());
+      }
+    }
     homes.values().forEach(partitions -> partitions.forEach(unfinished::remove));
     homeless.clear();
     homeless.addAll(unfinished);

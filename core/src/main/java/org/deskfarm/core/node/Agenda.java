@@ -122,6 +122,11 @@ public final class Agenda {
               .setTask(order.getName());
     }
 
+    public void fetched(long bytes) {
+      progress.setFetchedBytes(bytes);
+      changed();
+    }
+
     public void progress(double fraction, String status) {
       progress.setFraction((float) fraction).setStatus(status);
       changed();
@@ -154,7 +159,7 @@ public final class Agenda {
     }
 
     private void enter(Stage stage) {
-      progress.setStage(stage).setFraction(0);
+      progress.setStage(stage);
       changed();
     }
 

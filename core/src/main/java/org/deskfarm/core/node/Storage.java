@@ -4,12 +4,12 @@ import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.StoreOrder;
 
 /** The doing side of a peer's stored objects. It is called on the loop, so it must not block. */
-public interface Holdings {
+public interface Storage {
   DiskState state();
 
   /** Orders are carried out in the order given. */
-  void obey(StoreOrder order);
+  void execute(StoreOrder order);
 
   /** The session has ended: its orders must be done or dropped before any that follow. */
-  void dropOrders();
+  void sessionEnded();
 }

@@ -1,0 +1,100 @@
+package org.deskfarm.core.coordinator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.jobs.JobTable;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SnapshotHead;
+
+/** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
+public final class Coordinator implements Replica {
+  private static final int SNAPSHOT_VERSION = 1;
+  private static final int PART_BYTES = 1 << 20;
+
+  private final Loop loop;
+  private Catalogue catalogue = new Catalogue();
+  private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
+  private Answers answers = new Answers(List.of());
+  private long time;
+
+  public Coordinator(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public Reply apply(LogRecord record) {
+    time = Math.max(time, record.getTimeMillis());
+    return record.hasRequest()
+        ? answers.once(record.getRequest(), () -> change(record))
+        : change(record).build();
+  }
+
+  @Override
+  public List<ByteString> snapshot() {
+    List<ByteString> store = catalogue.snapshot();
+    var head = SnapshotHead.newBuilder().setVersion(SNAPSHOT_VERSION).setStoreParts(store.size());
+    var image = CoordinatorImage.newBuilder().setTimeMillis(time).addAllCallers(answers.images());
+    jobs.save(image);
+
+    List<ByteString> parts = new ArrayList<>();
+    parts.add(head.build().toByteString());
+    parts.addAll(store);
+    ByteString rest = image.build().toByteString();
+    for (int from = 0; from < rest.size(); from += PART_BYTES) {
+      parts.add(rest.substring(from, Math.min(rest.size(), from + PART_BYTES)));
+    }
+    return parts;
+  }
+
+  @Override
+  public void restore(List<ByteString> snapshot) {
+    try {
+      var head = SnapshotHead.parseFrom(snapshot.getFirst());
+      if (head.getVersion() != SNAPSHOT_VERSION) {
+        throw new IllegalStateException(
+            "the catalogue has format " + head.getVersion() + ", which needs a newer deskfarm");
+      }
+      int rest = 1 + head.getStoreParts();
+      var image =
+          CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
+      catalogue = Catalogue.restore(snapshot.subList(1, rest));
+      jobs = new JobTable(catalogue, image);
+      answers = new Answers(image.getCallersList());
+      time = image.getTimeMillis();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the catalogue's snapshot can't be read", e);
+    }
+  }
+
+  @Override
+  public void recovered() {
+    jobs.recovered(time);
+    catalogue.recovered();
+  }
+
+  @Override
+  public Leadership lead(Log log) {
+    return new Leader(loop, log, catalogue, jobs);
+  }
+
+  private Reply.Builder change(LogRecord record) {
+    var user = new Identity(record.getAdmin() ? Role.ADMIN : Role.USER, record.getUser());
+    catalogue.setDate(time);
+    return Answers.orRefusal(
+        () ->
+            switch (record.getKindCase()) {
+              case STORE -> catalogue.apply(record.getStore(), user, time);
+              case JOB -> jobs.apply(record.getJob(), user, time);
+              case KIND_NOT_SET -> Reply.newBuilder();
+            });
+  }
+}

@@ -1,0 +1,179 @@
+package org.deskfarm.core.coordinator;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.JobLeader;
+import org.deskfarm.core.jobs.JobTable;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.roster.Roster;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.core.store.StoreLeader;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Seating;
+
+/** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
+final class Leader implements Replica.Leadership, Roster.Listener {
+  private static final long TICK_MILLIS = 100;
+
+  private final Loop loop;
+  private final Replica.Log log;
+  private final Roster roster;
+  private final StoreLeader store;
+  private final JobLeader jobs;
+  private boolean deposed;
+
+  Leader(Loop loop, Replica.Log log, Catalogue catalogue, JobTable jobTable) {
+    this.loop = loop;
+    this.log = log;
+    roster = new Roster(loop, log, this);
+    store = new StoreLeader(loop, catalogue, roster, log);
+    jobs = new JobLeader(loop, jobTable, roster, store, log);
+    loop.execute(this::tick);
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    boolean fromPeer = from.remote().role() == Role.PEER;
+    if (message.hasRequest()) {
+      new Pending(from, message.getRequest()).handle();
+    } else if (message.hasHello() && fromPeer) {
+      roster.hello(from, message.getHello());
+    } else if (message.hasReport() && fromPeer) {
+      roster.report(from, message.getReport());
+    }
+  }
+
+  @Override
+  public void broken(Link link) {
+    roster.broken(link);
+  }
+
+  @Override
+  public List<PeerInfo> candidates() {
+    return store.candidates();
+  }
+
+  @Override
+  public int eligible() {
+    return store.eligible();
+  }
+
+  @Override
+  public void depose() {
+    deposed = true;
+    jobs.close();
+    store.close();
+    roster.close();
+  }
+
+  @Override
+  public void joined(Session peer) {
+    store.joined(peer);
+    jobs.joined(peer);
+  }
+
+  @Override
+  public void reported(Session peer, Report report) {
+    store.reported(peer, report);
+    jobs.reported(peer, report);
+  }
+
+  @Override
+  public void left(Session peer) {
+    store.left(peer);
+    jobs.left(peer);
+  }
+
+  private void tick() {
+    if (!deposed) {
+      roster.tick();
+      store.tick();
+      jobs.tick();
+      loop.after(TICK_MILLIS, this::tick);
+    }
+  }
+
+  private Reply.Builder status() {
+    Seating seating = log.seating();
+    var status =
+        ClusterStatus.newBuilder()
+            .setLeader(seating.getLeader().getName())
+            .addAllSeats(seating.getSeatsList().stream().map(Contact::getName).toList())
+            .addAllStandbys(seating.getStandbysList().stream().map(Contact::getName).toList());
+    store.describe(status);
+    jobs.describe(status);
+    return Reply.newBuilder().setStatus(status);
+  }
+
+  /** A request on its way to its answer. */
+  private final class Pending implements Call {
+    private final Link link;
+    private final Request request;
+
+    Pending(Link link, Request request) {
+      this.link = link;
+      this.request = request;
+    }
+
+    void handle() {
+      try {
+        switch (request.getKindCase()) {
+          case STORE -> store.handle(request.getStore(), this);
+          case JOB -> jobs.handle(request.getJob(), this);
+          case STATUS -> read(Leader.this::status);
+          case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
+        }
+      } catch (Refused refused) {
+        answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+      }
+    }
+
+    @Override
+    public Identity caller() {
+      return link.remote();
+    }
+
+    @Override
+    public void answer(Reply.Builder reply) {
+      reply.setId(request.getId()).setSeen(log.position());
+      link.send(Message.newBuilder().setReply(reply).build());
+    }
+
+    @Override
+    public void read(Supplier<Reply.Builder> read) {
+      log.read(() -> answer(Answers.orRefusal(read)));
+    }
+
+    @Override
+    public void change(LogRecord.Builder record) {
+      record
+          .setTimeMillis(loop.wallClock())
+          .setRequest(request.getId())
+          .setUser(caller().name())
+          .setAdmin(caller().role() == Role.ADMIN);
+      log.append(
+          record.build(),
+          reply -> {
+            if (request.hasJob()) {
+              jobs.follow();
+            }
+            answer(reply.toBuilder());
+          });
+    }
+  }
+}

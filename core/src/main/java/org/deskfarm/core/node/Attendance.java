@@ -1,0 +1,223 @@
+package org.deskfarm.core.node;
+
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.roster.Timing;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Dismissal;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Orders;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreEvent;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A peer's end of its session with the leader. Whatever goes wrong, the cure is the same: drop the
+ * session and open another, which starts from the whole truth.
+ */
+public final class Attendance implements Network.Receiver {
+  private static final Logger log = LoggerFactory.getLogger(Attendance.class);
+
+  private static final long WELCOME_MILLIS = 1_000;
+  private static final long REFUSED_MILLIS = 1_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Directory directory;
+  private final PeerInfo self;
+  private final Storage storage;
+  private final Agenda agenda;
+  private final long boot;
+
+  private @Nullable Link link;
+  private Report.Builder report = Report.newBuilder();
+  private long session;
+  private long nextReport;
+  private long nextOrders;
+  private long openedAt = Long.MIN_VALUE / 2;
+  private long heardAt;
+  private long sentAt;
+  private long refusedUntil = Long.MIN_VALUE;
+  private String refusal = "";
+  private boolean flushDue;
+  private boolean gone;
+
+  public Attendance(
+      Loop loop, Network network, Directory directory, PeerInfo self, Storage storage, Work work) {
+    this.loop = loop;
+    this.network = network;
+    this.directory = directory;
+    this.self = self;
+    this.storage = storage;
+    agenda = new Agenda(self.getSlots(), work, this::flushSoon);
+    boot = loop.random().nextLong();
+  }
+
+  public void start() {
+    directory.onLeader(this::leaderIs);
+    tick();
+  }
+
+  /** Without a session the event is dropped: the next one reconciles the disk anyway. */
+  public void tell(StoreEvent event) {
+    if (link != null) {
+      report.addStore(event);
+      flushSoon();
+    }
+  }
+
+  /** Gives notice, and opens no more sessions. */
+  public void leave() {
+    gone = true;
+    report.setLeaving(true);
+    flush();
+    close();
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    if (link == null || !from.remote().equals(link.remote())) {
+      return;
+    }
+    Orders orders = message.getOrders();
+    Dismissal dismissal = message.getDismissal();
+    if (message.hasOrders() && current(orders.getBoot(), orders.getSession())) {
+      obey(orders);
+    } else if (message.hasDismissal() && current(dismissal.getBoot(), dismissal.getSession())) {
+      dismissed(dismissal.getReason());
+    }
+  }
+
+  @Override
+  public void broken(Link broken) {
+    if (broken.equals(link)) {
+      close();
+    }
+  }
+
+  private boolean current(long ofBoot, long ofSession) {
+    return ofBoot == boot && ofSession == session;
+  }
+
+  private void obey(Orders orders) {
+    if (orders.getNumber() > nextOrders) {
+      open();
+    } else if (orders.getNumber() == nextOrders) {
+      nextOrders++;
+      heardAt = loop.now();
+      boolean wasBusy = agenda.busy();
+      orders.getStoreList().forEach(storage::execute);
+      orders.getJobsList().forEach(agenda::obey);
+      if (agenda.busy() != wasBusy) {
+        flushSoon();
+      }
+    }
+  }
+
+  private void dismissed(String reason) {
+    close();
+    if (!reason.isEmpty()) {
+      refusedUntil = loop.now() + REFUSED_MILLIS;
+      if (!reason.equals(refusal)) {
+        log.warn("The leader refuses this peer: {}", reason);
+      }
+      refusal = reason;
+    } else if (loop.now() - openedAt >= Timing.BUSY_BEAT_MILLIS) {
+      open();
+    }
+  }
+
+  /** A session that the same leader has welcomed is kept: if it is over, the leader will say so. */
+  private void leaderIs(Contact leader) {
+    if (link == null || nextOrders == 0 || !link.remote().name().equals(leader.getName())) {
+      open();
+    } else {
+      flushSoon();
+    }
+  }
+
+  private void tick() {
+    long now = loop.now();
+    long beat = agenda.busy() ? Timing.BUSY_BEAT_MILLIS : Timing.IDLE_BEAT_MILLIS;
+    if (link == null) {
+      open();
+    } else if (now - heardAt > (nextOrders == 0 ? WELCOME_MILLIS : beat + Timing.PATIENCE_MILLIS)) {
+      close();
+      directory.suspect();
+    } else if (now - sentAt > beat - Timing.BUSY_BEAT_MILLIS) {
+      flush();
+    }
+    if (!gone) {
+      loop.after(Timing.BUSY_BEAT_MILLIS, this::tick);
+    }
+  }
+
+  private void open() {
+    close();
+    Contact leader = gone || loop.now() < refusedUntil ? null : directory.leader();
+    if (leader == null) {
+      return;
+    }
+    session++;
+    nextReport = 0;
+    nextOrders = 0;
+    openedAt = loop.now();
+    heardAt = openedAt;
+    agenda.describeAll(report);
+    var hello =
+        Hello.newBuilder()
+            .setBoot(boot)
+            .setSession(session)
+            .setInfo(self)
+            .setSeen(directory.seen())
+            .setReport(takeReport());
+    link = network.to(leader);
+    link.send(Message.newBuilder().setHello(hello).build());
+  }
+
+  private void close() {
+    if (link != null) {
+      link = null;
+      report = Report.newBuilder();
+      storage.sessionEnded();
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.execute(
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
+  }
+
+  private void flush() {
+    if (link != null) {
+      agenda.describeChanges(report);
+      link.send(Message.newBuilder().setReport(takeReport()).build());
+    }
+  }
+
+  private Report takeReport() {
+    Report taken =
+        report
+            .setBoot(boot)
+            .setSession(session)
+            .setNumber(nextReport++)
+            .setDisk(storage.state())
+            .setBusy(agenda.busy())
+            .build();
+    report = Report.newBuilder();
+    sentAt = loop.now();
+    return taken;
+  }
+}

@@ -1,0 +1,58 @@
+package org.deskfarm.core.node;
+
+import java.util.List;
+import org.deskfarm.core.coordinator.Coordinator;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.SeatDisk;
+import org.deskfarm.core.seats.Seats;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.StoreEvent;
+
+/** Everything that one peer decides, put together the same way in the product and the simulator. */
+public final class Node implements Network.Receiver {
+  /** What a node's surroundings do for it. */
+  public record Ports(Loop loop, Network network, SeatDisk seatDisk, Storage storage, Work work) {}
+
+  private final Seats seats;
+  private final Attendance attendance;
+  private final List<Network.Receiver> receivers;
+
+  public Node(PeerInfo self, Directory directory, Caller caller, Ports ports) {
+    Loop loop = ports.loop;
+    seats =
+        new Seats(
+            loop, ports.network, self, ports.seatDisk, () -> new Coordinator(loop), directory);
+    attendance = new Attendance(loop, ports.network, directory, self, ports.storage, ports.work);
+    receivers = List.of(directory, seats, caller, attendance);
+  }
+
+  public void start() {
+    seats.start();
+    attendance.start();
+  }
+
+  public void tell(StoreEvent event) {
+    attendance.tell(event);
+  }
+
+  /** Gives notice and hands over any seat, then runs {@code done}. Nothing depends on it. */
+  public void leave(Runnable done) {
+    attendance.leave();
+    seats.leave(done);
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    receivers.forEach(receiver -> receiver.receive(from, message));
+  }
+
+  @Override
+  public void broken(Link link) {
+    receivers.forEach(receiver -> receiver.broken(link));
+  }
+}

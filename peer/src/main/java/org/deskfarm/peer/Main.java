@@ -1,0 +1,32 @@
+package org.deskfarm.peer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The peer's process. It is built to be killed: a signal only adds a moment's notice. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) throws InterruptedException {
+    if (args.length != 1) {
+      System.err.println("usage: org.deskfarm.peer.Main PEER_FOLDER");
+      System.exit(2);
+    }
+    try {
+      var peer = new Peer(Path.of(args[0]));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> giveNotice(peer), "notice"));
+    } catch (IOException e) {
+      System.err.println("The peer can't start: " + e);
+      System.exit(1);
+    }
+    Thread.currentThread().join();
+  }
+
+  private static void giveNotice(Peer peer) {
+    try {
+      peer.giveNotice();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

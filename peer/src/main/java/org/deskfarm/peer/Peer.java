@@ -1,0 +1,111 @@
+package org.deskfarm.peer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.deskfarm.core.node.Node;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.engine.worker.Workers;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.net.BlockingRequests;
+import org.deskfarm.net.Credentials;
+import org.deskfarm.net.DirectoryFile;
+import org.deskfarm.net.EventLoop;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.net.Transport;
+import org.deskfarm.peer.disk.PeerStorage;
+import org.deskfarm.peer.seat.SeatFiles;
+import org.deskfarm.peer.tasks.TaskHost;
+import org.deskfarm.peer.tasks.Tools;
+import org.jspecify.annotations.Nullable;
+
+/** A running peer: a deciding {@link Node}, wired to real disks, sockets and processes. */
+public final class Peer implements Closeable {
+  private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
+
+  private final EventLoop loop = new EventLoop();
+  private final Transport transport;
+  private final PeerStorage storage;
+  private final DirectoryFile memory;
+  private final SeatFiles seatFiles;
+  private final Workers workers;
+  private volatile @Nullable Node node;
+
+  /** Starts the peer whose settings, keys and data are in this folder. */
+  public Peer(Path peerFolder) throws IOException, InterruptedException {
+    Path folder = peerFolder.toAbsolutePath();
+    PeerConfig config = PeerConfig.read(folder);
+    transport = new Transport(Credentials.read(folder), loop);
+    // Opening the store locks the folder, so it comes before anything else there is touched.
+    storage = PeerStorage.open(folder.resolve("store"), config, transport.streams(), this::tell);
+    memory = new DirectoryFile(folder.resolve("directory"));
+    seatFiles = new SeatFiles(folder.resolve("seat"), loop, config.founder());
+    workers = new Workers(folder.resolve("workers"), config.slots());
+
+    var directory = new Directory(loop, transport, memory, config.peers());
+    var caller = new Caller(loop, transport, directory);
+    var requests = new BlockingRequests(loop, caller, directory, REQUEST_PATIENCE);
+    var tools =
+        new Tools(
+            loop,
+            requests,
+            storage.transfers(requests),
+            storage,
+            workers,
+            folder.resolve("scratch"));
+    var ports = new Node.Ports(loop, transport, seatFiles, storage, new TaskHost(tools));
+    var started = new Node(describe(config, storage.diskId()), directory, caller, ports);
+    transport.listen(config.listenHost(), config.contact().getPort());
+    loop.execute(
+        () -> {
+          node = started;
+          transport.receiveWith(started);
+          started.start();
+        });
+  }
+
+  /** Tells the cluster that this peer is going, and hands over any seat. Takes a second at most. */
+  public void giveNotice() throws InterruptedException {
+    var given = new CountDownLatch(1);
+    Node running = node;
+    if (running != null) {
+      loop.execute(() -> running.leave(given::countDown));
+      var _ = given.await(1, TimeUnit.SECONDS);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    loop.close();
+    transport.close();
+    workers.close();
+    seatFiles.close();
+    memory.close();
+    storage.close();
+  }
+
+  private void tell(StoreEvent event) {
+    Node running = node;
+    if (running != null) {
+      loop.execute(() -> running.tell(event));
+    }
+  }
+
+  private static PeerInfo describe(PeerConfig config, long disk) {
+    return PeerInfo.newBuilder()
+        .setContact(config.contact())
+        .setDisk(disk)
+        .setSwitchName(config.switchName())
+        .setMachine(config.machine())
+        .setSlots(config.slots())
+        .setMayHoldSeat(config.mayHoldSeat())
+        .setPortBitsPerSecond(config.portBitsPerSecond())
+        .setTrunkBitsPerSecond(config.trunkBitsPerSecond())
+        .build();
+  }
+}

@@ -1,0 +1,168 @@
+package org.deskfarm.peer.tasks;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.node.Agenda;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Workload;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt from start to finish, on a thread of its own: fetch the input, compute in a slot,
+ * then store three copies of the output while the slot does something else.
+ */
+final class AttemptRun implements Runnable {
+  private static final Logger log = LoggerFactory.getLogger(AttemptRun.class);
+
+  private static final long STORE_RETRY_MILLIS = 300;
+
+  /** Bytes fetched between two pieces of news for the leader. */
+  private static final long PROGRESS_STEP = 256_000;
+
+  private final Task task;
+  private final Agenda.Ticket ticket;
+  private final JobSpace space;
+  private final Tools tools;
+  private final Path scratch;
+  private final AttemptDone.Builder done = AttemptDone.newBuilder();
+  private final AtomicLong fetchedBytes = new AtomicLong();
+  private long lapStart = System.nanoTime();
+
+  AttemptRun(Task task, Agenda.Ticket ticket, JobSpace space, Tools tools) {
+    this.task = task;
+    this.ticket = ticket;
+    this.space = space;
+    this.tools = tools;
+    scratch = tools.newFolder("attempt");
+  }
+
+  @Override
+  public void run() {
+    try {
+      TaskResult result = compute(fetch());
+      if (result.hasOutput()) {
+        store(result.getOutput());
+      } else if (result.getFailure().getBlame() == Blame.NOBODY) {
+        distrustInput(result.getFailure().getDamagedObject());
+      }
+      done.setResult(result);
+    } catch (InterruptedException | ChunkFetcher.OutOfReach givenUp) {
+      // With no result, the attempt counts against nobody.
+    } catch (DamagedObjectException e) {
+      fail(Blame.NOBODY, "Its output was damaged before it was stored: " + e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      log.warn("An attempt at job {} failed on this PC", task.getJob(), e);
+      fail(Blame.HOST, "The PC could not run the task: " + e);
+    } finally {
+      tools.loop().execute(() -> ticket.close(done));
+      Folders.delete(scratch);
+    }
+  }
+
+  private Workload fetch() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
+    tools.workers().warm(task);
+    Path work = Files.createDirectories(scratch.resolve("work"));
+    var workload = Workload.newBuilder().setTask(task).setScratch(work.toString());
+    workload.addAllShipped(space.code(task)).addAllExtents(input());
+    done.getTimesBuilder().setFetchMillis(lap());
+    return workload.build();
+  }
+
+  private List<Extent> input() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
+    if (task.hasReduce()) {
+      return space.gathering().await(task.getReduce().getPartition(), this::tellFetched);
+    }
+    var chunks = task.getMap().getSplitsList().stream().flatMap(s -> s.getChunksList().stream());
+    return tools.chunks().fetch(chunks, scratch, this::count);
+  }
+
+  private void count(long bytes) {
+    long total = fetchedBytes.addAndGet(bytes);
+    if (total / PROGRESS_STEP != (total - bytes) / PROGRESS_STEP) {
+      tellFetched(total);
+    }
+  }
+
+  private void tellFetched(long total) {
+    tools.loop().execute(() -> ticket.fetched(total));
+  }
+
+  private TaskResult compute(Workload workload) throws InterruptedException {
+    var slot = new CountDownLatch(1);
+    tools.loop().execute(() -> ticket.ready(slot::countDown));
+    slot.await();
+    lap();
+    TaskResult result = tools.workers().run(workload, this::tell);
+    done.getTimesBuilder().setRunMillis(lap());
+    return result;
+  }
+
+  private void store(TaskOutput output) throws IOException, InterruptedException {
+    tools.loop().execute(ticket::computed);
+    if (output.hasMap()) {
+      done.addStored(store(output.getMap().getObject(), Purpose.MAP_OUTPUT));
+    }
+    for (Chunk chunk : output.getChunksList()) {
+      done.addStored(store(chunk.getObject(), Purpose.FILE));
+    }
+    done.getTimesBuilder().setStoreMillis(lap());
+  }
+
+  /** With too few peers or no leader, the output waits here until there are, or it is retired. */
+  private StoredObject store(ObjectRef object, Purpose purpose)
+      throws IOException, InterruptedException {
+    Path file = scratch.resolve("work").resolve(ObjectIds.name(object.getId()));
+    while (true) {
+      try {
+        return tools.transfers().store(object, file, purpose);
+      } catch (Refused | Requests.Unreachable notNow) {
+        tell(1, "waiting to store output: " + notNow.getMessage());
+        Thread.sleep(STORE_RETRY_MILLIS);
+      }
+    }
+  }
+
+  private void distrustInput(long damaged) throws IOException, InterruptedException {
+    space.distrust(task);
+    if (damaged != 0) {
+      tools.storage().check(damaged);
+    }
+  }
+
+  private void tell(double fraction, String status) {
+    tools.loop().execute(() -> ticket.progress(fraction, status));
+  }
+
+  private void fail(Blame blame, String message) {
+    var failure = TaskFailure.newBuilder().setBlame(blame).setMessage(message);
+    done.setResult(TaskResult.newBuilder().setFailure(failure));
+  }
+
+  private long lap() {
+    long start = lapStart;
+    lapStart = System.nanoTime();
+    return NANOSECONDS.toMillis(lapStart - start);
+  }
+}

@@ -1,0 +1,58 @@
+package org.deskfarm.peer.tasks;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.transfer.Fetched;
+import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.Transfers;
+
+/** Makes a task's chunks of input or code local. */
+final class ChunkFetcher {
+  /** Nothing is wrong with the task: the leader will hand it out again when it can be read. */
+  static final class OutOfReach extends Exception {}
+
+  /** The pause gives the leader time to notice what this peer has, so the task isn't sent back. */
+  private static final long RETRY_MILLIS = 250;
+
+  private static final int TRIES = 3;
+
+  private final Transfers transfers;
+
+  ChunkFetcher(Transfers transfers) {
+    this.transfers = transfers;
+  }
+
+  List<Extent> fetch(Stream<Chunk> chunks, Path folder, LongConsumer progress)
+      throws IOException, InterruptedException, OutOfReach {
+    List<Long> lacking = chunks.map(chunk -> chunk.getObject().getId()).distinct().toList();
+    List<Extent> extents = new ArrayList<>();
+    for (int tries = 0; !lacking.isEmpty(); tries++) {
+      if (tries == TRIES) {
+        throw new OutOfReach();
+      } else if (tries > 0) {
+        Thread.sleep(RETRY_MILLIS);
+      }
+      try {
+        Fetched<Extent> fetched =
+            transfers.fetchToFiles(
+                lacking.stream().map(Piece::ofChunk).toList(),
+                Locations.getDefaultInstance(),
+                folder,
+                progress);
+        extents.addAll(fetched.found().values());
+        lacking = fetched.missing();
+      } catch (Requests.Unreachable noLeader) {
+        throw new OutOfReach();
+      }
+    }
+    return extents;
+  }
+}

@@ -1,0 +1,227 @@
+package org.deskfarm.peer.tasks;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.WinningMap;
+import org.deskfarm.transfer.Fetched;
+import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shuffle, for one job on one peer. One thread follows the job's winning maps and another
+ * fetches this peer's partitions from them, while other maps still run and without taking a slot.
+ */
+final class Gathering implements AutoCloseable {
+  /** While no reduce waits, news is left to pile up this long, so that it is fetched in batches. */
+  private static final long BATCH_MILLIS = 150;
+
+  private static final long PROGRESS_MILLIS = 200;
+
+  private final long job;
+  private final Requests requests;
+  private final Transfers transfers;
+  private final Path folder;
+  private final AtomicLong fetchedBytes = new AtomicLong();
+  private final List<Thread> threads;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final Pieces pieces = new Pieces();
+  private final List<Integer> awaited = new ArrayList<>();
+  private final Set<Integer> unreachable = new TreeSet<>();
+  private List<Integer> ordered = List.of();
+  private Locations locations = Locations.getDefaultInstance();
+  private boolean complete;
+  private boolean fetchDue;
+  private @Nullable IOException failure;
+
+  Gathering(long job, Requests requests, Transfers transfers, Path folder) {
+    this.job = job;
+    this.requests = requests;
+    this.transfers = transfers;
+    this.folder = folder;
+    threads =
+        List.of(Thread.startVirtualThread(this::follow), Thread.startVirtualThread(this::fetch));
+  }
+
+  /** Names the partitions to fetch ahead of their reduces. */
+  void order(List<Integer> partitions) {
+    change(() -> ordered = partitions);
+  }
+
+  /** Forgets a partition's pieces, as one of them could not be read. */
+  void drop(int partition) {
+    change(() -> pieces.drop(partition));
+  }
+
+  /**
+   * Waits until a partition's piece of every winning map is here.
+   *
+   * @param progress hears now and then of all the bytes that have been gathered
+   * @throws IOException if this peer's own disk fails
+   */
+  List<Extent> await(Integer partition, LongConsumer progress)
+      throws IOException, InterruptedException {
+    lock.lock();
+    try {
+      failure = null;
+      change(() -> awaited.add(partition));
+      while (!complete || !pieces.whole(partition)) {
+        if (failure != null) {
+          throw failure;
+        }
+        if (!changed.await(PROGRESS_MILLIS, MILLISECONDS)) {
+          progress.accept(fetchedBytes.get());
+        }
+      }
+      return pieces.extents(partition);
+    } finally {
+      awaited.remove(partition);
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void follow() {
+    var question = ListMapOutputs.newBuilder().setJob(job);
+    try {
+      while (true) {
+        try {
+          var request = JobRequest.newBuilder().setMapOutputs(question);
+          MapOutputs news =
+              requests.ask(Request.newBuilder().setJob(request)).getJob().getMapOutputs();
+          question
+              .setFrom(question.getFrom() + news.getMapsCount())
+              .setComplete(news.getComplete());
+          learn(news);
+        } catch (Requests.Unreachable | Refused noNews) {
+          // The job goes on under the next leader, or this gathering is about to be closed.
+          Thread.sleep(BATCH_MILLIS);
+        }
+        question.clearWanted().addAllWanted(pause());
+      }
+    } catch (InterruptedException closed) {
+      // The job is over.
+    }
+  }
+
+  private void learn(MapOutputs news) {
+    change(
+        () -> {
+          news.getMapsList().forEach(pieces::won);
+          locations = news.getLocations();
+          complete = news.getComplete();
+        });
+  }
+
+  /** Returns the maps whose output the last fetch could not reach. */
+  private List<Integer> pause() throws InterruptedException {
+    lock.lock();
+    try {
+      long nanos = MILLISECONDS.toNanos(BATCH_MILLIS);
+      while (nanos > 0 && awaited.isEmpty()) {
+        nanos = changed.awaitNanos(nanos);
+      }
+      return List.copyOf(unreachable);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void fetch() {
+    try {
+      while (true) {
+        try {
+          fetchWhatLacks();
+        } catch (Requests.Unreachable | Refused noLeader) {
+          // The follower's next answer brings another try.
+        } catch (IOException e) {
+          signal(() -> failure = e);
+        }
+      }
+    } catch (InterruptedException closed) {
+      Folders.delete(folder);
+    }
+  }
+
+  private void fetchWhatLacks() throws IOException, InterruptedException {
+    Map<Piece, WinningMap> lacking;
+    Locations known;
+    lock.lock();
+    try {
+      while (!fetchDue) {
+        changed.await();
+      }
+      fetchDue = false;
+      SortedSet<Integer> partitions = new TreeSet<>(ordered);
+      partitions.addAll(awaited);
+      lacking = pieces.lacking(partitions);
+      known = locations;
+    } finally {
+      lock.unlock();
+    }
+
+    Files.createDirectories(folder);
+    Fetched<Extent> fetched =
+        transfers.fetchToFiles(lacking.keySet(), known, folder, fetchedBytes::addAndGet);
+    signal(
+        () -> {
+          unreachable.clear();
+          lacking.forEach(
+              (piece, map) -> {
+                Extent extent = fetched.found().get(piece);
+                if (extent == null) {
+                  unreachable.add(map.getIndex());
+                } else {
+                  pieces.arrived(map, piece.first(), extent);
+                }
+              });
+        });
+  }
+
+  /** Makes a change that may leave something to fetch. */
+  private void change(Runnable change) {
+    signal(
+        () -> {
+          change.run();
+          fetchDue = true;
+        });
+  }
+
+  private void signal(Runnable change) {
+    lock.lock();
+    try {
+      change.run();
+      changed.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.deskfarm.peer.tasks;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.Work;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.Task;
+
+/** Carries out the leader's orders about jobs, each attempt on a virtual thread. */
+public final class TaskHost implements Work {
+  private final Tools tools;
+  private final Map<Long, Thread> attempts = new HashMap<>();
+  private final Map<Long, JobSpace> jobs = new HashMap<>();
+
+  /** Deletes whatever an earlier process left in the scratch space. */
+  public TaskHost(Tools tools) {
+    this.tools = tools;
+    Folders.delete(tools.scratch());
+  }
+
+  @Override
+  public void start(StartAttempt order, Agenda.Ticket ticket) {
+    Task task = order.getTask();
+    var attempt = new AttemptRun(task, ticket, space(task.getJob()), tools);
+    attempts.put(task.getAttempt(), Thread.startVirtualThread(attempt));
+  }
+
+  @Override
+  public void stop(long attempt) {
+    Thread thread = attempts.remove(attempt);
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  @Override
+  public void gather(Gather order) {
+    space(order.getJob()).gathering().order(order.getPartitionsList());
+  }
+
+  @Override
+  public void forget(long job) {
+    JobSpace space = jobs.remove(job);
+    if (space != null) {
+      space.close();
+    }
+  }
+
+  private JobSpace space(long job) {
+    return jobs.computeIfAbsent(job, _ -> new JobSpace(job, tools));
+  }
+}
