@@ -95,6 +95,12 @@ public final class Holders {
     return local != null && local.identity().getPeer().equals(peer.getName());
   }
 
+  /** Fails the transfers that wait on this peer, and prefers others for a while. */
+  public void avoid(String peer) {
+    suspects.add(peer);
+    streams.abort(peer);
+  }
+
   Suspects suspects() {
     return suspects;
   }

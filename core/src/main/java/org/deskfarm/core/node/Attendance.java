@@ -112,6 +112,7 @@ public final class Attendance implements Network.Receiver {
       nextOrders++;
       heardAt = loop.now();
       boolean wasBusy = agenda.busy();
+      orders.getSilentList().forEach(storage::avoid);
       orders.getStoreList().forEach(storage::execute);
       orders.getJobsList().forEach(agenda::obey);
       if (agenda.busy() != wasBusy) {

@@ -10,6 +10,9 @@ public interface Storage {
   /** Orders are carried out in the order given. */
   void execute(StoreOrder order);
 
+  /** Gives up the transfers to and from a peer that has fallen silent. */
+  void avoid(String peer);
+
   /** The session has ended: its orders must be done or dropped before any that follow. */
   void sessionEnded();
 }

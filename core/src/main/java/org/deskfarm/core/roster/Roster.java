@@ -36,6 +36,9 @@ public final class Roster {
   /** A gap this long between ticks means that the leader itself was stopped. */
   private static final long PAUSE_MILLIS = 1_000;
 
+  /** With fewer peers, a transfer has nowhere else to go and does better to wait. */
+  private static final int ENOUGH_TO_SPARE_ONE = 5;
+
   private final Loop loop;
   private final Replica.Log log;
   private final Listener listener;
@@ -123,6 +126,8 @@ public final class Roster {
       long silence = now - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + Timing.PATIENCE_MILLIS) {
         evict(session);
+      } else if (!session.calledSilent && session.quiet(now) && settled()) {
+        callSilent(session);
       } else if (now - session.sentAt >= session.beatMillis) {
         flushSoon(session);
       }
@@ -154,10 +159,24 @@ public final class Roster {
 
   private void accept(Session session, Report report) {
     session.nextReport++;
+    session.calledSilent = false;
     session.heardAt = loop.now();
     session.disk = report.getDisk();
     session.beatMillis = report.getBusy() ? Timing.BUSY_BEAT_MILLIS : Timing.IDLE_BEAT_MILLIS;
     listener.reported(session, report);
+  }
+
+  /** Spares the peers that run tasks the several seconds that a transfer waits by itself. */
+  private void callSilent(Session silent) {
+    silent.calledSilent = true;
+    for (Session other : present.values()) {
+      if (present.size() >= ENOUGH_TO_SPARE_ONE
+          && other.beatMillis == Timing.BUSY_BEAT_MILLIS
+          && !other.equals(silent)) {
+        other.silentPeers.add(silent.name());
+        flushSoon(other);
+      }
+    }
   }
 
   private void evict(Session session) {

@@ -26,7 +26,9 @@ public final class Session {
   long heardAt;
   long sentAt;
   long beatMillis;
+  boolean calledSilent;
   DiskState disk;
+  final List<String> silentPeers = new ArrayList<>();
 
   private final PeerInfo info;
   private final Roster roster;
@@ -84,13 +86,15 @@ public final class Session {
             .setNumber(nextOrders++)
             .setSeen(position)
             .addAllStore(storeOrders)
-            .addAllJobs(jobOrders);
+            .addAllJobs(jobOrders)
+            .addAllSilent(silentPeers);
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);
       toldSeating = seating;
     }
     storeOrders.clear();
     jobOrders.clear();
+    silentPeers.clear();
     sentAt = now;
     link.send(Message.newBuilder().setOrders(orders).build());
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
@@ -23,7 +24,7 @@ import org.deskfarm.transfer.Transfers;
  * out the coordinator's orders. Any thread may call it, and no call waits for the disk or the
  * network unless it says so.
  */
-public final class PeerStorage implements Closeable {
+public final class PeerStorage implements Storage, Closeable {
   private static final Duration SHORTEST_SCRUB_REST = Duration.ofSeconds(30);
 
   private final ObjectFolder folder;
@@ -62,16 +63,23 @@ public final class PeerStorage implements Closeable {
     return folder.diskId();
   }
 
+  @Override
   public DiskState state() {
     return holdings.state();
   }
 
-  /** Call it with each order, in the order given. */
+  @Override
   public void execute(StoreOrder order) {
     orders.execute(order);
   }
 
+  @Override
+  public void avoid(String peer) {
+    holders.avoid(peer);
+  }
+
   /** Drops the orders that have not begun. Copies that are on their way still arrive. */
+  @Override
   public void sessionEnded() {
     orders.dropUnstarted();
   }
