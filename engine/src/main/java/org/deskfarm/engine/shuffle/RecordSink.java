@@ -68,16 +68,27 @@ public final class RecordSink {
     rows.setText(rows.size, field, bytes, offset, length);
   }
 
-  /** Ends the record. */
+  /** Ends the record. Its partition fields choose its partition. */
   public void emit() {
+    long hash = RowHash.extend(RowHash.SEED, rows, rows.size, 0, layout.partitionFields());
+    emit(hash, RowHash.partition(hash, partitions));
+  }
+
+  /** Ends the record, in the partition that Hadoop would choose for this hash of its key. */
+  public void emit(int hash) {
+    emit(
+        RowHash.extend(RowHash.SEED, rows, rows.size, 0, layout.partitionFields()),
+        (hash & Integer.MAX_VALUE) % partitions);
+  }
+
+  private void emit(long partitionHash, int partition) {
     int row = rows.size;
     int keyFields = layout.keyFields();
-    long partitionHash = RowHash.extend(RowHash.SEED, rows, row, 0, layout.partitionFields());
     long keyHash = RowHash.extend(partitionHash, rows, row, layout.partitionFields(), keyFields);
     digest += RowHash.extend(keyHash, rows, row, keyFields, rows.width);
     records++;
     if (fold == null || !folded(fold, row, keyHash)) {
-      keep(row, RowHash.partition(partitionHash, partitions));
+      keep(row, partition);
     }
     startRecord();
     if (rows.size * bytesPerRow + rows.textSize > limitBytes) {
