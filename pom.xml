@@ -24,6 +24,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <quick>false</quick>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=org.deskfarm -XepOpt:NullAway:UnannotatedSubPackages=org.deskfarm.format.wire</errorprone>
   </properties>
@@ -118,6 +119,39 @@
 
   <build>
     <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <inherited>false</inherited>
+        <configuration>
+          <executable>bash</executable>
+        </configuration>
+        <executions>
+          <execution>
+            <!-- Before the toolchains plugin, whose own message doesn't say what to do. -->
+            <id>find-java</id>
+            <phase>validate</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <commandlineArgs>tools/find-java.sh</commandlineArgs>
+            </configuration>
+          </execution>
+          <execution>
+            <id>check-format</id>
+            <phase>verify</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <commandlineArgs>fmt --check</commandlineArgs>
+              <skip>${quick}</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>
@@ -261,6 +295,19 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <profile>
+      <!-- The exec plugin's checks are shell scripts. -->
+      <id>windows</id>
+      <activation>
+        <os>
+          <family>windows</family>
+        </os>
+      </activation>
+      <properties>
+        <exec.skip>true</exec.skip>
+        <quick>true</quick>
+      </properties>
     </profile>
   </profiles>
 </project>

@@ -33,21 +33,22 @@ prepare() (
   if command -v flock >/dev/null; then flock 9; else lockf 9; fi
   is_ready && exit
   local app
-  app=$(cd "$apps" && mktemp -d "$(pwd -P)/XXXXXX")
+  app=$apps/$(date +%Y%m%d-%H%M%S)-$$
+  mkdir "$app"
   # Dated before the build, so that a file edited during it causes another.
   echo "${app##*/}" >"$app/name"
   package "$app" 9>&-
   copy_jars "$app"
   train "$app" 9>&-
   ln -s "$JAVA_HOME" "$app/jdk"
-  ln -s "$(cd "$root" && pwd -P)" "$app/home"
+  ln -s "$root" "$app/home"
   mv "$app/name" "$apps/current"
   remove_unused_apps "$app"
 )
 
 package() {
   local examples=("$root"/examples/target/deskfarm-examples-*.jar)
-  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} && $(<"$packaged") == "${1%/target/*}"/* ]]; then
+  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} && $(<"$packaged") == "$root"/* ]]; then
     return
   fi
   if ! command -v mvn >/dev/null; then
@@ -55,7 +56,7 @@ package() {
     exit 1
   fi
   echo "Building deskfarm; this happens once after each change..."
-  if ! (cd -P "$root" && mvn -q -B -T 1C -Dquick -Dmaven.test.skip package) >"$apps/build.log" 2>&1; then
+  if ! (cd "$root" && mvn -q -B -T 1C -Dquick -Dmaven.test.skip package) >"$apps/build.log" 2>&1; then
     tail -n 40 "$apps/build.log"
     echo "The build failed. Its output is in $apps/build.log"
     exit 1

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -84,13 +85,13 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     return failure == null;
   }
 
-  BulkStream open() throws IOException {
+  BulkStream open(Duration patience) throws IOException {
     BulkStream stream;
     synchronized (this) {
       if (streams.size() >= MAX_STREAMS) {
         throw new IOException(MAX_STREAMS + " streams to " + remote.name() + " are already open");
       }
-      stream = register(nextStream++);
+      stream = register(nextStream++, patience);
       if (channel != null) {
         signal(OPEN, stream.id(), 0);
         stream.connected();
@@ -233,7 +234,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
           throw new CorruptedFrameException(remote.name() + " may not open stream " + id);
         }
         if (failure == null) {
-          BulkStream opened = register(id);
+          BulkStream opened = register(id, BulkStream.PATIENCE);
           opened.connected();
           server.accept(opened);
         }
@@ -258,8 +259,8 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private synchronized BulkStream register(int id) {
-    var stream = new BulkStream(this, id);
+  private synchronized BulkStream register(int id, Duration patience) {
+    var stream = new BulkStream(this, id, patience);
     streams.put(id, stream);
     used = true;
     startPinging();

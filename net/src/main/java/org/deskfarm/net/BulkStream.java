@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.Condition;
@@ -41,17 +42,20 @@ public final class BulkStream implements Closeable {
 
   public static final int MAX_MESSAGE_BYTES = 16_000_000;
 
+  /** This much silence ends a connection, with all its streams. */
+  static final Duration PATIENCE = Duration.ofSeconds(4);
+
   static final int WINDOW_BYTES = 1024 * 1024;
 
   /** With its header, a frame fills eight TLS records. */
   private static final int BODY_BYTES = 128 * 1024 - BulkConnection.HEADER_BYTES;
 
   private static final int TICK_MILLIS = 250;
-  private static final int SILENT_TICKS = 4_000 / TICK_MILLIS;
   private static final int STUCK_TICKS = 300_000 / TICK_MILLIS;
 
   private final BulkConnection connection;
   private final int id;
+  private final Duration patience;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
 
@@ -66,9 +70,10 @@ public final class BulkStream implements Closeable {
   // The receiving thread alone uses this.
   private int uncredited;
 
-  BulkStream(BulkConnection connection, int id) {
+  BulkStream(BulkConnection connection, int id, Duration patience) {
     this.connection = connection;
     this.id = id;
+    this.patience = patience;
   }
 
   /** Who is at the other end, as their certificate says. */
@@ -255,7 +260,7 @@ public final class BulkStream implements Closeable {
     try {
       lock.lockInterruptibly();
       try {
-        for (int ticks = 0; silent < SILENT_TICKS; ) {
+        for (int ticks = 0; silent < patience.toMillis() / TICK_MILLIS; ) {
           if (ready.getAsBoolean()) {
             return then.get();
           }
@@ -275,7 +280,9 @@ public final class BulkStream implements Closeable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for " + remote().name());
     }
-    connection.fail("it is silent");
+    if (patience.compareTo(PATIENCE) >= 0) {
+      connection.fail("it is silent");
+    }
     throw new Broken(remote(), "it is silent");
   }
 }

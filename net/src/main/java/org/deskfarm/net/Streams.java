@@ -1,6 +1,7 @@
 package org.deskfarm.net;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +41,15 @@ public final class Streams {
 
   /** Waits for a connection if there is none yet, and fails if the peer is gone or silent. */
   public BulkStream open(Contact peer) throws IOException {
-    return connectionTo(peer.toBuilder().clearFloor().build()).open();
+    return open(peer, BulkStream.PATIENCE);
+  }
+
+  /**
+   * For a caller with somewhere else to go: this stream gives up after {@code patience} of silence,
+   * which should span at least two of the half-second pings. The connection's other streams go on.
+   */
+  public BulkStream open(Contact peer, Duration patience) throws IOException {
+    return connectionTo(peer.toBuilder().clearFloor().build()).open(patience);
   }
 
   /** Fails every stream to or from a peer at once, without blocking. New ones may be opened. */

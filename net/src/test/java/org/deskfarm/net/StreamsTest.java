@@ -17,6 +17,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -172,6 +173,18 @@ class StreamsTest {
     assertThatThrownBy(() -> echo(HELLO)).hasMessage("lost bob: it is silent");
     cable.silent = false;
     assertThat(echo(HELLO)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void anImpatientStreamGivesUpAlone() throws Exception {
+    try (BulkStream patient = open();
+        BulkStream hasty = ann.transport.streams().open(cable.contact, Duration.ofSeconds(1))) {
+      cable.silent = true;
+      assertThatThrownBy(hasty::receiveMessage).hasMessage("lost bob: it is silent");
+      cable.silent = false;
+      patient.sendMessage(HELLO);
+      assertThat(patient.receiveMessage()).isEqualTo(HELLO);
+    }
   }
 
   @Test
