@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.net.IoThreads;
+import org.deskfarm.peer.Main;
 
 /**
  * The ordinary peer, with a network cable that can be pulled without root's rights: it is out while
@@ -17,11 +18,9 @@ public final class CuttablePeer {
 
   private CuttablePeer() {}
 
-  public static void main(String[] arguments) throws Exception {
+  public static void main(String[] arguments) throws InterruptedException {
     Thread.ofPlatform().name("cable").daemon().start(CuttablePeer::watch);
-    Class.forName("org.deskfarm.peer.Main")
-        .getMethod("main", String[].class)
-        .invoke(null, (Object) arguments);
+    Main.main(arguments);
   }
 
   private static void watch() {
