@@ -1,18 +1,141 @@
 package org.deskfarm.engine.stream;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.shuffle.RecordCursor;
+import org.deskfarm.engine.shuffle.RecordSink;
+import org.deskfarm.engine.shuffle.ShuffleReader;
+import org.deskfarm.engine.shuffle.ShuffleWriter;
+import org.deskfarm.engine.stream.StreamingSettings.KeyValueSplit;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 
 /** Runs one task of a Streaming job. */
 public final class StreamingTasks {
-  private StreamingTasks() {}
+  private final Workload workload;
+  private final Task task;
+  private final TaskContext context;
+  private final StreamingSettings settings;
+  private final ShuffledLines shuffled;
+  private final Scripts scripts;
 
+  /**
+   * Runs a task whose files are in the folder {@code shipped}.
+   *
+   * @throws TaskException if it fails
+   */
   public static TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)
       throws IOException {
-    throw new UnsupportedOperationException("Streaming tasks");
+    StreamingTasks run = new StreamingTasks(workload, shipped, context, log);
+    Task task = workload.getTask();
+    TaskOutput.Builder output;
+    if (task.hasMap() && task.getReducers() > 0) {
+      output = run.mapIntoShuffle(Source.ofSplits(workload), Long.MAX_VALUE);
+    } else {
+      PartWriter part = new PartWriter(workload);
+      output =
+          task.hasMap()
+              ? run.mapOnly(Source.ofSplits(workload), Long.MAX_VALUE, part)
+              : run.reduce(part);
+      output.addAllChunks(part.finish());
+    }
+    return output.putAllCounters(context.counters()).build();
+  }
+
+  StreamingTasks(Workload workload, Path shipped, TaskContext context, LogTail log)
+      throws IOException {
+    this.workload = workload;
+    this.task = workload.getTask();
+    this.context = context;
+    try {
+      settings = new StreamingSettings(task.getProgram());
+    } catch (IllegalArgumentException e) {
+      throw new TaskException(Blame.INPUT, String.valueOf(e.getMessage()), e);
+    }
+    shuffled = new ShuffledLines(settings);
+    scripts = new Scripts(task, settings, shipped, Path.of(workload.getScratch()), context, log);
+  }
+
+  TaskOutput.Builder mapIntoShuffle(List<Source> sources, long recordsPerSource)
+      throws IOException {
+    try (ShuffleWriter writer =
+        settings.combiner.isEmpty()
+            ? ShuffleWriter.plain(shuffled.layout(), workload, context)
+            : ShuffleWriter.combining(shuffled.layout(), workload, context, this::combine)) {
+      long records = map(sources, recordsPerSource, shuffled.into(writer.sink()));
+      return TaskOutput.newBuilder()
+          .setInputRecords(records)
+          .setOutputRecords(writer.sink().records())
+          .setMap(writer.finish());
+    }
+  }
+
+  TaskOutput.Builder mapOnly(List<Source> sources, long recordsPerSource, OutputStream out)
+      throws IOException {
+    LineWriter lines = new LineWriter(out, context);
+    long records = map(sources, recordsPerSource, asOutput(settings.mapOutput, lines));
+    lines.flush();
+    return TaskOutput.newBuilder().setInputRecords(records).setOutputRecords(lines.lines());
+  }
+
+  /** The reducer runs even if its partition is empty: it may print a total of nothing. */
+  TaskOutput.Builder reduce(OutputStream out) throws IOException {
+    LineWriter lines = new LineWriter(out, context);
+    try (ShuffleReader reader = new ShuffleReader(shuffled.layout(), workload, context)) {
+      if (settings.reducer.isEmpty()) {
+        shuffled.from(reader.open(), settings.outputSeparator).writeTo(lines);
+      } else {
+        Scripts.Feed feed = shuffled.from(reader.open(), settings.reduceInputSeparator);
+        scripts.run(
+            "The reducer",
+            settings.reducer,
+            Map.of(),
+            feed,
+            asOutput(settings.reduceOutput, lines));
+      }
+      lines.flush();
+      return TaskOutput.newBuilder()
+          .setInputRecords(reader.records())
+          .setOutputRecords(lines.lines())
+          .setPiecesDigest(reader.piecesDigest());
+    }
+  }
+
+  private long map(List<Source> sources, long recordsPerSource, LineSplitter.Receiver output)
+      throws IOException {
+    return new MapperInput(task.getProgram(), settings, sources, recordsPerSource, context)
+        .map(scripts, output);
+  }
+
+  /** One process for all partitions: it reads as a reducer does, and writes as a mapper does. */
+  private void combine(RecordCursor sorted, RecordSink combined) {
+    Scripts.Feed feed = shuffled.from(sorted, settings.reduceInputSeparator);
+    try {
+      scripts.run("The combiner", settings.combiner, Map.of(), feed, shuffled.into(combined));
+    } catch (IOException e) {
+      throw TaskException.of(e);
+    }
+  }
+
+  /** The separator is always written, so a line that is all key gains one at its end. */
+  private LineSplitter.Receiver asOutput(KeyValueSplit split, LineWriter out) {
+    return (line, start, end) -> {
+      int keyEnd = split.keyEnd(line, start, end);
+      int valueStart = split.fields().after(keyEnd, end);
+      out.write(line, start, keyEnd - start);
+      out.write(settings.outputSeparator);
+      out.write(line, valueStart, end - valueStart);
+      out.endLine();
+    };
   }
 }

@@ -1,0 +1,91 @@
+package org.deskfarm.engine.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.RowReader;
+
+/**
+ * Writes CSV rows in one spelling, however they were saved: commas between the fields, quotes only
+ * where they are needed, and a row to a line. A line break inside a field becomes U+240A.
+ */
+final class CsvLines {
+  private static final byte[] LINE_BREAK = "\u240A".getBytes(UTF_8);
+
+  private final List<Column> columns;
+
+  /** With no columns, every field is written. */
+  CsvLines(List<String> columns) {
+    this.columns = columns.stream().map(Column::named).toList();
+  }
+
+  /** The names of the fields that {@link #write} will write for this file, as a CSV row. */
+  String header(RowReader rows, TaskContext context) throws IOException {
+    List<String> names =
+        columns.isEmpty() ? rows.columnNames() : columns.stream().map(Column::name).toList();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    LineWriter out = new LineWriter(bytes, context);
+    for (int field = 0; field < names.size(); field++) {
+      writeField(Text.of(names.get(field)), field, names.size(), out);
+    }
+    out.flush();
+    return bytes.toString(UTF_8).replace("\0", "");
+  }
+
+  void write(RowReader row, LineWriter out) throws IOException {
+    int count = columns.isEmpty() ? row.fieldCount() : columns.size();
+    for (int field = 0; field < count; field++) {
+      Text value = columns.isEmpty() ? row.field(field) : row.getText(columns.get(field));
+      writeField(value, field, count, out);
+    }
+  }
+
+  private static void writeField(Text value, int field, int count, LineWriter out)
+      throws IOException {
+    if (field > 0) {
+      out.write(',');
+    }
+    byte[] bytes = value.bytes();
+    int end = value.offset() + value.length();
+    // An empty line would be taken for no row at all.
+    if (isPlain(bytes, value.offset(), end) && (count > 1 || !value.isEmpty())) {
+      out.write(bytes, value.offset(), value.length());
+    } else {
+      writeQuoted(bytes, value.offset(), end, out);
+    }
+  }
+
+  private static boolean isPlain(byte[] bytes, int start, int end) {
+    for (int at = start; at < end; at++) {
+      byte next = bytes[at];
+      if (next <= ',' && (next == ',' || next == '"' || next == '\n' || next == '\r')) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void writeQuoted(byte[] bytes, int start, int end, LineWriter out)
+      throws IOException {
+    out.write('"');
+    for (int at = start; at < end; at++) {
+      byte next = bytes[at];
+      if (next == '\r' || next == '\n') {
+        if (next == '\r' || at == start || bytes[at - 1] != '\r') {
+          out.write(LINE_BREAK);
+        }
+      } else {
+        out.write(next);
+        if (next == '"') {
+          out.write(next);
+        }
+      }
+    }
+    out.write('"');
+  }
+}

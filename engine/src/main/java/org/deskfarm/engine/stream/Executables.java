@@ -1,0 +1,129 @@
+package org.deskfarm.engine.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+
+/**
+ * Finds what a command runs. A shipped script's interpreter is looked up here and not by the
+ * kernel, so that a PC that lacks it is told from a broken script.
+ */
+final class Executables {
+  private static final Pattern SPACES = Pattern.compile("\\s+");
+
+  /** For scripts that have no "#!" line. */
+  private static final Map<String, String> INTERPRETERS =
+      Map.of("py", "python3", "r", "Rscript", "sh", "sh", "pl", "perl", "rb", "ruby");
+
+  private final Path workingFolder;
+  private final String searchPath;
+
+  Executables(Path workingFolder, String searchPath) {
+    this.workingFolder = workingFolder;
+    this.searchPath = searchPath;
+  }
+
+  /** The command with an absolute path as its first word. */
+  List<String> resolve(List<String> command) throws IOException {
+    String program = command.getFirst();
+    Path shipped = workingFolder.resolve(program).normalize();
+    List<String> words = new ArrayList<>();
+    if (shipped.startsWith(workingFolder) && Files.isRegularFile(shipped)) {
+      words.addAll(interpreter(shipped));
+      words.add(shipped.toString());
+    } else {
+      words.add(installed(program).orElseThrow(() -> missing(program)));
+    }
+    words.addAll(command.subList(1, command.size()));
+    return words;
+  }
+
+  /** Empty for a program that needs none. */
+  private List<String> interpreter(Path script) throws IOException {
+    List<String> words = new ArrayList<>(namedInterpreter(script));
+    if (words.size() > 1 && name(words.getFirst()).equals("env") && isProgram(words.get(1))) {
+      words.removeFirst();
+    }
+    if (!words.isEmpty()) {
+      // The author's /usr/local/bin/python3 may be /usr/bin/python3 here.
+      String wanted = words.getFirst();
+      words.set(
+          0,
+          installed(wanted)
+              .or(() -> installed(name(wanted)))
+              .orElseThrow(
+                  () -> notInstalled(wanted + ", which " + script.getFileName() + " needs,")));
+    }
+    return words;
+  }
+
+  private static boolean isProgram(String argumentOfEnv) {
+    return !argumentOfEnv.startsWith("-") && !argumentOfEnv.contains("=");
+  }
+
+  private static List<String> namedInterpreter(Path script) throws IOException {
+    String start;
+    try (InputStream in = Files.newInputStream(script)) {
+      start = new String(in.readNBytes(256), UTF_8);
+    }
+    if (start.startsWith("#!")) {
+      String line = start.substring(2).lines().findFirst().orElse("");
+      return SPACES.splitAsStream(line).filter(word -> !word.isEmpty()).toList();
+    }
+    return Stream.ofNullable(INTERPRETERS.get(extension(script.toString()))).toList();
+  }
+
+  private Optional<String> installed(String program) {
+    Stream<Path> candidates =
+        name(program).equals(program)
+            ? Pattern.compile(File.pathSeparator)
+                .splitAsStream(searchPath)
+                .map(workingFolder::resolve)
+                .flatMap(
+                    folder -> Stream.of(folder.resolve(program), folder.resolve(program + ".exe")))
+            : Stream.of(workingFolder.resolve(program));
+    return candidates
+        .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
+        .map(Path::toString)
+        .findFirst();
+  }
+
+  private static TaskException missing(String program) {
+    boolean inWorkingFolder = !name(program).equals(program) && !Path.of(program).isAbsolute();
+    if (inWorkingFolder || INTERPRETERS.containsKey(extension(program))) {
+      return new TaskException(
+          Blame.PROGRAM,
+          program
+              + " is not in the task's folder. Ship it with --files, and call it by its name"
+              + " alone.");
+    }
+    return notInstalled(program);
+  }
+
+  private static TaskException notInstalled(String what) {
+    return new TaskException(
+        Blame.HOST, what + " is not installed on this PC, or not on its PATH.");
+  }
+
+  private static String name(String program) {
+    return new File(program).getName();
+  }
+
+  private static String extension(String program) {
+    int dot = program.lastIndexOf('.');
+    return dot < 0 ? "" : program.substring(dot + 1).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,117 @@
+package org.deskfarm.engine.stream;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.ProcessFamily;
+import org.deskfarm.engine.shipped.ShippedFiles;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+
+/** Runs one task's commands in its working folder, each as a filter from lines to lines. */
+final class Scripts {
+  /** Writes all of a script's input. */
+  interface Feed {
+    void writeTo(LineWriter input) throws IOException;
+  }
+
+  private static final int MAX_LINE_BYTES = 128 << 20;
+
+  private final Task task;
+  private final StreamingSettings settings;
+  private final TaskContext context;
+  private final LogTail log;
+  private final Path workingFolder;
+  private final Path temporaryFolder;
+
+  Scripts(
+      Task task,
+      StreamingSettings settings,
+      Path shipped,
+      Path scratch,
+      TaskContext context,
+      LogTail log)
+      throws IOException {
+    this.task = task;
+    this.settings = settings;
+    this.context = context;
+    this.log = log;
+    workingFolder = Files.createDirectory(scratch.resolve("work")).toAbsolutePath().normalize();
+    temporaryFolder = Files.createDirectory(scratch.resolve("tmp")).toAbsolutePath();
+    ShippedFiles.provide(shipped, workingFolder);
+  }
+
+  /**
+   * Runs a command to its end; an empty one passes its input on. The feed and the receiver may be
+   * called on other threads, but never after this returns.
+   *
+   * @param subject how messages begin, as in "The reducer"
+   * @return how many lines were fed
+   */
+  long run(
+      String subject,
+      List<String> command,
+      Map<String, String> variables,
+      Feed feed,
+      LineSplitter.Receiver receiver)
+      throws IOException {
+    LineSplitter output = new LineSplitter(refusingLongLines(subject, receiver), maxLineBytes());
+    if (command.isEmpty()) {
+      LineWriter input = new LineWriter(output, context);
+      feed.writeTo(input);
+      input.flush();
+      return input.lines();
+    }
+    ProcessFamily family = start(subject, command, variables);
+    long memoryBytes = task.getProgram().getMemoryBytes();
+    try {
+      return new ScriptRun(subject, family, settings, memoryBytes, context)
+          .run(feed, output, new LineSplitter(new StandardError(context, log), LogTail.CAPACITY));
+    } catch (InterruptedException e) {
+      throw new TaskException(Blame.NOBODY, "The task was cancelled.", e);
+    }
+  }
+
+  /** A line is held a few times over on its way into the sort. */
+  private int maxLineBytes() {
+    return (int) Math.min(MAX_LINE_BYTES, context.memoryBytes() / 4);
+  }
+
+  private static LineSplitter.Receiver refusingLongLines(
+      String subject, LineSplitter.Receiver receiver) {
+    return new LineSplitter.Receiver() {
+      @Override
+      public void line(byte[] bytes, int start, int end) throws IOException {
+        receiver.line(bytes, start, end);
+      }
+
+      @Override
+      public void tooLong(int limit) {
+        throw new TaskException(
+            Blame.PROGRAM,
+            "%s wrote a line of over %d MB. The limit is an eighth of --memory, up to %d MB."
+                .formatted(subject, limit / 1_000_000, MAX_LINE_BYTES / 1_000_000));
+      }
+    };
+  }
+
+  private ProcessFamily start(String subject, List<String> command, Map<String, String> variables)
+      throws IOException {
+    ProcessBuilder builder = new ProcessBuilder().directory(workingFolder.toFile());
+    Map<String, String> environment = builder.environment();
+    ScriptEnvironment.fill(environment, task, temporaryFolder);
+    environment.putAll(variables);
+    String path = environment.getOrDefault("PATH", environment.getOrDefault("Path", ""));
+    builder.command(new Executables(workingFolder, path).resolve(command));
+    try {
+      return new ProcessFamily(builder);
+    } catch (IOException e) {
+      throw new TaskException(Blame.HOST, subject + " could not be started: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.deskfarm.engine.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.process.LogTail;
+
+/** Takes counters and status lines out of a script's standard error, and logs the rest. */
+final class StandardError implements LineSplitter.Receiver {
+  private static final byte[] REPORTER = "reporter:".getBytes(UTF_8);
+  private static final String STATUS = "reporter:status:";
+  private static final Pattern COUNTER =
+      Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),([-+]?\\d{1,18})\\s*");
+
+  private final TaskContext context;
+  private final LogTail log;
+
+  StandardError(TaskContext context, LogTail log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  @Override
+  public void line(byte[] bytes, int start, int end) {
+    int prefixEnd = Math.min(end, start + REPORTER.length);
+    if (!Arrays.equals(bytes, start, prefixEnd, REPORTER, 0, REPORTER.length)
+        || !obey(new String(bytes, start, end - start, UTF_8))) {
+      log.write(bytes, start, end - start);
+      log.write('\n');
+    }
+  }
+
+  private boolean obey(String line) {
+    if (line.startsWith(STATUS)) {
+      context.status(line.substring(STATUS.length()).strip());
+      return true;
+    }
+    Matcher counter = COUNTER.matcher(line);
+    if (!counter.matches()) {
+      return false;
+    }
+    context.count(counter.group(1) + "." + counter.group(2), Long.parseLong(counter.group(3)));
+    return true;
+  }
+}

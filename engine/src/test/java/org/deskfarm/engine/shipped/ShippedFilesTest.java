@@ -1,0 +1,103 @@
+package org.deskfarm.engine.shipped;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.format.wire.ShippedFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShippedFilesTest {
+  private static final byte[] CONTENT = "rates".getBytes(UTF_8);
+
+  @TempDir Path folder;
+
+  @Test
+  void zipsAndTarsUnpackUnderTheirNames() throws IOException {
+    Path work = Files.createDirectory(folder.resolve("work"));
+    ShippedFiles.provide(install("zipped", zip("lib/a.txt")), work);
+    ShippedFiles.provide(install("tarred", tar("alias", "lib/a.txt", "./lib/a.txt")), work);
+
+    assertThat(work.resolve("zipped/lib/a.txt")).hasContent("rates");
+    assertThat(work.resolve("tarred/alias")).hasContent("rates");
+  }
+
+  @Test
+  void nothingIsWrittenOutsideTheArchivesFolder() throws IOException {
+    Path outside = Files.createDirectory(folder.resolve("outside"));
+    assertThatThrownBy(() -> install("a", zip("../../outside/x")))
+        .hasMessageContaining("outside it");
+    assertThatThrownBy(() -> install("a", zip(outside + "/x"))).hasMessageContaining("outside it");
+    assertThatThrownBy(() -> install("a", tar("link", outside.toString(), "link/x")))
+        .hasMessageContaining("behind a link");
+    assertThat(install("a", tar("link", outside + "/x", "link")).resolve("a/link"))
+        .hasContent("rates");
+    assertThat(outside).isEmptyDirectory();
+  }
+
+  @Test
+  void whatIsNoArchiveOrIsCutShortIsRefused() throws IOException {
+    byte[] whole = tar("alias", "a", "a");
+    assertThatThrownBy(() -> install("a", CONTENT)).hasMessageContaining("not a zip");
+    assertThatThrownBy(() -> install("a", Arrays.copyOf(whole, whole.length / 2)))
+        .hasMessageContaining("can't be read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".", "..", "../a", "a/b", "a\\b", "c:a"})
+  void aNameThatIsAPathIsRefused(String name) {
+    assertThatThrownBy(() -> install(name, zip("a"))).hasMessageContaining("not a plain name");
+  }
+
+  private Path install(String name, byte[] archive) throws IOException {
+    Path installed = Files.createTempDirectory(folder, "installed");
+    ShippedFiles.install(
+        ShippedFile.newBuilder().setName(name).setArchive(true).build(),
+        Files.write(folder.resolve("content"), archive),
+        installed,
+        new TaskContext(0));
+    return installed;
+  }
+
+  private static byte[] zip(String entry) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+      zip.putNextEntry(new ZipEntry(entry));
+      zip.write(CONTENT);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** A gzipped tar of a link and then a file. */
+  private static byte[] tar(String linkName, String target, String fileName) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (TarArchiveOutputStream tar = new TarArchiveOutputStream(new GZIPOutputStream(bytes))) {
+      tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
+      TarArchiveEntry link = new TarArchiveEntry(linkName, TarConstants.LF_SYMLINK);
+      link.setLinkName(target);
+      tar.putArchiveEntry(link);
+      tar.closeArchiveEntry();
+      TarArchiveEntry file = new TarArchiveEntry(fileName);
+      file.setSize(CONTENT.length);
+      tar.putArchiveEntry(file);
+      tar.write(CONTENT);
+      tar.closeArchiveEntry();
+    }
+    return bytes.toByteArray();
+  }
+}

@@ -1,0 +1,128 @@
+package org.deskfarm.engine.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+class BrokenScriptsTest {
+  private static final String LARGE = "key\tvalue\n".repeat(200_000);
+
+  @TempDir Path folder;
+  private ScriptJob job;
+
+  @BeforeEach
+  void newJob() throws IOException {
+    job = new ScriptJob(folder);
+  }
+
+  @Test
+  void aMapperThatLeavesInputUnreadFailsUnlessItMeansTo() throws IOException {
+    job.input(LARGE).mapper("head -n 1");
+    assertFails(0, Blame.PROGRAM, "reading /in/data, exited without reading all its input");
+    assertThat(job.set(StreamingSettings.UNREAD_INPUT_FAILS, "false").run(0))
+        .containsExactly("key\tvalue\n");
+  }
+
+  @Test
+  void aReducerThatLeavesInputUnreadFails() throws IOException {
+    job.input(LARGE).mapper("cat").reducer("head -n 1");
+    assertFails(1, Blame.PROGRAM, "The reducer exited without reading");
+  }
+
+  @Test
+  void aMapperThatExitsHalfWayFailsWithItsLastWords() throws IOException {
+    job.input(LARGE).mapper("sh -c 'head -n 100000; echo no such tariff >&2; exit 1'");
+    assertFails(1, Blame.PROGRAM, "reading /in/data, exited with status 1");
+    assertThat(job.log.text()).isEqualTo("no such tariff\n");
+  }
+
+  @Test
+  void aBadExitCanBeAllowed() throws IOException {
+    job.input("a\n").mapper("grep b");
+    assertFails(0, Blame.PROGRAM, "status 1");
+    assertThat(job.set("stream.non.zero.exit.is.failure", "false").run(0)).containsExactly("");
+  }
+
+  @Test
+  void aBrokenCombinerFailsItsMap() throws IOException {
+    job.sortBytes = 1 << 20;
+    job.input(LARGE).mapper("cat").combiner("sh -c 'exit 2'");
+    assertFails(1, Blame.PROGRAM, "The combiner exited with status 2");
+  }
+
+  @Test
+  void floodsOnBothPipesBeforeAnyInputIsReadDoNotDeadlock() throws IOException {
+    String flood = "yes " + "x".repeat(99) + " | head -c 100000000";
+    job.input(LARGE)
+        .mapper("sh -c '%1$s >&2; %1$s; %1$s | tr -d \"\\n\" >&2; cat'".formatted(flood));
+    TaskOutput output = job.run(job.workloads.maps(job.program.build(), 0).getFirst());
+
+    assertThat(output.getOutputRecords()).isEqualTo(1_000_000 + 200_000);
+    assertThat(job.log.text()).hasSize(4096);
+  }
+
+  @Test
+  void aLineWithNoEndIsRefused() throws IOException {
+    job.input("x\n").mapper("cat /dev/zero");
+    assertFails(0, Blame.PROGRAM, "wrote a line of over 16 MB");
+  }
+
+  @Test
+  void theMemoryCapCoversAScriptsChildren() throws IOException {
+    job.input("x\n").mapper("sh -c '(head -c 150000000 /dev/zero; sleep 600) | tail -c 150000000'");
+    job.program.setMemoryBytes(50_000_000);
+    assertFails(0, Blame.PROGRAM, "ran out of memory. Its cap is 50 MB");
+  }
+
+  @Test
+  void aMissingInterpreterIsThePcsFaultAndAMissingScriptTheJobs() throws IOException {
+    job.input("x\n").ship("map", "#!/usr/bin/env python9\n").ship("wrap.sh", "python9 x\n");
+    job.mapper("python9 map");
+    assertFails(0, Blame.HOST, "python9 is not installed");
+    job.mapper("map");
+    assertFails(0, Blame.HOST, "python9, which map needs, is not installed");
+    job.mapper("wrap.sh");
+    assertFails(0, Blame.HOST, "status 127");
+    job.mapper("forgotten.py");
+    assertFails(0, Blame.PROGRAM, "--files");
+  }
+
+  @Test
+  void malformedInputIsBlamedAndNotTheScriptThatLostItsFeed() throws IOException {
+    job.input("a,b\n1,2\n3\n").mapper("cat").program.setRecords(RecordKind.CSV_ROWS);
+    assertFails(0, Blame.INPUT, "/in/data, line 3");
+  }
+
+  @Test
+  void lateOutputFromTheBackgroundIsKept() throws IOException {
+    job.input("x\n").mapper("sh -c '(sleep 0.5; echo late) & cat'");
+    assertThat(job.run(0)).containsExactly("x\t\nlate\t\n");
+  }
+
+  @Test
+  void anIdleLeftoverThatHoldsThePipeIsEnded() throws IOException {
+    String output = job.input("x\n").mapper("sh -c 'sleep 600 & echo $!'").run(0).getFirst();
+    assertThat(ProcessHandle.of(Long.parseLong(output.strip()))).isEmpty();
+  }
+
+  private void assertFails(int reducers, Blame blame, String message) {
+    assertThatThrownBy(() -> job.run(reducers))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            TaskException.class, e -> assertThat(e.failure().getBlame()).isEqualTo(blame));
+  }
+}

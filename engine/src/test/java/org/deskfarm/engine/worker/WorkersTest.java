@@ -1,0 +1,329 @@
+package org.deskfarm.engine.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.format.wire.JavaProgram;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.StreamingProgram;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Workload;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+class WorkersTest {
+  @TempDir Path folder;
+  private LocalWorkloads workloads;
+  private Shipment shipment;
+  private Workers workers;
+  private final Program.Builder program =
+      Program.newBuilder()
+          .setJava(JavaProgram.newBuilder().setClassName(Antics.class.getName()))
+          .setMemoryBytes(100_000_000);
+  private final List<Process> peers = new ArrayList<>();
+
+  @BeforeEach
+  void start() throws Exception {
+    workloads = new LocalWorkloads(folder);
+    shipment = new Shipment(folder).addJar(Antics.class).add("rates.txt", bytes("4%"));
+    workers = new Workers(folder.resolve("workers"), 2);
+  }
+
+  @AfterEach
+  void stop() {
+    peers.forEach(Process::destroyForcibly);
+    workers.close();
+  }
+
+  @Test
+  void aWorkerStaysWarmForTheSameUserAndCodeOnly() throws Exception {
+    workers.warm();
+    String first = output(run(antic(Antics.PLAIN)));
+    Workload.Builder laterJob = antic(Antics.PLAIN).toBuilder();
+    laterJob.getTaskBuilder().setJob(2);
+    Workload.Builder otherUser = antic(Antics.PLAIN).toBuilder();
+    otherUser.getTaskBuilder().setUser("other");
+
+    assertThat(output(run(laterJob.build()))).isEqualTo(first);
+    assertThat(output(run(otherUser.build()))).isNotEqualTo(first);
+    shipment.add("more.txt", bytes("more"));
+    assertThat(output(run(antic(Antics.PLAIN)))).isNotEqualTo(first);
+  }
+
+  @Test
+  void anIdleWorkerGoesWithItsFiles() throws Exception {
+    workers = new Workers(folder.resolve("workers"), 2, Duration.ofMillis(300));
+    awaitEnd(Long.parseLong(output(run(antic(Antics.PLAIN)))));
+    while (folder.resolve("workers").toFile().list().length > 0) {
+      Thread.sleep(20);
+    }
+    assertThat(run(antic(Antics.PLAIN)).hasOutput()).isTrue();
+  }
+
+  @Test
+  void aJobSeesItsFilesButNotOurLibrariesAndRunsAtLowPriorityInOurGroup() throws Exception {
+    List<String> lines = output(run(antic(Antics.LOOK_AROUND))).lines().toList();
+
+    assertThat(lines).startsWith("4%", "libraries false", "engine false");
+    List<String> worker = stat(Long.parseLong(lines.getLast()));
+    List<String> own = stat(ProcessHandle.current().pid());
+    assertThat(worker.get(2)).as("process group").isEqualTo(own.get(2));
+    assertThat(Integer.parseInt(worker.get(16))).as("niceness").isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void printingAndThrowingReachTheLogAndSpareTheWorker() throws Exception {
+    TaskResult printed = run(antic(Antics.PRINT));
+    TaskResult thrown = run(antic(Antics.THROW));
+
+    assertThat(printed.getLog()).hasSize(4096).endsWith("the end, and input -1\n");
+    assertBlames(thrown, Blame.PROGRAM, "no such tariff");
+    assertThat(thrown.getLog()).contains("Antics.generate").doesNotContain("xxx");
+    assertThat(output(run(antic(Antics.PLAIN)))).isEqualTo(output(printed));
+  }
+
+  @Test
+  void anExitIsBlamedOnItsTaskAndNotOnTheNeighbour() throws Exception {
+    Running neighbour = new Running(antic(Antics.WORK_FOR_A_SECOND));
+    TaskResult exited = run(antic(Antics.EXIT));
+
+    assertBlames(exited, Blame.PROGRAM, "status 3");
+    assertThat(exited.getLog()).contains("giving up");
+    assertThat(neighbour.result.get().hasOutput()).isTrue();
+  }
+
+  @Test
+  void fillingMemoryIsBlamedOnItsTaskAndNotOnTheNeighbour() throws Exception {
+    Running neighbour = new Running(antic(Antics.WORK_FOR_A_SECOND));
+
+    assertBlames(run(antic(Antics.FILL_MEMORY)), Blame.PROGRAM, "out of memory. Its cap is 100 MB");
+    assertThat(neighbour.result.get().hasOutput()).isTrue();
+  }
+
+  @Test
+  void theCapHoldsInAWorkerWhoseHeapHasRoomForMore() throws Exception {
+    workers.warm();
+    assertBlames(run(antic(Antics.HOLD_150_MB)), Blame.PROGRAM, "out of memory");
+  }
+
+  @Test
+  void aSpinningTaskTimesOutAndItsWorkerEnds() throws Exception {
+    program.setTimeoutMillis(500);
+    Running spinning = new Running(antic(Antics.SPIN));
+
+    assertBlames(spinning.result.get(), Blame.PROGRAM, "nothing for 0.5 s");
+    awaitEnd(spinning.processes.getFirst());
+  }
+
+  @Test
+  void cancellingKeepsTheWorkerButNotTheTasksStaticState() throws Exception {
+    Running running = new Running(antic(Antics.LEAVE_STATE));
+    running.thread.interrupt();
+
+    assertThatThrownBy(running.result::get).hasCauseInstanceOf(InterruptedException.class);
+    assertThat(output(run(antic(Antics.PLAIN)))).isEqualTo(running.processes.getFirst().toString());
+  }
+
+  @Test
+  void closingBlamesNobody() throws Exception {
+    Running running = new Running(antic(Antics.SLEEP));
+    workers.close();
+
+    assertBlames(running.result.get(), Blame.NOBODY, "stopping");
+    awaitEnd(running.processes.getFirst());
+  }
+
+  @Test
+  void aKilledWorkersProcessesAreEnded() throws Exception {
+    Running running = new Running(antic(Antics.START_A_PROCESS), 2);
+    ProcessHandle.of(running.processes.getFirst()).orElseThrow().destroyForcibly();
+
+    assertBlames(running.result.get(), Blame.PROGRAM, "status 137");
+    awaitEnd(running.processes.getLast());
+  }
+
+  @Test
+  void aDamagedJarIsNamedAndBlamedOnNobody() throws Exception {
+    Path file = Path.of(shipment.extents.getFirst().getFile());
+    byte[] sound = Files.readAllBytes(file);
+    byte[] damaged = sound.clone();
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(file, damaged);
+    TaskResult result = run(antic(Antics.PLAIN));
+
+    assertBlames(result, Blame.NOBODY, "damaged");
+    assertThat(result.getFailure().getDamagedObject())
+        .isEqualTo(shipment.extents.getFirst().getObject());
+    Files.write(file, sound);
+    assertThat(run(antic(Antics.PLAIN)).hasOutput()).isTrue();
+  }
+
+  @Test
+  void nothingOutlivesAKilledPeerNotEvenAScriptsDaemon() throws Exception {
+    String script =
+        "daemon=$(sleep 600 >/dev/null & echo $!); echo reporter:status:$PPID $$ $daemon >&2; sleep"
+            + " 600";
+    Process peer = standInPeer(script(script));
+    List<Long> processes = awaitStatus(peer, 3);
+    peer.destroyForcibly();
+
+    for (long process : processes) {
+      awaitEnd(process);
+    }
+    assertThat(processes).hasSize(3);
+  }
+
+  @Test
+  void aFrozenMachineIsNotAHang() throws Exception {
+    program.setTimeoutMillis(2000);
+    Process peer = standInPeer(antic(Antics.WORK_FOR_A_SECOND));
+    long worker = awaitStatus(peer, 1).getFirst();
+    signal("STOP", peer.pid(), worker);
+    Thread.sleep(3000);
+    // The peer wakes first, which is the harder order.
+    signal("CONT", peer.pid());
+    Thread.sleep(200);
+    signal("CONT", worker);
+
+    assertThat(peer.inputReader().lines().toList()).endsWith("succeeded");
+  }
+
+  @Test
+  void aSilentScriptTimesOutAndTheWorkerStays() throws Exception {
+    program.setTimeoutMillis(1500);
+    Running silent = new Running(script("echo reporter:status:$PPID $$ >&2; sleep 600"), 2);
+
+    assertBlames(silent.result.get(), Blame.PROGRAM, "--task-timeout");
+    awaitEnd(silent.processes.getLast());
+    assertThat(output(run(script("echo $PPID")))).isEqualTo(silent.processes.getFirst().toString());
+  }
+
+  /** A task on another thread that has reported its processes. */
+  private final class Running {
+    final FutureTask<TaskResult> result;
+    final Thread thread;
+    final List<Long> processes;
+
+    Running(Workload workload) throws Exception {
+      this(workload, 1);
+    }
+
+    Running(Workload workload, int processCount) throws Exception {
+      CompletableFuture<List<Long>> reported = new CompletableFuture<>();
+      Workers.Listener listener =
+          (_, status) -> {
+            if (numbers(status).size() == processCount) {
+              reported.complete(numbers(status));
+            }
+          };
+      result = new FutureTask<>(() -> workers.run(workload, listener));
+      thread = Thread.startVirtualThread(result);
+      processes = reported.get(60, SECONDS);
+    }
+  }
+
+  private Workload antic(int antic) throws IOException {
+    return shipment.with(workloads.generator(program.build(), 0, antic, 100));
+  }
+
+  private Workload script(String script) throws IOException {
+    program.setStreaming(StreamingProgram.newBuilder().addAllMapper(List.of("sh", "-c", script)));
+    return antic(0);
+  }
+
+  private TaskResult run(Workload workload) throws InterruptedException {
+    return workers.run(workload, (_, _) -> {});
+  }
+
+  private String output(TaskResult result) throws IOException {
+    assertThat(result.hasOutput()).as(result.toString()).isTrue();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    workloads.copyOutput(result.getOutput(), bytes);
+    return bytes.toString(UTF_8).strip();
+  }
+
+  private Process standInPeer(Workload workload) throws IOException {
+    Process peer =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                StandInPeer.class.getName(),
+                Files.write(folder.resolve("workload"), workload.toByteArray()).toString())
+            .start();
+    peers.add(peer);
+    return peer;
+  }
+
+  private static List<Long> awaitStatus(Process peer, int processCount) throws IOException {
+    List<Long> processes = List.of();
+    while (processes.size() != processCount) {
+      processes = numbers(peer.inputReader().readLine());
+    }
+    return processes;
+  }
+
+  private static void signal(String name, long... processes) throws Exception {
+    for (long process : processes) {
+      assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process).start().waitFor())
+          .isZero();
+    }
+  }
+
+  /** A zombie has ended too; it only waits for whoever adopted it. */
+  private static void awaitEnd(long process) throws InterruptedException {
+    while (!stat(process).isEmpty() && !stat(process).getFirst().equals("Z")) {
+      Thread.sleep(20);
+    }
+  }
+
+  /** The fields after the name, or none if there is no such process. */
+  private static List<String> stat(long process) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + process + "/stat"));
+      return List.of(stat.substring(stat.lastIndexOf(") ") + 2).split(" "));
+    } catch (IOException gone) {
+      return List.of();
+    }
+  }
+
+  private static List<Long> numbers(String text) {
+    return Pattern.compile("\\d+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .map(Long::valueOf)
+        .toList();
+  }
+
+  private static void assertBlames(TaskResult result, Blame blame, String message) {
+    assertThat(result.getFailure().getMessage()).as(result.toString()).contains(message);
+    assertThat(result.getFailure().getBlame()).isEqualTo(blame);
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
