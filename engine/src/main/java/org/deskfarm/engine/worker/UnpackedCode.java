@@ -102,7 +102,7 @@ final class UnpackedCode {
         .orElseThrow(() -> new IllegalArgumentException("A shipped file's chunk was not supplied"));
   }
 
-  private static MessageDigest sha256() {
+  static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,9 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.StreamingProgram;
@@ -47,7 +51,8 @@ class WorkersTest {
   @BeforeEach
   void start() throws Exception {
     workloads = new LocalWorkloads(folder);
-    shipment = new Shipment(folder).addJar(Antics.class).add("rates.txt", bytes("4%"));
+    shipment =
+        new Shipment(folder, 1000).add("job.jar", jar(Antics.class)).add("rates.txt", bytes("4%"));
     workers = new Workers(folder.resolve("workers"), 2);
   }
 
@@ -166,7 +171,8 @@ class WorkersTest {
 
   @Test
   void aDamagedJarIsNamedAndBlamedOnNobody() throws Exception {
-    Path file = Path.of(shipment.extents.getFirst().getFile());
+    Extent jar = antic(Antics.PLAIN).getShipped(0);
+    Path file = Path.of(jar.getFile());
     byte[] sound = Files.readAllBytes(file);
     byte[] damaged = sound.clone();
     damaged[damaged.length / 2] ^= 1;
@@ -174,8 +180,7 @@ class WorkersTest {
     TaskResult result = run(antic(Antics.PLAIN));
 
     assertBlames(result, Blame.NOBODY, "damaged");
-    assertThat(result.getFailure().getDamagedObject())
-        .isEqualTo(shipment.extents.getFirst().getObject());
+    assertThat(result.getFailure().getDamagedObject()).isEqualTo(jar.getObject());
     Files.write(file, sound);
     assertThat(run(antic(Antics.PLAIN)).hasOutput()).isTrue();
   }
@@ -321,6 +326,17 @@ class WorkersTest {
   private static void assertBlames(TaskResult result, Blame blame, String message) {
     assertThat(result.getFailure().getMessage()).as(result.toString()).contains(message);
     assertThat(result.getFailure().getBlame()).isEqualTo(blame);
+  }
+
+  private static byte[] jar(Class<?> type) throws IOException {
+    String name = type.getName().replace('.', '/') + ".class";
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JarOutputStream jar = new JarOutputStream(bytes);
+        InputStream in = type.getClassLoader().getResourceAsStream(name)) {
+      jar.putNextEntry(new JarEntry(name));
+      in.transferTo(jar);
+    }
+    return bytes.toByteArray();
   }
 
   private static byte[] bytes(String text) {
