@@ -162,7 +162,15 @@ final class Fetch<T> {
     Parallel.forEach(
         Cover.of(choices, holders.floor(), ThreadLocalRandom.current()).entrySet(),
         share -> {
-          readFrom(share.getKey(), share.getValue());
+          streams.acquire();
+          try {
+            // Another share may have found it silent while this one waited its turn.
+            if (!unreachable.contains(share.getKey())) {
+              readFrom(share.getKey(), share.getValue());
+            }
+          } finally {
+            streams.release();
+          }
           List<Long> rest = share.getValue().stream().filter(id -> !found.containsKey(id)).toList();
           if (!rest.isEmpty()) {
             read(rest, present);
@@ -170,8 +178,7 @@ final class Fetch<T> {
         });
   }
 
-  private void readFrom(Contact holder, List<Long> objects)
-      throws IOException, InterruptedException {
+  private void readFrom(Contact holder, List<Long> objects) throws IOException {
     var read = ReadObjects.newBuilder();
     for (long id : objects) {
       ReadObject.Builder object = ReadObject.newBuilder().setObject(id);
@@ -180,7 +187,6 @@ final class Fetch<T> {
       }
       read.addObjects(object);
     }
-    streams.acquire();
     try (BulkStream stream = holders.open(holder, TransferRequest.newBuilder().setRead(read))) {
       for (long id : objects) {
         if (!receive(id, stream)) {
@@ -194,8 +200,6 @@ final class Fetch<T> {
     } catch (DamagedObjectException e) {
       lacked.add(new Lacked(e.object(), holder.getName()));
       holders.reportDamage(holder, e);
-    } finally {
-      streams.release();
     }
   }
 

@@ -86,6 +86,12 @@ final class Holdings {
     return size != null;
   }
 
+  synchronized void answerAcquire(long id) {
+    if (!announce(id)) {
+      events.accept(StoreEvent.newBuilder().setAcquireFailed(id).build());
+    }
+  }
+
   synchronized void announceAll() {
     var inventory = Inventory.newBuilder().addAllObjects(sizes.keySet());
     events.accept(StoreEvent.newBuilder().setInventory(inventory).build());
@@ -110,7 +116,9 @@ final class Holdings {
     if (size < 0 || size > allowance - used - promised) {
       throw new IOException("its disk allowance of " + allowance + " bytes is used up");
     }
-    requireRoom(toWrite);
+    if (toWrite > aboveReserve()) {
+      throw full();
+    }
     promised += size;
     unwritten += toWrite;
   }
@@ -126,12 +134,6 @@ final class Holdings {
   synchronized void release(long size, long neverWritten) {
     promised -= size;
     unwritten -= neverWritten;
-  }
-
-  private void requireRoom(long bytes) throws IOException {
-    if (bytes > aboveReserve()) {
-      throw full();
-    }
   }
 
   private long aboveReserve() throws IOException {

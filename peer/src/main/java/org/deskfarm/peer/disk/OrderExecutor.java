@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.Holders;
 import org.slf4j.Logger;
@@ -28,23 +26,16 @@ final class OrderExecutor {
   private final ObjectStore store;
   private final Holdings holdings;
   private final Holders holders;
-  private final Consumer<StoreEvent> events;
   private final ExecutorService background;
 
   // Guarded by this.
   private final Queue<Acquisition> waiting = new ArrayDeque<>();
   private final List<Acquisition> running = new ArrayList<>();
 
-  OrderExecutor(
-      ObjectStore store,
-      Holdings holdings,
-      Holders holders,
-      Consumer<StoreEvent> events,
-      ExecutorService background) {
+  OrderExecutor(ObjectStore store, Holdings holdings, Holders holders, ExecutorService background) {
     this.store = store;
     this.holdings = holdings;
     this.holders = holders;
-    this.events = events;
     this.background = background;
   }
 
@@ -91,9 +82,7 @@ final class OrderExecutor {
   }
 
   private synchronized void finished(Acquisition acquisition) {
-    if (!holdings.announce(acquisition.id())) {
-      events.accept(StoreEvent.newBuilder().setAcquireFailed(acquisition.id()).build());
-    }
+    holdings.answerAcquire(acquisition.id());
     running.remove(acquisition);
     startMore();
   }

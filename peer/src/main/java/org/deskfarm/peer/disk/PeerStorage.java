@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
@@ -43,19 +44,29 @@ public final class PeerStorage implements Storage, Closeable {
       Path root, PeerConfig config, Streams streams, Consumer<StoreEvent> events)
       throws IOException, InterruptedException {
     var volume = new SystemVolume(Files.createDirectories(root));
-    return new PeerStorage(root, volume, config, streams, events);
+    var holdings =
+        new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
+    var storage = new PeerStorage(root, volume, holdings, config.contact(), streams);
+    streams.serveWith(storage.server());
+    storage.startScrubbing(SHORTEST_SCRUB_REST);
+    return storage;
   }
 
-  PeerStorage(
-      Path root, Volume volume, PeerConfig config, Streams streams, Consumer<StoreEvent> events)
+  PeerStorage(Path root, Volume volume, Holdings holdings, Contact self, Streams streams)
       throws IOException, InterruptedException {
+    this.holdings = holdings;
     folder = new ObjectFolder(root, volume);
-    holdings = new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
-    store = new ObjectStore(config.name(), folder, volume, holdings);
-    holders = new Holders(streams, config.contact().getFloor(), store);
-    orders = new OrderExecutor(store, holdings, holders, events, background);
-    streams.serveWith(new TransferServer(holders, store));
-    background.execute(new Scrubber(store, SHORTEST_SCRUB_REST));
+    store = new ObjectStore(self.getName(), folder, volume, holdings);
+    holders = new Holders(streams, self.getFloor(), store);
+    orders = new OrderExecutor(store, holdings, holders, background);
+  }
+
+  Streams.Handler server() {
+    return new TransferServer(holders, store);
+  }
+
+  void startScrubbing(Duration shortestRest) {
+    background.execute(new Scrubber(store, shortestRest));
   }
 
   /** Random, drawn when the folder was first used. */

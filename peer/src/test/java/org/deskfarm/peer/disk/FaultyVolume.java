@@ -1,0 +1,77 @@
+package org.deskfarm.peer.disk;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The real disk, with faults on demand and a record of what a power cut would spare. */
+final class FaultyVolume extends SystemVolume {
+  /** How many of the next renames and deletes find their file in use. */
+  final AtomicInteger inUse = new AtomicInteger();
+
+  final AtomicLong free = new AtomicLong(Long.MAX_VALUE / 2);
+
+  /** Taken off {@code free} at each look, as if the owner were filling the disk. */
+  volatile long ownerWrites;
+
+  volatile boolean syncFails;
+  volatile CountDownLatch mayDelete = new CountDownLatch(0);
+  final List<String> steps = new CopyOnWriteArrayList<>();
+
+  FaultyVolume(Path folder) throws IOException {
+    super(folder);
+  }
+
+  @Override
+  public void rename(Path from, Path to) throws IOException {
+    failIfInUse(from);
+    super.rename(from, to);
+    steps.add("rename");
+  }
+
+  @Override
+  public void delete(Path file) throws IOException {
+    failIfInUse(file);
+    try {
+      if (file.getParent().endsWith("objects")) {
+        mayDelete.await();
+      }
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException();
+    }
+    super.delete(file);
+  }
+
+  @Override
+  public void syncFile(FileChannel file) throws IOException {
+    if (syncFails) {
+      throw new IOException("input/output error");
+    }
+    super.syncFile(file);
+    steps.add("sync file");
+  }
+
+  @Override
+  public void syncFolder(Path folder) throws IOException {
+    super.syncFolder(folder);
+    steps.add("sync " + folder.getFileName());
+  }
+
+  @Override
+  public long freeBytes() {
+    return free.addAndGet(-ownerWrites);
+  }
+
+  private void failIfInUse(Path file) throws FileSystemException {
+    if (inUse.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      throw new FileSystemException(file.toString(), null, "used by another process");
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.deskfarm.peer.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.Term;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Peers 0 to 2 hold the chunk that is lost, 3 and 4 are on floor a, and 5 to 8 on floor b. */
+class ParityTest extends OfficeTest {
+  private final List<Sample> group = new ArrayList<>();
+  private final Recipe.Builder sum = Recipe.newBuilder();
+  private final long parityId = ObjectIds.first(2);
+  private Sample lost;
+  private ObjectRef parity;
+
+  @BeforeEach
+  void storeAGroupWithItsParity() throws Exception {
+    open("aaaaabbbb");
+    int[][] holders = {{0, 1, 2}, {4, 0, 1}, {5, 6, 0}, {6, 7, 1}, {7, 8, 2}, {8, 5, 0}};
+    int[] sizes = {600_000, 900_000, 10, 262_144, 700_001, 0};
+    for (int i = 0; i < holders.length; i++) {
+      group.add(Sample.of(7, sizes[i]));
+      office.putOn(group.get(i), holders[i]);
+      sum.addTerms(term(group.get(i).ref(), 2 + 37 * i, holders[i]));
+    }
+    lost = group.getFirst();
+    peer(8).acquire(parityOrder());
+    parity = peer(8).nextEvent().getAcquired();
+
+    int inverse = Galois.inverse(sum.getTerms(0).getCoefficient());
+    Recipe.Builder recipe = Recipe.newBuilder().addTerms(term(parity, inverse, 8));
+    for (int i = 1; i < holders.length; i++) {
+      int coefficient = Galois.multiply(inverse, sum.getTerms(i).getCoefficient());
+      int[] present = IntStream.of(holders[i]).filter(holder -> holder > 2).toArray();
+      recipe.addTerms(term(group.get(i).ref(), coefficient, present));
+    }
+    office.recipes.put(lost.id(), recipe.build());
+    for (int holder = 0; holder < 3; holder++) {
+      peer(holder).close();
+    }
+    office.peers.forEach(peer -> peer.callers.clear());
+  }
+
+  @Test
+  void parityIsTheSumOfItsGroupAndCanBeCopied() throws Exception {
+    byte[] expected = new byte[(int) group.get(1).ref().getSize()];
+    for (int i = 0; i < group.size(); i++) {
+      byte[] term = group.get(i).array();
+      for (int at = 0; at < term.length; at++) {
+        expected[at] ^= (byte) Galois.multiply(sum.getTerms(i).getCoefficient(), term[at] & 0xff);
+      }
+    }
+
+    peer(3).acquire(Acquire.newBuilder().setObject(parity).addSources(peer(8).contact));
+
+    assertThat(peer(3).nextEvent().getAcquired()).isEqualTo(parity);
+    var file = ByteSource.of(ByteBuffer.wrap(Files.readAllBytes(peer(3).fileOf(parityId))));
+    assertThat(SectionReader.ofObject(parityId, null, 0, file, parity.getSize()).readAll())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void aPeerRebuildsWithOneStreamFromTheOtherFloorAndKeepsTheResult() throws Exception {
+    lost.assertInFiles(office.fetch(peer(3), List.of(lost.piece(1))), 1);
+
+    assertThat(peer(3).nextEvent().getAcquired()).isEqualTo(lost.ref());
+    assertThat(peer(3).fileOf(lost.id())).hasBinaryContent(lost.array());
+    assertThat(office.peers.subList(5, 9).stream().flatMap(peer -> peer.callers.stream()))
+        .containsOnlyOnce("3")
+        .doesNotContain("4");
+  }
+
+  @Test
+  void aClientRebuildsPastADamagedTermAndAHolderThatLeft() throws Exception {
+    peer(5).rot(group.get(2).id(), 40);
+    peer(7).close();
+
+    lost.assertInMemory(office.get(lost.piece(1)), 1);
+  }
+
+  @Test
+  void anOrderFallsBackFromSourcesToTheRecipe() throws Exception {
+    Recipe recipe = office.recipes.get(lost.id());
+
+    peer(6)
+        .acquire(
+            Acquire.newBuilder()
+                .setObject(lost.ref())
+                .addSources(peer(0).contact)
+                .setRecipe(recipe));
+
+    assertThat(peer(6).nextEvent().getAcquired()).isEqualTo(lost.ref());
+  }
+
+  @Test
+  void damagedParityRebuildsNothing() throws Exception {
+    peer(8).rot(parityId, 300_000);
+
+    assertThat(office.get(lost.piece(1)).missing()).containsExactly(lost.id());
+    assertThat(peer(8).nextEvent().getDamaged()).isEqualTo(parityId);
+  }
+
+  @Test
+  void aWrongRecipeRebuildsNothing() throws Exception {
+    office.recipes.compute(lost.id(), (_, recipe) -> recipe.toBuilder().removeTerms(2).build());
+
+    assertThat(office.fetch(peer(3), List.of(lost.piece(1))).missing()).containsExactly(lost.id());
+    assertThat(peer(3).inventory()).isEmpty();
+  }
+
+  @Test
+  void parityIsNeverMadeFromATermThatRottedInItsLastByte() throws Exception {
+    peer(4).rot(group.get(1).id(), -1);
+    sum.setTerms(0, term(parity, 1, 8));
+
+    peer(3).acquire(parityOrder().setObject(parity.toBuilder().setId(parityId + 1).setSize(1000)));
+
+    assertThat(peer(3).nextEvent().getAcquireFailed()).isEqualTo(parityId + 1);
+    assertThat(peer(4).nextEvent().getDamaged()).isEqualTo(group.get(1).id());
+  }
+
+  private Acquire.Builder parityOrder() {
+    var object = ObjectRef.newBuilder().setId(parityId).setSize(group.get(1).ref().getSize());
+    return Acquire.newBuilder().setObject(object).setParity(true).setRecipe(sum);
+  }
+
+  private Term term(ObjectRef object, int coefficient, int... holders) {
+    Term.Builder term = Term.newBuilder().setObject(object).setCoefficient(coefficient);
+    IntStream.of(holders).forEach(holder -> term.addHolders(peer(holder).contact));
+    return term.build();
+  }
+}

@@ -1,0 +1,183 @@
+package org.deskfarm.peer.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.transfer.CopyCheck;
+import org.deskfarm.transfer.Fetched;
+import org.junit.jupiter.api.Test;
+
+class ReadingTest extends OfficeTest {
+  @Test
+  void aShuffleReadsOwnCopiesInPlaceAndAsksEachHolderOnce() throws Exception {
+    open("aaabbb");
+    var random = new Random(1);
+    List<Sample> outputs = new ArrayList<>();
+    for (int map = 0; map < 60; map++) {
+      outputs.add(Sample.of(100, random.nextInt(200_000), 0, random.nextInt(5_000)));
+      office.putOn(outputs.getLast(), map % 3, 3 + (map % 2), 5);
+    }
+    office.peers.forEach(peer -> peer.callers.clear());
+
+    Fetched<Extent> fetched =
+        office.fetch(
+            peer(0),
+            outputs.stream()
+                .flatMap(output -> Stream.of(output.piece(1), output.piece(2), output.piece(3)))
+                .toList());
+
+    for (Sample output : outputs) {
+      for (int section = 1; section <= 3; section++) {
+        output.assertInFiles(fetched, section);
+      }
+    }
+    Sample own = outputs.getFirst();
+    assertThat(fetched.found().get(own.piece(1)).getFile())
+        .isEqualTo(peer(0).fileOf(own.id()).toString());
+    assertThat(office.peers.stream().map(peer -> peer.callers.size()))
+        .as("requests served; none by the other floor")
+        .containsExactly(0, 1, 1, 0, 0, 0);
+  }
+
+  @Test
+  void locationsInHandSpareTheCoordinator() throws Exception {
+    open("aaa");
+    Sample sample = Sample.of(5, 700_000);
+    office.put(sample);
+    Locations known = office.client.locate(List.of(sample.id()));
+    office.requests.set(0);
+    var progress = new AtomicLong();
+
+    var fetched = office.client.fetchToMemory(List.of(sample.piece(1)), known, progress::addAndGet);
+
+    sample.assertInMemory(fetched, 1);
+    assertThat(office.requests).hasValue(0);
+    assertThat(progress).hasValue(fetched.found().get(sample.piece(1)).remaining());
+  }
+
+  @Test
+  void aReadFallsOverFromGoneAndSilentHolders() throws Exception {
+    open("aaba");
+    Sample sample = Sample.of(4_000_000);
+    office.put(sample);
+    peer(0).close();
+    office.silenceAfter(1, 1_000_000);
+
+    sample.assertInFiles(office.fetch(peer(3), List.of(sample.piece(0))), 0);
+  }
+
+  @Test
+  void damagedCopiesAreNeverDeliveredAndAreReported() throws Exception {
+    open("aaba");
+    Sample sample = Sample.of(900_000);
+    office.put(sample);
+    peer(0).rot(sample.id(), 500_000);
+    Files.write(peer(1).fileOf(sample.id()), Arrays.copyOf(sample.array(), 800_000));
+
+    sample.assertInFiles(office.fetch(peer(3), List.of(sample.piece(0))), 0);
+
+    for (TestPeer damaged : List.of(peer(0), peer(1))) {
+      assertThat(damaged.nextEvent().getDamaged()).isEqualTo(sample.id());
+      assertThat(damaged.inventory()).isEmpty();
+    }
+  }
+
+  @Test
+  void anOwnCopyThatIsGoneOrFoundDamagedIsFetchedInstead() throws Exception {
+    open("aaa");
+    Sample gone = Sample.of(1000);
+    Sample rotten = Sample.of(1000);
+    office.put(gone);
+    office.put(rotten);
+    Files.delete(peer(0).fileOf(gone.id()));
+    peer(0).rot(rotten.id(), 500);
+    peer(0).storage.check(rotten.id());
+
+    Fetched<Extent> fetched = office.fetch(peer(0), List.of(gone.piece(0), rotten.piece(0)));
+
+    gone.assertInFiles(fetched, 0);
+    rotten.assertInFiles(fetched, 0);
+    assertThat(peer(0).events.stream().map(StoreEvent::getDamaged))
+        .containsExactly(rotten.id(), gone.id());
+  }
+
+  @Test
+  void whatCannotBeReadIsNamedAndTheRestDelivered() throws Exception {
+    open("aaa");
+    Sample good = Sample.of(1000);
+    Sample rotten = Sample.of(1000);
+    Sample unknown = Sample.of(1000);
+    Sample shorter = Sample.of(1000);
+    for (Sample sample : List.of(good, rotten, shorter)) {
+      office.put(sample);
+    }
+    for (TestPeer peer : office.peers) {
+      peer.rot(rotten.id(), 100);
+    }
+
+    var fetched = office.get(rotten.piece(0), good.piece(0), unknown.piece(0), shorter.piece(1));
+
+    good.assertInMemory(fetched, 0);
+    assertThat(fetched.missing()).containsExactly(rotten.id(), unknown.id(), shorter.id());
+  }
+
+  @Test
+  void swappedAddressesAreRefusedAndThenLookedUpAgain() throws Exception {
+    open("aaa");
+    Sample sample = Sample.of(1000);
+    office.put(sample);
+    Locations.Builder stale = office.client.locate(List.of(sample.id())).toBuilder();
+    for (int number = 0; number < 3; number++) {
+      stale.getPeersBuilder(number).setPort(peer((number + 1) % 3).contact.getPort());
+      peer(number).callers.clear();
+    }
+
+    var fetched = office.client.fetchToMemory(List.of(sample.piece(0)), stale.build(), _ -> {});
+
+    sample.assertInMemory(fetched, 0);
+    assertThat(office.peers.stream().flatMap(peer -> peer.callers.stream())).hasSize(1);
+  }
+
+  @Test
+  void aFetchCanBeInterrupted() throws Exception {
+    open("aaa");
+    Sample sample = Sample.of(4_000_000);
+    office.put(sample);
+    Thread caller = Thread.currentThread();
+    Locations none = Locations.getDefaultInstance();
+
+    assertThatThrownBy(
+            () ->
+                office.client.fetchToMemory(
+                    List.of(sample.piece(0)), none, _ -> caller.interrupt()))
+        .isInstanceOf(InterruptedException.class);
+    sample.assertInMemory(office.get(sample.piece(0)), 0);
+  }
+
+  @Test
+  void aCheckOnDemandFindsRot() throws Exception {
+    open("aaa");
+    Sample sample = Sample.of(1000);
+    office.put(sample);
+    peer(0).close();
+    peer(1).rot(sample.id(), -1);
+
+    CopyCheck check = office.client.checkCopies(List.of(sample.id()));
+
+    assertThat(check.damaged()).containsExactly(new CopyCheck.DamagedCopy(sample.id(), "1"));
+    assertThat(check.unreached()).containsExactly("0");
+    peer(2).rot(sample.id(), 0);
+    assertThat(office.client.checkPeers(List.of(peer(1).contact, peer(2).contact)).damaged())
+        .containsExactly(new CopyCheck.DamagedCopy(sample.id(), "2"));
+  }
+}

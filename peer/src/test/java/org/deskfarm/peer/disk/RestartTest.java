@@ -1,0 +1,43 @@
+package org.deskfarm.peer.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.DiskState;
+import org.junit.jupiter.api.Test;
+
+class RestartTest extends OfficeTest {
+  @Test
+  void aRestartFindsTheSameDiskAndObjectsAndClearsUnfinishedOnes() throws Exception {
+    open("aaa");
+    Sample first = Sample.of(10);
+    Sample second = Sample.of(2000);
+    office.put(first);
+    office.put(second);
+    DiskState before = peer(0).storage.state();
+    peer(0).close();
+    Files.write(peer(0).root.resolve("incoming/1"), new byte[9]);
+    Files.write(peer(0).root.resolve("objects/desktop.ini"), new byte[9]);
+
+    TestPeer again = office.start(0, "a", Long.MAX_VALUE);
+
+    assertThat(again.storage.diskId()).isEqualTo(peer(0).storage.diskId());
+    assertThat(again.storage.state()).isEqualTo(before);
+    assertThat(before.getInventoryDigest())
+        .isEqualTo(ObjectIds.hash(first.id()) + ObjectIds.hash(second.id()));
+    assertThat(again.inventory()).containsExactlyInAnyOrder(first.id(), second.id());
+    assertThat(again.root.resolve("incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void aFolderInUseOrOfAnotherVersionIsRefused() throws Exception {
+    open("a");
+    assertThatThrownBy(() -> office.start(0, "a", 0)).hasMessageContaining("already open");
+
+    peer(0).close();
+    Files.writeString(peer(0).root.resolve("disk"), "deskfarm objects 2\n");
+    assertThatThrownBy(() -> office.start(0, "a", 0)).hasMessageContaining("newer version");
+  }
+}
