@@ -81,10 +81,10 @@ copy_jars() {
 train() {
   if ! "$JAVA_HOME/bin/java" "${jvm_options[@]}" "-XX:AOTCacheOutput=$1/cache.aot" \
     "-Ddeskfarm.examples=$1/examples.jar" -cp "$(<"$1/classpath")" \
-    org.deskfarm.cli.Rehearsal >"$apps/train.log" 2>&1; then
-    rm -f "$1/cache.aot"
-    echo "No start-up cache could be made; see $apps/train.log"
+    org.deskfarm.cli.Rehearsal "$1/scratch" >"$apps/train.log" 2>&1; then
+    echo "The start-up cache is incomplete or missing; see $apps/train.log"
   fi
+  rm -rf "$1/scratch"
 }
 
 # A process names its app in its command line. New apps stay, for commands just starting.

@@ -62,6 +62,12 @@ final class Connector implements AutoCloseable {
   private static final int CONNECT_MILLIS = 5_000;
   private static final int HANDSHAKE_MILLIS = 15_000;
 
+  static {
+    // Netty's leak sampling and flight-recorder events cost time at start and on every buffer.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+  }
+
   private final Credentials credentials;
   private final Map<Protocol, SslContext> clients = new EnumMap<>(Protocol.class);
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);

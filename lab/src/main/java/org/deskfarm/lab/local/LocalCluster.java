@@ -75,7 +75,7 @@ public final class LocalCluster {
         });
     List<Integer> stopped = stopped(everyone());
     report("Starting " + stopped.size() + " of " + shape.peers() + " peers in " + layout.root());
-    launchAndWait(stopped, () -> new Readiness(this, provisioner).awaitEveryone());
+    launchAndWait(stopped, () -> readiness().awaitEveryone());
   }
 
   /** Starts a stopped peer. If the cluster has a leader, returns when the peer is present. */
@@ -87,7 +87,13 @@ public final class LocalCluster {
     if (!peer(number).awaitExit(LEAVING_TIME)) {
       throw new IOException("peer " + number + " is already running");
     }
-    launchAndWait(List.of(number), () -> new Readiness(this, provisioner).await(number));
+    launchAndWait(
+        List.of(number),
+        () -> {
+          if (!readiness().await(number)) {
+            report("Peer " + number + " runs, but has not reached a leader yet");
+          }
+        });
   }
 
   /** Ends every process at once, as a power cut would. The data stays. */
@@ -112,6 +118,10 @@ public final class LocalCluster {
 
   void report(String message) {
     progress.accept(message);
+  }
+
+  private Readiness readiness() throws IOException {
+    return new Readiness(layout, number -> peer(number).verifyRunning());
   }
 
   private interface Wait {

@@ -81,13 +81,16 @@ public final class LocalPeer {
     processes.start(command);
   }
 
-  /** Says why it isn't running, as far as its log tells. */
-  IOException whyStopped() throws IOException {
+  /** Throws the end of its log if it has stopped. */
+  void verifyRunning() throws IOException {
+    if (isRunning()) {
+      return;
+    }
     try (var log = new RandomAccessFile(layout.log(number).toFile(), "r")) {
       byte[] tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
       log.seek(log.length() - tail.length);
       log.readFully(tail);
-      return new IOException(
+      throw new IOException(
           "peer %d has stopped. The end of %s:%n%s"
               .formatted(number, layout.log(number), new String(tail, UTF_8).strip()));
     }

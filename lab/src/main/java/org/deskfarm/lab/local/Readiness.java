@@ -10,19 +10,26 @@ import org.deskfarm.net.Profile;
 
 /** Waits for a local cluster's peers, and says what is missing if they never come. */
 final class Readiness {
+  /** Throws if there is no point in waiting for a peer. */
+  interface Check {
+    void verify(int peer) throws IOException;
+  }
+
   private static final Duration ROUND = Duration.ofMillis(50);
 
   /** A peer that runs but finds no leader in this time is waiting for a quorum. */
   private static final Duration LEADER_TIME = Duration.ofSeconds(5);
 
-  private final LocalCluster cluster;
+  private final Layout layout;
+  private final Check check;
   private final Provisioner provisioner;
   private final Plan plan;
   private final long start = System.nanoTime();
 
-  Readiness(LocalCluster cluster, Provisioner provisioner) throws IOException {
-    this.cluster = cluster;
-    this.provisioner = provisioner;
+  Readiness(Layout layout, Check check) throws IOException {
+    this.layout = layout;
+    this.check = check;
+    this.provisioner = new Provisioner(layout);
     this.plan = provisioner.plan();
   }
 
@@ -44,7 +51,8 @@ final class Readiness {
     }
   }
 
-  void await(int number) throws IOException, InterruptedException {
+  /** Waits for one peer to answer, and returns whether it also became present. */
+  boolean await(int number) throws IOException, InterruptedException {
     Contact peer = plan.addresses().get(number);
     try (Probe probe = newProbe()) {
       while (!probe.hasAnswered(peer)) {
@@ -57,22 +65,18 @@ final class Readiness {
       while (!probe.isPresent(peer) && elapsed().compareTo(limit) < 0) {
         nextRound(probe, List.of(number));
       }
-      if (!probe.isPresent(peer)) {
-        cluster.report("Peer " + number + " runs, but has not reached a leader yet");
-      }
+      return probe.isPresent(peer);
     }
   }
 
   private Probe newProbe() throws IOException {
-    return new Probe(Profile.read(cluster.profile()).credentials());
+    return new Probe(Profile.read(layout.profile()).credentials());
   }
 
   private void nextRound(Probe probe, List<Integer> awaited)
       throws IOException, InterruptedException {
     for (int number : awaited) {
-      if (!cluster.peer(number).isRunning()) {
-        throw cluster.peer(number).whyStopped();
-      }
+      check.verify(number);
     }
     probe.ask(awaited.stream().map(plan::contact).toList());
     Thread.sleep(ROUND);
