@@ -245,7 +245,7 @@ public final class Directory implements Network.Receiver {
     }
   }
 
-  private boolean leads(String name) {
+  boolean leads(String name) {
     return trusted && seating.getLeader().getName().equals(name);
   }
 
@@ -288,7 +288,7 @@ public final class Directory implements Network.Receiver {
     asked.forEach(this::ask);
   }
 
-  private void ask(Contact peer) {
+  void ask(Contact peer) {
     network.to(peer).send(Message.newBuilder().setWhoLeads(question).build());
   }
 

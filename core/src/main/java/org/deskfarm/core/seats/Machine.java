@@ -44,6 +44,10 @@ final class Machine implements StateMachine {
     return Stream.concat(Stream.of(head), state.stream()).toList();
   }
 
+  static List<ByteString> stateIn(List<ByteString> snapshot) {
+    return snapshot.subList(1, snapshot.size());
+  }
+
   Replica replica() {
     return replica;
   }
@@ -146,7 +150,7 @@ final class Machine implements StateMachine {
         reigns.isEmpty()
             ? Positions.of(epoch, 0, 0)
             : reigns.getLast().toBuilder().setIndex(index).build();
-    replica.restore(parts.subList(1, parts.size()));
+    replica.restore(stateIn(parts));
   }
 
   @Override

@@ -27,7 +27,7 @@ final class Seat {
   private static final long STUCK_DISK_MILLIS = 10_000;
 
   /** What a leader offers the rest of its peer. */
-  record Lead(Replica.Leadership leadership, Reign log) {}
+  record Lead(Replica.Leadership leadership, Reign log, Replica replica) {}
 
   private final Loop loop;
   private final Courier courier;
@@ -213,7 +213,7 @@ final class Seat {
       if (lead == null && machine.reigning()) {
         LOG.info("Leading in term {}", consensus.term());
         var log = new Reign(loop, consensus, machine, chair);
-        lead = new Lead(machine.replica().lead(log), log);
+        lead = new Lead(machine.replica().lead(log), log, machine.replica());
         chair.open(lead.leadership());
       }
       chair.observe();

@@ -37,6 +37,8 @@ public final class Seats implements Network.Receiver {
   private final Directory directory;
   private final Courier courier;
   private final Tenure tenure;
+  private final Archivist archivist;
+  private final Keeper keeper;
 
   /** Those who asked for the leader, and are told as soon as another is known. */
   private final Set<Link> askers = new LinkedHashSet<>();
@@ -46,6 +48,7 @@ public final class Seats implements Network.Receiver {
       Network network,
       PeerInfo self,
       SeatDisk disk,
+      CopyShelf shelf,
       Supplier<Replica> replicas,
       Directory directory) {
     this.loop = loop;
@@ -54,6 +57,8 @@ public final class Seats implements Network.Receiver {
     directory.speakFor(self.getContact());
     courier = new Courier(loop, network, directory.addresses(), self.getContact());
     tenure = new Tenure(loop, courier, directory, disk, replicas, self.getMayHoldSeat());
+    archivist = new Archivist(loop, network, shelf, this::lead);
+    keeper = new Keeper(loop, directory, shelf, tenure, replicas);
     directory.onLeader(_ -> announce());
   }
 
@@ -89,6 +94,15 @@ public final class Seats implements Network.Receiver {
       case SEAT -> {
         if (fromPeer) {
           tenure.receive(from, message.getSeat());
+        }
+      }
+      case RECOVERY -> {
+        if (from.remote().role() == Identity.Role.ADMIN) {
+          keeper.fromAdministrator(from, message.getRecovery());
+        } else if (fromPeer && message.getRecovery().hasPull()) {
+          archivist.serve(from, message.getRecovery().getPull());
+        } else if (fromPeer) {
+          keeper.fromPeer(from, message.getRecovery());
         }
       }
       default -> {}
@@ -166,6 +180,7 @@ public final class Seats implements Network.Receiver {
     Set<Link> audience = new LinkedHashSet<>(askers);
     askers.clear();
     if (lead() != null) {
+      archivist.start();
       directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
     }
     Message news = Message.newBuilder().setSeating(seating()).build();

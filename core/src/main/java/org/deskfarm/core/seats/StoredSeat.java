@@ -1,10 +1,14 @@
 package org.deskfarm.core.seats;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.RaftSnapshotHead;
 import org.deskfarm.format.wire.SeatCharter;
@@ -88,6 +92,28 @@ record StoredSeat(
     parts.forEach(part -> records.add(SeatRecord.newBuilder().setPart(part).build()));
     entries.forEach(entry -> records.add(SeatRecord.newBuilder().setEntry(entry).build()));
     return records;
+  }
+
+  Position end() {
+    return entries.isEmpty()
+        ? Positions.of(charter.getEpoch(), snapshot.getTerm(), snapshot.getIndex())
+        : Positions.of(
+            charter.getEpoch(), entries.getLast().getTerm(), entries.getLast().getIndex());
+  }
+
+  /** The coordinator's records since the snapshot, committed or not. */
+  List<LogRecord> changes() {
+    List<LogRecord> changes = new ArrayList<>();
+    try {
+      for (RaftEntry entry : entries) {
+        for (ByteString record : entry.getOperation().getBatch().getRecordsList()) {
+          changes.add(LogRecord.parseFrom(record));
+        }
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+    return changes;
   }
 
   /** The newest membership in the log, committed or not. */

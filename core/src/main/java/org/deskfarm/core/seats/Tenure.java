@@ -94,6 +94,16 @@ final class Tenure {
     return charter != null && !untrustworthy;
   }
 
+  long epoch() {
+    return charter == null ? 0 : charter.getEpoch();
+  }
+
+  /** The log, whether it votes or not, unless it holds no state yet. */
+  @Nullable StoredSeat stored() {
+    StoredSeat stored = seat != null ? seat.stored() : dormant;
+    return stored == null || stored.parts().isEmpty() ? null : stored;
+  }
+
   /** Begins a new history from this state, as its only member. */
   void found(long epoch, List<ByteString> state) {
     begin(StoredSeat.founding(epoch, nextMember, state));

@@ -1,0 +1,179 @@
+package org.deskfarm.core.seats;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyHead;
+import org.deskfarm.format.wire.Holdings;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.RecoveryMessage;
+import org.deskfarm.format.wire.Refound;
+import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The administrator's side of starting a new epoch when a majority of the seats is destroyed. It
+ * must be handed every message, after the {@link Directory}. Everything runs on the loop.
+ */
+public final class Recovery implements Network.Receiver {
+  /**
+   * The newest state of the catalogue that a peer holds.
+   *
+   * @param sealed it is a sealed copy, not a seat's or standby's log
+   */
+  public record Source(Contact peer, CopyHead head, boolean sealed) {}
+
+  /**
+   * What the peers have.
+   *
+   * @param leader set if the coordinator works, so that there is nothing to recover
+   * @param seen the newest commit that any peer has seen
+   * @param silentMembers seats and standbys that did not answer, whose logs may be newer
+   */
+  public record Survey(
+      @Nullable String leader,
+      @Nullable Source best,
+      Position seen,
+      int answers,
+      List<String> silentMembers) {
+    /** Whether some peer saw a commit that the best source lacks. */
+    public boolean certainLoss() {
+      return best == null || Positions.before(best.head().getPosition(), seen);
+    }
+  }
+
+  /** Together, longer than a leader takes to notice that it has no quorum. */
+  private static final int SURVEY_ROUNDS = 8;
+
+  private static final long ROUND_MILLIS = 500;
+  private static final int REFOUND_ROUNDS = 120;
+
+  private final Loop loop;
+  private final Network network;
+  private final Directory directory;
+  private final Map<String, Holdings> holdings = new TreeMap<>();
+  private final Map<String, Contact> asked = new TreeMap<>();
+  private @Nullable Download download;
+  private CatalogueCopy opened = CatalogueCopy.getDefaultInstance();
+
+  public Recovery(Loop loop, Network network, Directory directory) {
+    this.loop = loop;
+    this.network = network;
+    this.directory = directory;
+  }
+
+  /** Asks every peer that is known, or becomes known. It changes nothing. */
+  public void survey(Consumer<Survey> done) {
+    holdings.clear();
+    surveyRound(SURVEY_ROUNDS, done);
+  }
+
+  /** Fetches a sealed source. {@code done} gets nothing if its peer stops answering. */
+  public void fetch(Source source, Consumer<Optional<CatalogueCopy>> done) {
+    download = new Download(loop, network.to(source.peer()), source.head(), done);
+  }
+
+  /**
+   * Has the source's peer begin a new epoch, and tells whether that was seen to happen.
+   *
+   * @param state for a sealed source, its opened parts; for a log, none
+   */
+  public void refound(Source source, List<ByteString> state, Consumer<Boolean> done) {
+    // From the clock, so that a second attempt outranks a first that nobody here has heard of.
+    long epoch =
+        Math.max(
+            Math.max(directory.epoch(), source.head().getPosition().getEpoch()) + 1,
+            loop.wallClock() / 1_000);
+    var order = Refound.newBuilder().setEpoch(epoch);
+    if (source.sealed()) {
+      order.setCopy(source.head().toBuilder().setParts(state.size()));
+      opened = CatalogueCopy.newBuilder().setHead(order.getCopy()).addAllParts(state).build();
+    }
+    refoundRound(source.peer(), order.build(), REFOUND_ROUNDS, done);
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    RecoveryMessage recovery = message.getRecovery();
+    if (recovery.hasHoldings()) {
+      holdings.put(from.remote().name(), recovery.getHoldings());
+    } else if (recovery.hasPull()) {
+      Download.serve(from, recovery.getPull(), opened);
+    } else if (recovery.hasPart() && download != null) {
+      download.receive(from, recovery.getPart());
+    }
+  }
+
+  @Override
+  public void broken(Link link) {
+    holdings.remove(link.remote().name());
+  }
+
+  private void surveyRound(int left, Consumer<Survey> done) {
+    if (left == 0) {
+      done.accept(conclude());
+      return;
+    }
+    directory.addresses().all().forEach(peer -> asked.put(peer.getName(), peer));
+    for (Contact peer : asked.values()) {
+      directory.ask(peer);
+      Download.send(network.to(peer), RecoveryMessage.newBuilder().setSurvey(directory.seen()));
+    }
+    loop.after(ROUND_MILLIS, () -> surveyRound(left - 1, done));
+  }
+
+  private Survey conclude() {
+    String leader = null;
+    List<Source> sources = new ArrayList<>();
+    for (var answer : holdings.entrySet()) {
+      Contact peer = requireNonNull(asked.get(answer.getKey()));
+      Holdings held = answer.getValue();
+      leader = held.getLeading() ? peer.getName() : leader;
+      if (held.hasLog()) {
+        sources.add(new Source(peer, held.getLog(), false));
+      }
+      if (held.hasCopy()) {
+        sources.add(new Source(peer, held.getCopy(), true));
+      }
+    }
+    Comparator<Source> worth =
+        Comparator.comparing((Source source) -> source.head().getPosition(), Positions.ORDER)
+            .thenComparing(source -> !source.sealed());
+    Seating seating = directory.seating();
+    List<String> silent =
+        Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
+            .map(Contact::getName)
+            .filter(name -> !holdings.containsKey(name))
+            .toList();
+    return new Survey(
+        leader,
+        sources.stream().max(worth).orElse(null),
+        directory.seen(),
+        holdings.size(),
+        silent);
+  }
+
+  private void refoundRound(Contact founder, Refound order, int left, Consumer<Boolean> done) {
+    if (directory.epoch() >= order.getEpoch() || left == 0) {
+      done.accept(directory.epoch() == order.getEpoch());
+      return;
+    }
+    Download.send(network.to(founder), RecoveryMessage.newBuilder().setRefound(order));
+    directory.ask(founder);
+    loop.after(ROUND_MILLIS, () -> refoundRound(founder, order, left - 1, done));
+  }
+}

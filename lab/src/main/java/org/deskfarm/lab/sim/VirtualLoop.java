@@ -1,0 +1,110 @@
+package org.deskfarm.lab.sim;
+
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Loop;
+
+/** The loop of one simulated process, which can be frozen, thawed and killed. */
+public final class VirtualLoop implements Loop {
+  private static final long WALL_CLOCK_ORIGIN =
+      Instant.parse("2027-01-04T00:00:00Z").toEpochMilli();
+
+  private final Timeline timeline;
+  private final RandomGenerator random;
+  private final Deque<Runnable> ready = new ArrayDeque<>();
+  private long originMillis;
+  private long wallClockShift;
+  private long frozenAt;
+  private int freezes;
+  private boolean clockStopped;
+  private boolean dead;
+
+  public VirtualLoop(Timeline timeline) {
+    this.timeline = timeline;
+    random = timeline.random().split();
+    originMillis = timeline.millis();
+  }
+
+  /**
+   * Runs nothing until a matching {@link #thaw}.
+   *
+   * @param stopClock whether {@link #now} stands still meanwhile, as it may while a PC sleeps
+   */
+  public void freeze(boolean stopClock) {
+    if (freezes++ == 0) {
+      frozenAt = timeline.millis();
+      clockStopped = stopClock;
+    }
+  }
+
+  public void thaw() {
+    if (--freezes == 0) {
+      originMillis += clockStopped ? timeline.millis() - frozenAt : 0;
+      timeline.after(0, this::drain);
+    }
+  }
+
+  public void kill() {
+    dead = true;
+    ready.clear();
+  }
+
+  public boolean dead() {
+    return dead;
+  }
+
+  public boolean running() {
+    return !dead && freezes == 0;
+  }
+
+  public void shiftWallClock(long millis) {
+    wallClockShift += millis;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    if (!dead) {
+      ready.add(action);
+      if (ready.size() == 1) {
+        timeline.after(0, this::drain);
+      }
+    }
+  }
+
+  @Override
+  public void after(long millis, Runnable action) {
+    long due = now() + millis;
+    timeline.after(millis, () -> execute(() -> runWhenDue(due, action)));
+  }
+
+  @Override
+  public long now() {
+    return timeline.millis() - originMillis;
+  }
+
+  @Override
+  public long wallClock() {
+    return WALL_CLOCK_ORIGIN + timeline.millis() + wallClockShift;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  private void runWhenDue(long due, Runnable action) {
+    if (now() >= due) {
+      action.run();
+    } else {
+      after(due - now(), action);
+    }
+  }
+
+  private void drain() {
+    while (running() && !ready.isEmpty()) {
+      ready.remove().run();
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package org.deskfarm.lab.sim;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/** Connections between simulated processes, which may delay, lose, repeat and reorder messages. */
+public final class VirtualNetwork {
+  /**
+   * How badly the network behaves.
+   *
+   * @param disorder the share of messages that are held back, by up to {@code holdMicros}
+   */
+  public record Weather(
+      long latencyMicros, double loss, double duplication, double disorder, long holdMicros) {
+    public static final Weather FAIR = new Weather(250, 0, 0, 0, 0);
+  }
+
+  private final Timeline timeline;
+  private final RandomGenerator random;
+  private final Map<String, Port> listening = new HashMap<>();
+  private Weather weather = Weather.FAIR;
+  private BiPredicate<Port, Port> reaches = (_, _) -> true;
+
+  public VirtualNetwork(Timeline timeline) {
+    this.timeline = timeline;
+    random = timeline.random().split();
+  }
+
+  public void weather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Messages from the first port to the second vanish unless this holds. */
+  public void reachability(BiPredicate<Port, Port> reaches) {
+    this.reaches = reaches;
+  }
+
+  public Port attach(VirtualLoop loop, Identity identity) {
+    return new Port(loop, identity);
+  }
+
+  private static String address(Contact contact) {
+    return contact.getHost() + ":" + contact.getPort();
+  }
+
+  /** One process's connections. */
+  public final class Port implements Network {
+    private final VirtualLoop loop;
+    private final Identity identity;
+    private final Map<Contact, End> outgoing = new HashMap<>();
+    private final Set<End> ends = new LinkedHashSet<>();
+    private List<Receiver> receivers = List.of();
+    private boolean closed;
+
+    private Port(VirtualLoop loop, Identity identity) {
+      this.loop = loop;
+      this.identity = identity;
+    }
+
+    public Identity identity() {
+      return identity;
+    }
+
+    /** Each receiver gets every event, in this order. */
+    public void receiveWith(Receiver... receivers) {
+      this.receivers = List.of(receivers);
+    }
+
+    public void listen(Contact contact) {
+      listening.put(address(contact), this);
+    }
+
+    /** {@code noticed}: the others' links break, as when a process dies but its PC stays on. */
+    public void close(boolean noticed) {
+      closed = true;
+      listening.values().remove(this);
+      for (End end : List.copyOf(ends)) {
+        if (noticed && end.far != null) {
+          end.far.breakSoon();
+        }
+      }
+    }
+
+    @Override
+    public Link to(Contact peer) {
+      Contact key = peer.toBuilder().clearFloor().build();
+      End end = outgoing.get(key);
+      if (end == null || end.broken) {
+        end = new End(this, new Identity(Identity.Role.PEER, peer.getName()));
+        outgoing.put(key, end);
+        Port listener = listening.get(address(peer));
+        if (listener != null && listener.identity.equals(end.remote)) {
+          end.far = new End(listener, identity);
+          end.far.far = end;
+        } else {
+          end.breakSoon();
+        }
+      }
+      return end;
+    }
+  }
+
+  private final class End implements Link {
+    private final Port owner;
+    private final Identity remote;
+    private @Nullable End far;
+    private long lastArrival;
+    private boolean broken;
+
+    End(Port owner, Identity remote) {
+      this.owner = owner;
+      this.remote = remote;
+      owner.ends.add(this);
+    }
+
+    @Override
+    public Identity remote() {
+      return remote;
+    }
+
+    @Override
+    public void send(Message message) {
+      End target = far;
+      if (broken || owner.closed || target == null || !reaches.test(owner, target.owner)) {
+        return;
+      }
+      if (target.owner.closed) {
+        // A PC that has started again resets the connections of its former life.
+        if (listening.values().stream().anyMatch(port -> port.identity.equals(remote))) {
+          breakSoon();
+        }
+      } else if (random.nextDouble() >= weather.loss()) {
+        target.arrive(message);
+        if (random.nextDouble() < weather.duplication()) {
+          target.arrive(message);
+        }
+      }
+    }
+
+    private void arrive(Message message) {
+      long moment = nextArrival();
+      if (random.nextDouble() < weather.disorder()) {
+        moment += random.nextLong(weather.holdMicros());
+      }
+      timeline.atMicros(
+          moment,
+          () ->
+              owner.loop.execute(
+                  () -> {
+                    if (!broken) {
+                      owner.receivers.forEach(receiver -> receiver.receive(this, message));
+                    }
+                  }));
+    }
+
+    private void breakSoon() {
+      timeline.atMicros(
+          nextArrival(),
+          () ->
+              owner.loop.execute(
+                  () -> {
+                    if (!broken) {
+                      broken = true;
+                      owner.ends.remove(this);
+                      owner.receivers.forEach(receiver -> receiver.broken(this));
+                    }
+                  }));
+    }
+
+    private long nextArrival() {
+      long latency = weather.latencyMicros() / 2 + random.nextLong(weather.latencyMicros());
+      lastArrival = Math.max(lastArrival, timeline.micros() + latency);
+      return lastArrival;
+    }
+  }
+}

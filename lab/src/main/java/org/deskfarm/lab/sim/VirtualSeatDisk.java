@@ -1,0 +1,179 @@
+package org.deskfarm.lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.deskfarm.core.seats.CopyShelf;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.SeatDisk;
+import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a simulated PC keeps of the coordinator: its seat's log, its copy of the catalogue and its
+ * directory. It outlives processes, and a power cut takes what was not synced.
+ */
+public final class VirtualSeatDisk {
+  private static final long DIRECTORY_SAVE_MILLIS = 1_000;
+
+  private final Timeline timeline;
+  private final Deque<Runnable> unsynced = new ArrayDeque<>();
+  private List<SeatRecord> log = new ArrayList<>();
+  private SeatDisk.Condition condition;
+  private CatalogueCopy copy = CatalogueCopy.getDefaultInstance();
+  private Seating remembered = Seating.getDefaultInstance();
+  private LongSupplier syncMicros = () -> 1_000;
+
+  public VirtualSeatDisk(Timeline timeline, boolean founding) {
+    this.timeline = timeline;
+    condition = founding ? SeatDisk.Condition.FOUNDING : SeatDisk.Condition.INTACT;
+  }
+
+  public void syncsTake(LongSupplier micros) {
+    syncMicros = micros;
+  }
+
+  /** An image of what is synced, as a backup or a cloning tool would take. */
+  public VirtualSeatDisk image() {
+    var image = new VirtualSeatDisk(timeline, false);
+    image.log = new ArrayList<>(log);
+    image.condition = condition;
+    image.copy = copy;
+    image.remembered = remembered;
+    image.syncMicros = syncMicros;
+    return image;
+  }
+
+  /** Makes the log unreadable from a random record on. */
+  public void damage() {
+    if (!log.isEmpty()) {
+      log.subList(timeline.random().nextInt(log.size()), log.size()).clear();
+      condition = SeatDisk.Condition.DAMAGED;
+    }
+  }
+
+  public boolean holdsLog() {
+    return !log.isEmpty();
+  }
+
+  /** The disk as a new process sees it. Of the last one's unsynced writes, only some are there. */
+  public Mount mount(VirtualLoop loop) {
+    settle(timeline.random().nextInt(unsynced.size() + 1));
+    unsynced.clear();
+    return new Mount(loop);
+  }
+
+  private void settle(int writes) {
+    for (int write = 0; write < writes; write++) {
+      unsynced.remove().run();
+    }
+  }
+
+  /** One process's use of the disk. Sealing is left out: a simulated copy is plain. */
+  public final class Mount implements SeatDisk, CopyShelf {
+    private final VirtualLoop loop;
+    private List<Runnable> waiting = new ArrayList<>();
+    private boolean syncing;
+    private @Nullable Seating unsaved;
+
+    private Mount(VirtualLoop loop) {
+      this.loop = loop;
+    }
+
+    public Directory.Memory memory() {
+      return new Directory.Memory() {
+        @Override
+        public Seating load() {
+          return remembered;
+        }
+
+        @Override
+        public void save(Seating seating) {
+          if (unsaved == null) {
+            loop.after(
+                DIRECTORY_SAVE_MILLIS,
+                () -> {
+                  remembered = requireNonNull(unsaved);
+                  unsaved = null;
+                });
+          }
+          unsaved = seating;
+        }
+      };
+    }
+
+    @Override
+    public Contents load() {
+      return new Contents(condition, List.copyOf(log));
+    }
+
+    @Override
+    public void append(SeatRecord record) {
+      unsynced.add(() -> log.add(record));
+    }
+
+    @Override
+    public void replace(List<SeatRecord> records) {
+      unsynced.add(
+          () -> {
+            log = new ArrayList<>(records);
+            condition = Condition.INTACT;
+          });
+      sync(() -> {});
+    }
+
+    @Override
+    public void compact(List<SeatRecord> records) {
+      replace(records);
+    }
+
+    @Override
+    public void sync(Runnable done) {
+      waiting.add(done);
+      startSync();
+    }
+
+    private void startSync() {
+      if (syncing || waiting.isEmpty()) {
+        return;
+      }
+      syncing = true;
+      List<Runnable> covered = waiting;
+      waiting = new ArrayList<>();
+      int writes = unsynced.size();
+      timeline.atMicros(
+          timeline.micros() + syncMicros.getAsLong(),
+          () -> {
+            if (!loop.dead()) {
+              settle(writes);
+              covered.forEach(loop::execute);
+              syncing = false;
+              startSync();
+            }
+          });
+    }
+
+    @Override
+    public void seal(List<ByteString> snapshot, Consumer<List<ByteString>> sealed) {
+      loop.execute(() -> sealed.accept(snapshot));
+    }
+
+    @Override
+    public void keep(CatalogueCopy kept) {
+      copy = kept;
+    }
+
+    @Override
+    public void fetch(Consumer<CatalogueCopy> fetched) {
+      loop.execute(() -> fetched.accept(copy));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.Recovery;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StatusRequest;
+import org.deskfarm.lab.sim.VirtualLoop;
+import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+
+/** A simulated client. It checks that no answer is older than one given before it asked. */
+final class Client {
+  private final Office office;
+  final VirtualLoop loop;
+  final VirtualNetwork.Port port;
+  final Directory directory;
+  final Recovery recovery;
+  private final Caller caller;
+
+  /** When each change was acknowledged, in milliseconds. */
+  final List<Long> commits = new ArrayList<>();
+
+  Client(Office office, Identity.Role role, VirtualSeatDisk disk) {
+    this.office = office;
+    loop = new VirtualLoop(office.timeline);
+    port = office.network.attach(loop, new Identity(role, "someone"));
+    directory = new Directory(loop, port, disk.mount(loop).memory(), office.seeds);
+    caller = new Caller(loop, port, directory);
+    recovery = new Recovery(loop, port, directory);
+    port.receiveWith(directory, caller, recovery);
+  }
+
+  /** Makes changes and reads, one after another, for as long as the client lives. */
+  Client keepBusy(long pauseMillis) {
+    boolean change = loop.random().nextInt(4) > 0;
+    ask(
+        change,
+        Long.MAX_VALUE,
+        reply -> {
+          assertThat(reply.orElseThrow().hasRefusal()).isFalse();
+          loop.after(pauseMillis, () -> keepBusy(pauseMillis));
+        });
+    return this;
+  }
+
+  /** Runs the world until the answer comes, or this client gives up. */
+  Optional<Reply> await(boolean change, long patienceMillis) {
+    return await(done -> ask(change, patienceMillis, done));
+  }
+
+  <T> T await(Consumer<Consumer<T>> operation) {
+    List<T> result = new ArrayList<>();
+    loop.execute(() -> operation.accept(result::add));
+    office.timeline.runUntil(() -> !result.isEmpty(), 600_000);
+    return result.getFirst();
+  }
+
+  /** The count after a change that must succeed. */
+  long change() {
+    Reply reply = await(true, 15_000).orElseThrow();
+    assertThat(reply.getRefusal().getMessage()).isEmpty();
+    return reply.getStatus().getObjects();
+  }
+
+  private void ask(boolean change, long patienceMillis, Consumer<Optional<Reply>> done) {
+    long floor = office.acknowledged + (change ? 1 : 0);
+    var request = Request.newBuilder();
+    if (!change) {
+      request.setStatus(StatusRequest.getDefaultInstance());
+    }
+    caller.ask(
+        request,
+        patienceMillis,
+        reply -> {
+          if (reply.hasStatus()) {
+            long count = reply.getStatus().getObjects();
+            assertThat(count)
+                .as("an answer that lacks an acknowledged change")
+                .isGreaterThanOrEqualTo(floor);
+            office.acknowledged = Math.max(office.acknowledged, count);
+            if (change) {
+              commits.add(office.timeline.millis());
+            }
+          }
+          done.accept(Optional.of(reply));
+        },
+        () -> done.accept(Optional.empty()));
+  }
+}

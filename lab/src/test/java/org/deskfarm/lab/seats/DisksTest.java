@@ -1,0 +1,150 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts, and disks that are empty, old, damaged or cloned. */
+class DisksTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5, 12})
+  void theOfficeGoesDarkAndReturnsInAnyOrder(int peers) {
+    for (int seed = 0; seed < 5; seed++) {
+      var office = new Office(seed, peers);
+      office.client().keepBusy(1);
+      office.timeline.runFor(500);
+      office.pcs.forEach(Pc::cutPower);
+      office.pcs.forEach(
+          pc -> office.timeline.after(office.timeline.random().nextLong(20_000), pc::start));
+      office.timeline.runFor(20_000);
+      office.client().change();
+      office.awaitFullSeats();
+      office.assertOneHistory();
+    }
+  }
+
+  @Test
+  void seatsFindEachOtherWhenAllButOnePeerChangedAddressOvernight() {
+    var office = new Office(1, 12);
+    office.client().change();
+    office.timeline.runFor(35_000);
+    office.pcs.forEach(Pc::cutPower);
+    // Each takes the address that another had, except the last.
+    for (int number = 0; number < 11; number++) {
+      office.pcs.get(number).moveTo("pc" + (number + 1) % 11);
+    }
+    office.seeds.add(office.pcs.get(11).info.getContact());
+    office.pcs.forEach(Pc::start);
+    assertThat(office.client().change()).isEqualTo(2);
+  }
+
+  @Test
+  void theFoundersEmptyDiskFoundsNothing() {
+    var office = new Office(1, 3);
+    office.client().change();
+    office.pcs.forEach(Pc::crash);
+    office.pcs.getFirst().wipe();
+    office.pcs.getFirst().start();
+    office.pcs.get(1).start();
+    assertThat(office.client().await(true, 20_000)).isEmpty();
+    office.pcs.get(2).start();
+    assertThat(office.client().change()).isGreaterThan(1);
+    office.assertOneHistory();
+  }
+
+  @Test
+  void anOldDiskRejoinsAsANewMember() {
+    var office = new Office(1, 3);
+    Pc restored = office.followers().getFirst();
+    VirtualSeatDisk backup = restored.disk.image();
+    Client client = office.client();
+    client.change();
+    restored.crash();
+    restored.disk = backup;
+    restored.start();
+    office.timeline.runFor(1_000);
+    office.leader().wipe();
+    assertThat(client.change()).isEqualTo(2);
+  }
+
+  @Test
+  void aClientRefusesTheHistoryOfAnOldDiskAndALaggingOne() {
+    var office = new Office(1, 3);
+    Pc restored = office.followers().get(0);
+    Pc lagging = office.followers().get(1);
+    VirtualSeatDisk backup = restored.disk.image();
+    lagging.crash();
+    Client client = office.client();
+    client.change();
+    office.pcs.forEach(Pc::crash);
+    restored.disk = backup;
+    restored.start();
+    lagging.start();
+    Optional<Reply> answer = client.await(true, 20_000);
+    // Neither disk knows of the commit, so only the client can tell.
+    assertThat(answer.orElseThrow().getRefusal().getMessage()).contains("old disks");
+  }
+
+  @Test
+  void aPeerThatSawACommitKeepsOldDisksFromElectingALeader() {
+    var office = new Office(1, 4);
+    List<Pc> old = office.followers();
+    List<VirtualSeatDisk> backups = old.stream().map(pc -> pc.disk.image()).toList();
+    Pc leader = office.leader();
+    office.client().change();
+    office.timeline.runFor(2_000);
+    office.seats().forEach(Pc::crash);
+    for (int number = 0; number < old.size(); number++) {
+      old.get(number).disk = backups.get(number);
+      old.get(number).start();
+    }
+    office.timeline.runFor(20_000);
+    assertThat(office.reigns).isEqualTo(1);
+    leader.start();
+    assertThat(office.client().change()).isEqualTo(2);
+  }
+
+  @Test
+  void aDamagedLogDoesNotVote() {
+    var office = new Office(1, 3);
+    Pc leader = office.leader();
+    Pc damaged = office.followers().get(0);
+    Pc lagging = office.followers().get(1);
+    lagging.crash();
+    office.client().change();
+    office.pcs.forEach(Pc::crash);
+    damaged.disk.damage();
+    damaged.start();
+    lagging.start();
+    assertThat(office.client().await(false, 20_000)).isEmpty();
+    leader.start();
+    assertThat(office.client().change()).isEqualTo(2);
+    office.awaitFullSeats();
+  }
+
+  @Test
+  void aClonedDiskVotesOnce() {
+    for (int seed = 0; seed < 20; seed++) {
+      var office = new Office(seed, 3);
+      office.client().change();
+      office.timeline.runFor(2_000);
+      office.pcs.forEach(Pc::crash);
+      Pc original = office.pcs.get(seed % 3);
+      var clone = new Pc(office, original.info, original.disk.image());
+      clone.moveTo("elsewhere");
+      clone.start();
+      office.pcs.forEach(Pc::start);
+      office.client().keepBusy(20);
+      office.timeline.runFor(10_000);
+      clone.crash();
+      office.client().change();
+      office.assertOneHistory();
+    }
+  }
+}

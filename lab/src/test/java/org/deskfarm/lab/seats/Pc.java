@@ -1,0 +1,105 @@
+package org.deskfarm.lab.seats;
+
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.Seats;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.lab.sim.VirtualLoop;
+import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+
+/** A simulated peer that runs only {@link Seats}, and says hello to the leader twice a second. */
+final class Pc {
+  private final Office office;
+  PeerInfo info;
+  VirtualSeatDisk disk;
+  VirtualLoop loop;
+  VirtualNetwork.Port port;
+  private Seats seats;
+
+  Pc(Office office, PeerInfo info, VirtualSeatDisk disk) {
+    this.office = office;
+    this.info = info;
+    this.disk = disk;
+  }
+
+  String name() {
+    return info.getContact().getName();
+  }
+
+  boolean up() {
+    return loop != null && !loop.dead();
+  }
+
+  void start() {
+    if (up()) {
+      return;
+    }
+    var own = new VirtualLoop(office.timeline);
+    var network = office.network.attach(own, new Identity(Identity.Role.PEER, name()));
+    var mount = disk.mount(own);
+    var directory = new Directory(own, network, mount.memory(), office.seeds);
+    loop = own;
+    port = network;
+    seats = new Seats(own, network, info, mount, mount, () -> new Tally(office, own), directory);
+    network.receiveWith(directory, seats);
+    network.listen(info.getContact());
+    directory.onLeader(_ -> greet(directory, network));
+    own.execute(seats::start);
+    own.execute(() -> beat(own, directory, network));
+  }
+
+  void crash() {
+    stop(true);
+  }
+
+  /** Nobody is told, as when the plug is pulled. */
+  void cutPower() {
+    stop(false);
+  }
+
+  void wipe() {
+    crash();
+    disk = office.newDisk(false);
+  }
+
+  void leave() {
+    loop.execute(() -> seats.leave(this::crash));
+  }
+
+  void freezeFor(long millis) {
+    VirtualLoop frozen = loop;
+    frozen.freeze(office.timeline.random().nextBoolean());
+    office.timeline.after(millis, frozen::thaw);
+  }
+
+  void moveTo(String host) {
+    info = info.toBuilder().setContact(info.getContact().toBuilder().setHost(host)).build();
+  }
+
+  private void stop(boolean noticed) {
+    if (up()) {
+      loop.kill();
+      port.close(noticed);
+    }
+  }
+
+  private void beat(Loop own, Directory directory, Network network) {
+    directory.check();
+    greet(directory, network);
+    own.after(500, () -> beat(own, directory, network));
+  }
+
+  private void greet(Directory directory, Network network) {
+    Contact leader = directory.leader();
+    if (leader != null) {
+      var hello = Hello.newBuilder().setInfo(info).setSeen(directory.seen());
+      network.to(leader).send(Message.newBuilder().setHello(hello).build());
+    }
+  }
+}

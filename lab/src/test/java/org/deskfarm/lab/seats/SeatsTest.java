@@ -1,0 +1,152 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SeatsTest {
+  @ParameterizedTest
+  @CsvSource({"1,1,0", "2,1,1", "3,3,0", "4,3,1", "5,5,0", "8,5,2", "9,7,2", "24,7,2"})
+  void theGroupGrowsWithTheCluster(int peers, int seats, int standbys) {
+    var office = new Office(1, peers);
+    assertThat(office.client().change()).isEqualTo(1);
+    assertThat(office.seating().getSeatsCount()).isEqualTo(seats);
+    assertThat(office.seating().getStandbysCount()).isEqualTo(standbys);
+  }
+
+  @Test
+  void seatsEndUpOnDifferentSwitches() {
+    var office = new Office(1, 40);
+    office.timeline.runFor(400_000);
+    assertThat(office.seats().stream().map(pc -> pc.info.getSwitchName()))
+        .hasSize(7)
+        .doesNotHaveDuplicates();
+    Seating settled = office.seating();
+    office.timeline.runFor(100_000);
+    assertThat(office.seating().getSeatsList()).isEqualTo(settled.getSeatsList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"crash,200", "leave,200", "freeze,1000", "power,1000"})
+  void anotherLeaderSoonCommits(String fault, long limitMillis) {
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(Trials.failoverMillis(seed, fault, false)).isLessThan(limitMillis);
+    }
+  }
+
+  @Test
+  void aSaturatedClusterKeepsItsLeader() {
+    var office = new Office(1, 12);
+    office.saturate();
+    office.client().keepBusy(5);
+    office.timeline.runFor(300_000);
+    assertThat(office.reigns).isEqualTo(1);
+  }
+
+  @Test
+  void aStandbyTakesAFrozenSeatWithinASecondAndTheSleeperErasesItsLog() {
+    var office = new Office(1, 12);
+    Pc sleeper = office.followers().getFirst();
+    sleeper.freezeFor(90_000);
+    office.timeline.runFor(1_000);
+    assertThat(office.seats()).hasSize(7).doesNotContain(sleeper);
+    office.timeline.runFor(91_000);
+    assertThat(sleeper.disk.holdsLog()).isFalse();
+  }
+
+  @Test
+  void aSeatStaysVacantWhileNoStandbyCanTakeIt() {
+    var office = new Office(1, 5);
+    Pc absent = office.followers().getFirst();
+    absent.crash();
+    office.timeline.runFor(60_000);
+    assertThat(office.seats()).hasSize(5).contains(absent);
+  }
+
+  @Test
+  void aSeatWithAStuckDiskIsReplaced() {
+    var office = new Office(1, 12);
+    Pc stuck = office.leader();
+    stuck.disk.syncsTake(() -> 3_600_000_000L);
+    Client client = office.client().keepBusy(50);
+    office.timeline.runFor(15_000);
+    assertThat(office.seats()).hasSize(7).doesNotContain(stuck);
+    assertThat(Trials.longestGap(client, 0, office.timeline.millis())).isLessThan(1_000);
+  }
+
+  @Test
+  void aWokenLeaderAnswersNothingStale() {
+    var office = new Office(1, 12);
+    Client reader = office.client();
+    reader.change();
+    Pc sleeper = office.leader();
+    sleeper.freezeFor(90_000);
+    reader.loop.freeze(true);
+    long count = office.client().change();
+    // The two can reach each other and nobody else.
+    Set<VirtualNetwork.Port> island = Set.of(sleeper.port, reader.port);
+    office.network.reachability((from, to) -> island.contains(from) == island.contains(to));
+    office.timeline.runFor(90_000);
+    reader.loop.thaw();
+    assertThat(reader.await(false, 10_000)).isEmpty();
+    office.network.reachability((_, _) -> true);
+    assertThat(reader.await(false, 10_000).orElseThrow().getStatus().getObjects()).isEqualTo(count);
+  }
+
+  @Test
+  void aClientThatWasOffWhileAllSeatsMovedFindsTheLeader() {
+    var office = new Office(1, 24);
+    VirtualSeatDisk disk = office.newDisk(false);
+    Client before = new Client(office, Identity.Role.USER, disk);
+    before.change();
+    office.timeline.runFor(2_000);
+    before.loop.kill();
+    for (Pc member :
+        Stream.concat(office.members().stream(), office.pcs.stream().limit(3)).toList()) {
+      member.freezeFor(3_600_000);
+      office.awaitFullSeats();
+    }
+    long start = office.timeline.millis();
+    assertThat(new Client(office, Identity.Role.USER, disk).change()).isEqualTo(2);
+    assertThat(office.timeline.millis() - start).isLessThan(3_000);
+  }
+
+  @Test
+  void withoutAQuorumTheMissingSeatsAreNamed() {
+    var office = new Office(1, 5);
+    office.timeline.runFor(2_000);
+    office.pcs.get(0).crash();
+    office.pcs.get(3).freezeFor(3_600_000);
+    office.pcs.get(4).wipe();
+    office.pcs.get(4).start();
+    Client client = office.client();
+    assertThat(client.await(false, 5_000)).isEmpty();
+    Directory.RollCall call = client.await(client.directory::rollCall);
+    assertThat(call.seats()).hasSize(5);
+    assertThat(call.missing()).containsExactlyInAnyOrder("0", "3", "4");
+  }
+
+  @Test
+  void aNewStandbyCatchesUpFromASnapshot() {
+    var office = new Office(1, 4);
+    Client client = office.client().keepBusy(0);
+    office.timeline.runUntil(() -> client.commits.size() > 9_000, 600_000);
+    for (Pc pc : office.pcs) {
+      pc.wipe();
+      pc.start();
+      office.timeline.runFor(1_500);
+      office.awaitFullSeats();
+    }
+    assertThat(office.client().change()).isGreaterThan(9_000);
+    office.assertOneHistory();
+  }
+}

@@ -1,0 +1,136 @@
+package org.deskfarm.lab.seats;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Orders;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.RequestId;
+
+/**
+ * A toy coordinator that counts changes and keeps a digest of their order. A status request reads
+ * the count, and any other request is a change.
+ */
+final class Tally implements Replica {
+  private final Office office;
+  private final Loop loop;
+
+  /** For each caller, the serial of its last change, so that a repeat counts once. */
+  private final Map<Long, Long> serials = new TreeMap<>();
+
+  private long recoveries;
+  private long count;
+  private long digest;
+
+  Tally(Office office, Loop loop) {
+    this.office = office;
+    this.loop = loop;
+  }
+
+  @Override
+  public Reply apply(LogRecord record) {
+    RequestId id = record.getRequest();
+    if (id.getSerial() > serials.getOrDefault(id.getCaller(), 0L)) {
+      serials.put(id.getCaller(), id.getSerial());
+      count++;
+      digest = digest * 1_000_003 + id.getCaller() + id.getSerial();
+      office.applied(recoveries, count, digest);
+    }
+    return reply().build();
+  }
+
+  private Reply.Builder reply() {
+    return Reply.newBuilder().setStatus(ClusterStatus.newBuilder().setObjects(count));
+  }
+
+  @Override
+  public List<ByteString> snapshot() {
+    ByteBuffer callers = ByteBuffer.allocate(16 * serials.size());
+    serials.forEach((caller, serial) -> callers.putLong(caller).putLong(serial));
+    ByteBuffer totals = ByteBuffer.allocate(24).putLong(recoveries).putLong(count).putLong(digest);
+    return List.of(ByteString.copyFrom(totals.flip()), ByteString.copyFrom(callers.flip()));
+  }
+
+  @Override
+  public void restore(List<ByteString> snapshot) {
+    ByteBuffer totals = snapshot.get(0).asReadOnlyByteBuffer();
+    recoveries = totals.getLong();
+    count = totals.getLong();
+    digest = totals.getLong();
+    serials.clear();
+    for (ByteBuffer callers = snapshot.get(1).asReadOnlyByteBuffer(); callers.hasRemaining(); ) {
+      serials.put(callers.getLong(), callers.getLong());
+    }
+  }
+
+  @Override
+  public void recovered() {
+    recoveries++;
+  }
+
+  @Override
+  public Leadership lead(Log log) {
+    office.leads(log);
+    return new Leadership() {
+      /** Those who have said hello, in place of a roster. */
+      private final Map<Link, PeerInfo> present = new LinkedHashMap<>();
+
+      private final Map<Link, Long> heardAt = new HashMap<>();
+
+      @Override
+      public void receive(Link from, Message message) {
+        if (message.hasHello()) {
+          present.put(from, message.getHello().getInfo());
+          heardAt.put(from, loop.now());
+          var orders = Orders.newBuilder().setSeen(log.position()).setSeating(log.seating());
+          from.send(Message.newBuilder().setOrders(orders).build());
+          return;
+        }
+        RequestId id = message.getRequest().getId();
+        Consumer<Reply.Builder> answer =
+            reply ->
+                from.send(
+                    Message.newBuilder().setReply(reply.setId(id).setSeen(log.position())).build());
+        if (message.getRequest().hasStatus()) {
+          log.read(() -> answer.accept(reply()));
+        } else {
+          var record = LogRecord.newBuilder().setRequest(id).setTimeMillis(loop.wallClock());
+          log.append(record.build(), reply -> answer.accept(reply.toBuilder()));
+        }
+      }
+
+      @Override
+      public void broken(Link link) {
+        present.remove(link);
+      }
+
+      @Override
+      public List<PeerInfo> candidates() {
+        present.keySet().removeIf(link -> loop.now() - heardAt.get(link) > 2_000);
+        return List.copyOf(present.values());
+      }
+
+      @Override
+      public int eligible() {
+        return office.size();
+      }
+
+      @Override
+      public void depose() {
+        office.deposed(log);
+      }
+    };
+  }
+}
