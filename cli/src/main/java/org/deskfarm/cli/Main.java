@@ -24,6 +24,7 @@ import org.deskfarm.cli.jobs.StreamCommand;
 import org.deskfarm.cli.lab.DemoCommand;
 import org.deskfarm.cli.lab.GenerateCommand;
 import org.deskfarm.cli.lab.LocalCommand;
+import org.deskfarm.cli.office.AdminCommand;
 import org.deskfarm.cli.office.StatusCommand;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Terminal;
@@ -54,6 +55,7 @@ public final class Main {
           StreamCommand.class,
           JobCommand.class,
           StatusCommand.class,
+          AdminCommand.class,
           GenerateCommand.class,
           LocalCommand.class,
           DemoCommand.class);

@@ -36,7 +36,7 @@ public final class Cluster implements AutoCloseable {
     Profile profile = Profile.read(profileFile);
     user = profile.credentials().identity().name();
     transport = new Transport(profile.credentials(), loop);
-    memory = new DirectoryFile(profileFile.resolveSibling(profileFile.getFileName() + ".peers"));
+    memory = memoryOf(profileFile);
     var directory = new Directory(loop, transport, memory, profile.peers());
     var caller = new Caller(loop, transport, directory);
     transport.receiveWith(new InTurn(directory, caller));
@@ -83,8 +83,11 @@ public final class Cluster implements AutoCloseable {
     memory.close();
   }
 
-  private record InTurn(Network.Receiver first, Network.Receiver second)
-      implements Network.Receiver {
+  static DirectoryFile memoryOf(Path profileFile) {
+    return new DirectoryFile(profileFile.resolveSibling(profileFile.getFileName() + ".peers"));
+  }
+
+  record InTurn(Network.Receiver first, Network.Receiver second) implements Network.Receiver {
     @Override
     public void receive(Link from, Message message) {
       first.receive(from, message);

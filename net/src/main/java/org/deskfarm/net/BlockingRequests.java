@@ -33,6 +33,7 @@ public final class BlockingRequests implements Requests {
     Request.Builder copy = request.clone();
     Optional<Reply> answer =
         await(
+            loop,
             done ->
                 caller.ask(
                     copy,
@@ -52,10 +53,12 @@ public final class BlockingRequests implements Requests {
 
   /** Which seats answer. It needs no quorum, and takes a second and a half. */
   public Directory.RollCall rollCall() throws InterruptedException {
-    return await(directory::rollCall);
+    return await(loop, directory::rollCall);
   }
 
-  private <T> T await(Consumer<Consumer<T>> operation) throws InterruptedException {
+  /** Starts an operation on the loop, and waits for the one result that it calls back with. */
+  public static <T> T await(Loop loop, Consumer<Consumer<T>> operation)
+      throws InterruptedException {
     BlockingQueue<T> result = new LinkedBlockingQueue<>();
     loop.execute(() -> operation.accept(result::add));
     return result.take();

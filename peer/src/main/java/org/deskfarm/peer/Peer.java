@@ -19,6 +19,7 @@ import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Transport;
 import org.deskfarm.peer.disk.PeerStorage;
+import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
 import org.deskfarm.peer.tasks.TaskHost;
 import org.deskfarm.peer.tasks.Tools;
@@ -40,7 +41,8 @@ public final class Peer implements Closeable {
   public Peer(Path peerFolder) throws IOException, InterruptedException {
     Path folder = peerFolder.toAbsolutePath();
     PeerConfig config = PeerConfig.read(folder);
-    transport = new Transport(Credentials.read(folder), loop);
+    Credentials credentials = Credentials.read(folder);
+    transport = new Transport(credentials, loop);
     // Opening the store locks the folder, so it comes before anything else there is touched.
     storage = PeerStorage.open(folder.resolve("store"), config, transport.streams(), this::tell);
     memory = new DirectoryFile(folder.resolve("directory"));
@@ -58,7 +60,8 @@ public final class Peer implements Closeable {
             storage,
             workers,
             folder.resolve("scratch"));
-    var ports = new Node.Ports(loop, transport, seatFiles, storage, new TaskHost(tools));
+    var copy = new CopyFile(folder.resolve("seat"), loop, credentials);
+    var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
     var started = new Node(describe(config, storage.diskId()), directory, caller, ports);
     transport.listen(config.listenHost(), config.contact().getPort());
     loop.execute(

@@ -6,6 +6,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.CopyShelf;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.Seats;
@@ -16,7 +17,13 @@ import org.deskfarm.format.wire.StoreEvent;
 /** Everything that one peer decides, put together the same way in the product and the simulator. */
 public final class Node implements Network.Receiver {
   /** What a node's surroundings do for it. */
-  public record Ports(Loop loop, Network network, SeatDisk seatDisk, Storage storage, Work work) {}
+  public record Ports(
+      Loop loop,
+      Network network,
+      SeatDisk seatDisk,
+      CopyShelf copyShelf,
+      Storage storage,
+      Work work) {}
 
   private final Seats seats;
   private final Attendance attendance;
@@ -26,7 +33,13 @@ public final class Node implements Network.Receiver {
     Loop loop = ports.loop;
     seats =
         new Seats(
-            loop, ports.network, self, ports.seatDisk, () -> new Coordinator(loop), directory);
+            loop,
+            ports.network,
+            self,
+            ports.seatDisk,
+            ports.copyShelf,
+            () -> new Coordinator(loop),
+            directory);
     attendance = new Attendance(loop, ports.network, directory, self, ports.storage, ports.work);
     receivers = List.of(directory, seats, caller, attendance);
   }

@@ -57,8 +57,9 @@ final class Archivist {
   }
 
   void serve(Link keeper, CopyPull pull) {
-    Download.serve(keeper, pull, offered);
-    if (pull.getHead().equals(offered.getHead()) && pull.getNumber() == offered.getPartsCount() - 1) {
+    CopyDownload.serve(keeper, pull, offered);
+    if (pull.getHead().equals(offered.getHead())
+        && pull.getNumber() == offered.getPartsCount() - 1) {
       supplied.add(keeper.remote().name());
     }
   }
@@ -81,20 +82,22 @@ final class Archivist {
       archived = position;
       supplied.clear();
     }
-    List<Contact> keepers = keepers(lead).filter(peer -> !supplied.contains(peer.getName())).toList();
+    List<Contact> keepers =
+        keepers(lead).filter(peer -> !supplied.contains(peer.getName())).toList();
     if (!keepers.isEmpty()) {
       List<ByteString> snapshot = lead.replica().snapshot();
       long bytes = snapshot.stream().mapToLong(ByteString::size).sum();
       nextAt = loop.now() + bytes * keepers.size() / BYTES_PER_MILLI;
       var head = CopyHead.newBuilder().setPosition(position).setTimeMillis(loop.wallClock());
-      shelf.seal(snapshot, sealed -> offer(head.setParts(sealed.size()).build(), sealed, keepers));
+      shelf.seal(snapshot, parts -> offer(head.setParts(parts.size()).build(), parts, keepers));
     }
   }
 
   private void offer(CopyHead head, List<ByteString> parts, List<Contact> keepers) {
     offered = CatalogueCopy.newBuilder().setHead(head).addAllParts(parts).build();
     offeredAt = loop.now();
-    keepers.forEach(peer -> Download.send(network.to(peer), RecoveryMessage.newBuilder().setOffer(head)));
+    keepers.forEach(
+        peer -> CopyDownload.send(network.to(peer), RecoveryMessage.newBuilder().setOffer(head)));
   }
 
   private static Stream<Contact> keepers(Seat.Lead lead) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.seats.Attendance.Health;
+import org.deskfarm.core.seats.Turnout.Health;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
@@ -44,7 +44,7 @@ final class Chair {
   private final Courier courier;
   private final Directory directory;
   private final Member self;
-  private final Attendance attendance;
+  private final Turnout turnout;
   private final int term;
   private final Map<String, Long> invitedAt = new LinkedHashMap<>();
   private final Map<String, Member> accepted = new LinkedHashMap<>();
@@ -67,7 +67,7 @@ final class Chair {
     this.directory = directory;
     self = charter.getMember();
     term = consensus.term();
-    attendance = new Attendance(loop, consensus);
+    turnout = new Turnout(loop, consensus);
     seating =
         Seating.newBuilder()
             .setEpoch(charter.getEpoch())
@@ -115,7 +115,7 @@ final class Chair {
     if (membershipIndex != consensus.membershipIndex()) {
       membershipIndex = consensus.membershipIndex();
       membership = consensus.membership();
-      removed.addAll(attendance.follow(others()));
+      removed.addAll(turnout.follow(others()));
       seatingStale = true;
       // A newcomer starts its Raft node on the first beat.
       beat();
@@ -131,7 +131,7 @@ final class Chair {
   }
 
   void echoed(Link link, Member member, SeatEcho echo) {
-    if (attendance.echoed(link, member, echo.getStanding())) {
+    if (turnout.echoed(link, member, echo.getStanding())) {
       consensus.resend(member);
       planSoon();
     }
@@ -146,18 +146,18 @@ final class Chair {
 
   void broken(Link link) {
     if (link.remote().role() == Identity.Role.PEER) {
-      attendance.broken(link);
+      turnout.broken(link);
       planSoon();
     }
   }
 
   void paused() {
-    attendance.paused();
+    turnout.paused();
   }
 
   boolean hasQuorum() {
     List<Member> voters = membership.getVotersList();
-    return 1 + voters.stream().filter(voter -> attendance.heardWithin(voter, QUORUM_MILLIS)).count()
+    return 1 + voters.stream().filter(voter -> turnout.heardWithin(voter, QUORUM_MILLIS)).count()
         > voters.size() / 2;
   }
 
@@ -194,7 +194,7 @@ final class Chair {
     }
     Map<Member, Health> health = new LinkedHashMap<>();
     health.put(self, Health.READY);
-    others().forEach(member -> health.put(member, attendance.health(member)));
+    others().forEach(member -> health.put(member, turnout.health(member)));
     var plan =
         new SeatPlan(self, membership, health, leadership.eligible(), leadership::candidates);
     invite(plan);

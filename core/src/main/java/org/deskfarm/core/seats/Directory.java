@@ -57,6 +57,7 @@ public final class Directory implements Network.Receiver {
   private WhoLeads question = WhoLeads.getDefaultInstance();
   private Seating seating;
   private Position seen;
+  private Position rumoured;
   private boolean trusted;
   private boolean searching;
   private boolean checking;
@@ -70,6 +71,7 @@ public final class Directory implements Network.Receiver {
     this.memory = memory;
     seating = memory.load();
     seen = seating.getSeen();
+    rumoured = seen;
     contactsIn(seating).forEach(addresses::put);
     seeds.forEach(addresses::suggest);
     trusted = seating.hasLeader();
@@ -90,7 +92,7 @@ public final class Directory implements Network.Receiver {
     listeners.add(listener);
   }
 
-  /** The newest commit that this process, or anyone that it has heard from, has seen. */
+  /** The newest commit that this process has seen. Every leader must have it. */
   public Position seen() {
     return seen;
   }
@@ -209,6 +211,12 @@ public final class Directory implements Network.Receiver {
     return Math.max(seating.getEpoch(), seen.getEpoch());
   }
 
+  /** The newest commit that this process, or anyone that it has heard from, has seen. */
+  Position rumoured() {
+    return Positions.before(seen, rumoured) ? rumoured : seen;
+  }
+
+  /** Only for a position in a history that is known to include {@link #seen}. */
   void see(Position position) {
     if (Positions.before(seen, position)) {
       seen = position;
@@ -217,7 +225,12 @@ public final class Directory implements Network.Receiver {
   }
 
   void learn(String teller, Seating news) {
-    see(news.getSeen());
+    // Hearsay may be of a history from old disks, which would then pass for the true one.
+    if (news.getSeen().getEpoch() > seen.getEpoch()) {
+      see(news.getSeen());
+    } else if (Positions.before(rumoured, news.getSeen())) {
+      rumoured = news.getSeen();
+    }
     boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
     boolean newer = AGE.compare(news, seating) > 0;
     boolean sameTerm = news.getEpoch() == seating.getEpoch() && news.getTerm() == seating.getTerm();

@@ -30,8 +30,8 @@ final class Keeper {
   /** The copy on the shelf, once an administrator has asked about it. */
   private @Nullable CatalogueCopy fetched;
 
-  private @Nullable Download keeping;
-  private @Nullable Download refounding;
+  private @Nullable CopyDownload keeping;
+  private @Nullable CopyDownload refounding;
 
   Keeper(
       Loop loop, Directory directory, CopyShelf shelf, Tenure tenure, Supplier<Replica> replicas) {
@@ -45,7 +45,7 @@ final class Keeper {
   void fromPeer(Link from, RecoveryMessage message) {
     if (message.hasOffer() && keeping == null && directory.leads(from.remote().name())) {
       keeping =
-          new Download(
+          new CopyDownload(
               loop,
               from,
               message.getOffer(),
@@ -62,7 +62,7 @@ final class Keeper {
   void fromAdministrator(Link from, RecoveryMessage message) {
     switch (message.getKindCase()) {
       case SURVEY -> withCopy(copy -> report(from, message.getSurvey(), copy));
-      case PULL -> withCopy(copy -> Download.serve(from, message.getPull(), copy));
+      case PULL -> withCopy(copy -> CopyDownload.serve(from, message.getPull(), copy));
       case REFOUND -> refound(from, message.getRefound());
       case PART -> {
         if (refounding != null) {
@@ -87,9 +87,10 @@ final class Keeper {
 
   private void report(Link to, Position seen, CatalogueCopy copy) {
     Seat seat = tenure.seat();
-    var holdings =
-        Holdings.newBuilder()
-            .setLeading(seat != null && seat.lead() != null && seat.includes(seen));
+    var holdings = Holdings.newBuilder();
+    if (seat != null && seat.lead() != null) {
+      holdings.setLeading(true).setContradicted(seat.contradicted() || !seat.includes(seen));
+    }
     if (copy.hasHead()) {
       holdings.setCopy(copy.getHead());
     }
@@ -99,7 +100,7 @@ final class Keeper {
       long time = records.isEmpty() ? 0 : records.getLast().getTimeMillis();
       holdings.setLog(CopyHead.newBuilder().setPosition(log.end()).setTimeMillis(time));
     }
-    Download.send(to, RecoveryMessage.newBuilder().setHoldings(holdings));
+    CopyDownload.send(to, RecoveryMessage.newBuilder().setHoldings(holdings));
   }
 
   private void refound(Link from, Refound order) {
@@ -109,7 +110,7 @@ final class Keeper {
     }
     if (order.hasCopy()) {
       refounding =
-          new Download(
+          new CopyDownload(
               loop,
               from,
               order.getCopy(),

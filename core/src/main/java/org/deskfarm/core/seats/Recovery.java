@@ -19,7 +19,6 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Holdings;
 import org.deskfarm.format.wire.Message;
-import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refound;
 import org.deskfarm.format.wire.Seating;
@@ -41,20 +40,15 @@ public final class Recovery implements Network.Receiver {
    * What the peers have.
    *
    * @param leader set if the coordinator works, so that there is nothing to recover
-   * @param seen the newest commit that any peer has seen
+   * @param certainLoss someone has seen a commit that the best source lacks
    * @param silentMembers seats and standbys that did not answer, whose logs may be newer
    */
   public record Survey(
       @Nullable String leader,
       @Nullable Source best,
-      Position seen,
+      boolean certainLoss,
       int answers,
-      List<String> silentMembers) {
-    /** Whether some peer saw a commit that the best source lacks. */
-    public boolean certainLoss() {
-      return best == null || Positions.before(best.head().getPosition(), seen);
-    }
-  }
+      List<String> silentMembers) {}
 
   /** Together, longer than a leader takes to notice that it has no quorum. */
   private static final int SURVEY_ROUNDS = 8;
@@ -67,7 +61,7 @@ public final class Recovery implements Network.Receiver {
   private final Directory directory;
   private final Map<String, Holdings> holdings = new TreeMap<>();
   private final Map<String, Contact> asked = new TreeMap<>();
-  private @Nullable Download download;
+  private @Nullable CopyDownload download;
   private CatalogueCopy opened = CatalogueCopy.getDefaultInstance();
 
   public Recovery(Loop loop, Network network, Directory directory) {
@@ -84,7 +78,7 @@ public final class Recovery implements Network.Receiver {
 
   /** Fetches a sealed source. {@code done} gets nothing if its peer stops answering. */
   public void fetch(Source source, Consumer<Optional<CatalogueCopy>> done) {
-    download = new Download(loop, network.to(source.peer()), source.head(), done);
+    download = new CopyDownload(loop, network.to(source.peer()), source.head(), done);
   }
 
   /**
@@ -112,7 +106,7 @@ public final class Recovery implements Network.Receiver {
     if (recovery.hasHoldings()) {
       holdings.put(from.remote().name(), recovery.getHoldings());
     } else if (recovery.hasPull()) {
-      Download.serve(from, recovery.getPull(), opened);
+      CopyDownload.serve(from, recovery.getPull(), opened);
     } else if (recovery.hasPart() && download != null) {
       download.receive(from, recovery.getPart());
     }
@@ -131,7 +125,7 @@ public final class Recovery implements Network.Receiver {
     directory.addresses().all().forEach(peer -> asked.put(peer.getName(), peer));
     for (Contact peer : asked.values()) {
       directory.ask(peer);
-      Download.send(network.to(peer), RecoveryMessage.newBuilder().setSurvey(directory.seen()));
+      CopyDownload.send(network.to(peer), RecoveryMessage.newBuilder().setSurvey(directory.seen()));
     }
     loop.after(ROUND_MILLIS, () -> surveyRound(left - 1, done));
   }
@@ -142,7 +136,7 @@ public final class Recovery implements Network.Receiver {
     for (var answer : holdings.entrySet()) {
       Contact peer = requireNonNull(asked.get(answer.getKey()));
       Holdings held = answer.getValue();
-      leader = held.getLeading() ? peer.getName() : leader;
+      leader = held.getLeading() && !held.getContradicted() ? peer.getName() : leader;
       if (held.hasLog()) {
         sources.add(new Source(peer, held.getLog(), false));
       }
@@ -159,12 +153,12 @@ public final class Recovery implements Network.Receiver {
             .map(Contact::getName)
             .filter(name -> !holdings.containsKey(name))
             .toList();
-    return new Survey(
-        leader,
-        sources.stream().max(worth).orElse(null),
-        directory.seen(),
-        holdings.size(),
-        silent);
+    Source best = sources.stream().max(worth).orElse(null);
+    boolean loss =
+        best == null
+            || Positions.before(best.head().getPosition(), directory.rumoured())
+            || holdings.values().stream().anyMatch(Holdings::getContradicted);
+    return new Survey(leader, best, loss, holdings.size(), silent);
   }
 
   private void refoundRound(Contact founder, Refound order, int left, Consumer<Boolean> done) {
@@ -172,7 +166,7 @@ public final class Recovery implements Network.Receiver {
       done.accept(directory.epoch() == order.getEpoch());
       return;
     }
-    Download.send(network.to(founder), RecoveryMessage.newBuilder().setRefound(order));
+    CopyDownload.send(network.to(founder), RecoveryMessage.newBuilder().setRefound(order));
     directory.ask(founder);
     loop.after(ROUND_MILLIS, () -> refoundRound(founder, order, left - 1, done));
   }

@@ -40,6 +40,7 @@ final class Seat {
   private @Nullable Chair chair;
   private @Nullable Lead lead;
   private long tickedAt;
+  private boolean contradicted;
   private boolean leaving;
   private boolean stopped;
 
@@ -84,6 +85,15 @@ final class Seat {
   boolean hasForgotten(SeatMessage message) {
     return message.getTerm() >= consensus.term()
         && message.getBeat().getAcknowledged() > consensus.lastIndex();
+  }
+
+  /** Notes that someone has seen a commit which this history lacks. */
+  void contradict() {
+    contradicted = true;
+  }
+
+  boolean contradicted() {
+    return contradicted;
   }
 
   StoredSeat stored() {
@@ -187,7 +197,7 @@ final class Seat {
    */
   private boolean coversSeen(RaftBallot ballot) {
     Position end = Positions.of(charter.getEpoch(), ballot.getLastTerm(), ballot.getLastIndex());
-    return !Positions.before(end, directory.seen());
+    return !Positions.before(end, directory.rumoured());
   }
 
   private void sendRaft(Member to, SeatMessage.Builder message) {
@@ -201,7 +211,9 @@ final class Seat {
 
   private void observe() {
     elections.observe();
-    directory.see(machine.position());
+    if (machine.includes(directory.seen())) {
+      directory.see(machine.position());
+    }
     if (chair != null && !(consensus.leading() && consensus.term() == chair.term())) {
       closeChair();
       elections.giveUp();

@@ -131,7 +131,12 @@ public final class Seats implements Network.Receiver {
       directory.suspect();
     } else {
       // More likely this leader has been deposed and doesn't know yet. Then the read never runs.
-      lead.log().read(() -> refuse(from, message));
+      lead.log()
+          .read(
+              () -> {
+                seat.contradict();
+                refuse(from, message);
+              });
     }
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.seats.Recovery;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,11 @@ class DisksTest {
     Optional<Reply> answer = client.await(true, 20_000);
     // Neither disk knows of the commit, so only the client can tell.
     assertThat(answer.orElseThrow().getRefusal().getMessage()).contains("old disks");
+
+    var admin = new Client(office, Identity.Role.ADMIN, office.newDisk(false));
+    Recovery.Survey survey = admin.await(admin.recovery::survey);
+    assertThat(survey.leader()).isNull();
+    assertThat(survey.certainLoss()).isTrue();
   }
 
   @Test

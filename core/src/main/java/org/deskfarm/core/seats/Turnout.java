@@ -12,7 +12,7 @@ import org.deskfarm.format.wire.SeatEcho;
 import org.jspecify.annotations.Nullable;
 
 /** How each member is doing, by its echoes of the leader's beats. */
-final class Attendance {
+final class Turnout {
   /** A member's fitness for a seat. */
   enum Health {
     /** It answers and is up to date. */
@@ -51,7 +51,7 @@ final class Attendance {
   private final Consensus consensus;
   private final Map<Member, Seen> members = new LinkedHashMap<>();
 
-  Attendance(Loop loop, Consensus consensus) {
+  Turnout(Loop loop, Consensus consensus) {
     this.loop = loop;
     this.consensus = consensus;
   }

@@ -12,7 +12,7 @@ import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.RecoveryMessage;
 
 /** Pulls a copy of the catalogue over a control link, a part at a time so as not to clog it. */
-final class Download {
+final class CopyDownload {
   private static final long REPEAT_MILLIS = 1_000;
   private static final int TRIES = 10;
 
@@ -23,7 +23,7 @@ final class Download {
   private boolean over;
 
   /** {@code done} gets nothing if the source stops answering. */
-  Download(Loop loop, Link source, CopyHead head, Consumer<Optional<CatalogueCopy>> done) {
+  CopyDownload(Loop loop, Link source, CopyHead head, Consumer<Optional<CatalogueCopy>> done) {
     this.loop = loop;
     this.source = source;
     this.done = done;

@@ -1,0 +1,162 @@
+package org.deskfarm.peer.seat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.seats.SeatDisk;
+import org.deskfarm.core.seats.SeatDisk.Condition;
+import org.deskfarm.core.seats.SeatDisk.Contents;
+import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.RaftEntry;
+import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.net.Authority;
+import org.deskfarm.net.CatalogueSeal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SeatFilesTest {
+  @TempDir Path folder;
+
+  @Test
+  void onlyAFounderThatNeverHadALogFounds() throws Exception {
+    assertThat(load(false).condition()).isEqualTo(Condition.INTACT);
+    assertThat(load(true).condition()).isEqualTo(Condition.FOUNDING);
+    write(disk -> disk.replace(records(0, 3)));
+    write(disk -> disk.replace(List.of()));
+    assertThat(load(true)).isEqualTo(new Contents(Condition.INTACT, List.of()));
+  }
+
+  @Test
+  void aTailTornAtAnyByteIsCutOffAndTheLogGoesOn() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    byte[] synced = Files.readAllBytes(log());
+    write(disk -> disk.append(record(99)));
+    byte[] whole = Files.readAllBytes(log());
+    for (int length = synced.length; length < whole.length; length++) {
+      byte[] torn = Arrays.copyOf(whole, length);
+      System.arraycopy(synced, 0, torn, 0, synced.length);
+      Files.write(log(), torn);
+      write(disk -> disk.append(record(3)));
+      assertThat(load(false)).isEqualTo(new Contents(Condition.INTACT, records(0, 4)));
+    }
+  }
+
+  @Test
+  void anyFlippedOrMissingSyncedByteIsDamage() throws Exception {
+    write(disk -> disk.replace(records(0, 2)));
+    write(disk -> disk.append(record(2)));
+    byte[] whole = Files.readAllBytes(log());
+    for (int position = 0; position < whole.length; position++) {
+      byte[] flipped = whole.clone();
+      flipped[position] ^= 0x10;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, position))) {
+        Files.write(log(), damaged);
+        assertThat(load(false).condition()).isEqualTo(Condition.DAMAGED);
+      }
+    }
+  }
+
+  @Test
+  void recordsAddedDuringACompactionFollowIt() throws Exception {
+    var large = SeatRecord.newBuilder().setPart(ByteString.copyFrom(new byte[1 << 20])).build();
+    int added = 0;
+    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+      disk.load();
+      disk.replace(records(1_000, 1_003));
+      disk.compact(Collections.nCopies(20, large));
+      do {
+        disk.append(record(added++));
+        sync(disk);
+      } while (Files.size(log()) < 20 << 20);
+      disk.append(record(added++));
+      sync(disk);
+    }
+    List<SeatRecord> records = load(false).records();
+    assertThat(records.subList(20, records.size())).isEqualTo(records(0, added));
+  }
+
+  @Test
+  void aRenameThatFailsForAWhileOnlyDelaysTheSync() throws Exception {
+    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+      disk.load();
+      Files.createDirectory(log());
+      disk.replace(records(0, 2));
+      var synced = new CountDownLatch(1);
+      disk.sync(synced::countDown);
+      assertThat(synced.await(200, TimeUnit.MILLISECONDS)).isFalse();
+      Files.delete(log());
+      synced.await();
+    }
+    assertThat(load(false).records()).isEqualTo(records(0, 2));
+  }
+
+  @Test
+  void aKeptCopyOpensOnlyWithItsClustersAuthority() throws Exception {
+    Authority authority = Authority.create();
+    authority.write(folder.resolve("ours"));
+    Authority.create().write(folder.resolve("theirs"));
+    var shelf =
+        new CopyFile(folder, Runnable::run, authority.issue(new Identity(Identity.Role.PEER, "7")));
+    List<ByteString> secret = List.of(ByteString.copyFromUtf8("a file's key"), ByteString.EMPTY);
+    var fetched = new CompletableFuture<CatalogueCopy>();
+    shelf.seal(
+        secret,
+        parts -> {
+          shelf.keep(CatalogueCopy.newBuilder().addAllParts(parts).build());
+          shelf.fetch(fetched::complete);
+        });
+    List<ByteString> parts = fetched.get().getPartsList();
+
+    assertThat(ByteString.copyFrom(parts).toStringUtf8()).doesNotContain("a file's key");
+    assertThat(CatalogueSeal.open(folder.resolve("ours"), parts)).isEqualTo(secret);
+    assertThatThrownBy(() -> CatalogueSeal.open(folder.resolve("theirs"), parts))
+        .hasMessageContaining("doesn't open");
+    assertThatThrownBy(() -> CatalogueSeal.open(folder.resolve("ours"), parts.subList(0, 2)))
+        .isInstanceOf(IOException.class);
+  }
+
+  private Path log() {
+    return folder.resolve("log");
+  }
+
+  private Contents load(boolean founder) throws IOException {
+    try (var disk = new SeatFiles(folder, Runnable::run, founder)) {
+      return disk.load();
+    }
+  }
+
+  private void write(Consumer<SeatDisk> writes) throws Exception {
+    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+      disk.load();
+      writes.accept(disk);
+      sync(disk);
+    }
+  }
+
+  private static void sync(SeatDisk disk) throws InterruptedException {
+    var synced = new CountDownLatch(1);
+    disk.sync(synced::countDown);
+    synced.await();
+  }
+
+  private static List<SeatRecord> records(int from, int to) {
+    return IntStream.range(from, to).mapToObj(SeatFilesTest::record).toList();
+  }
+
+  private static SeatRecord record(int number) {
+    return SeatRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(number)).build();
+  }
+}
