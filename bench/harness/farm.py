@@ -1,0 +1,75 @@
+"""A local deskfarm cluster whose peers each have their own cores."""
+
+import json
+import os
+import shutil
+import time
+from pathlib import Path
+from typing import Any
+
+from . import oracle
+from .tools import deskfarm
+
+LONGEST_WAIT_FOR_PARITY = 600
+
+
+class Farm:
+    def __init__(self, folder: Path, peers: int, slots: int) -> None:
+        self.folder = folder
+        self.peers = peers
+        self.slots = slots
+
+    def __enter__(self) -> "Farm":
+        cores = sorted(os.sched_getaffinity(0))
+        lines = ["version=1\n"]
+        for peer in range(self.peers):
+            own = (cores[(peer * self.slots + slot) % len(cores)] for slot in range(self.slots))
+            lines.append(f"{peer}.prefix=taskset -c {','.join(map(str, own))}\n")
+        self.folder.mkdir()
+        (self.folder / "tuning.properties").write_text("".join(lines))
+        deskfarm("local", "up", self.folder, "--peers", self.peers, "--slots", self.slots)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        deskfarm("local", "down", self.folder)
+
+    def __call__(self, *words: object) -> str:
+        return deskfarm("--profile", self.folder / "profile", *words)
+
+    def put(self, local: Path, remote: str) -> tuple[float, float]:
+        """Returns the seconds that the put took, and those that its parity took afterwards."""
+        start = time.monotonic()
+        self("put", local, remote)
+        acknowledged = time.monotonic()
+        while json.loads(self("fsck", remote, "--json"))["unprotected"] > 0:
+            if time.monotonic() - acknowledged > LONGEST_WAIT_FOR_PARITY:
+                break
+            time.sleep(2)
+        return acknowledged - start, time.monotonic() - acknowledged
+
+    def job(self, *words: object) -> dict[str, Any]:
+        """Runs a job, and returns its report with the CPU seconds of all peers and their tasks."""
+        file = self.folder / "report.json"
+        before = self.cpu_seconds()
+        self(*words, "--report", file)
+        return {**json.loads(file.read_text()), "cpu_seconds": self.cpu_seconds() - before}
+
+    def fingerprint(self, remote: str) -> str:
+        local = self.folder / "answer"
+        self("get", remote, local)
+        try:
+            return oracle.of_files(local / "part-*")
+        finally:
+            shutil.rmtree(local)
+
+    def cpu_seconds(self) -> float:
+        groups = {file.read_text().strip() for file in (self.folder / "pids").iterdir()}
+        ticks = 0
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            try:
+                fields = stat.read_text().rpartition(")")[2].split()
+            except OSError:
+                continue
+            if fields[2] in groups:
+                ticks += sum(map(int, fields[11:15]))
+        return ticks / os.sysconf("SC_CLK_TCK")
