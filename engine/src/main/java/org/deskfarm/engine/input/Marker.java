@@ -15,7 +15,7 @@ final class Marker {
   static final int GROUP = Long.SIZE;
 
   private static final int BLOCK = 4096;
-  private static final int UNROLLED = 8;
+  private static final int UNROLLED = 12;
   private static final long LINE_FEEDS = Words.repeat('\n');
   private static final long RETURNS = Words.repeat('\r');
 
@@ -24,6 +24,8 @@ final class Marker {
 
   private final long delimiters;
   private final long quotes;
+
+  private final long[] bitsOfWords = new long[BLOCK / Long.BYTES];
 
   /** One bit for each byte of a block. */
   private final byte[] bits = new byte[BLOCK / Byte.SIZE];
@@ -52,13 +54,16 @@ final class Marker {
         marks = Arrays.copyOf(marks, 2 * marks.length);
       }
       int groups = Math.ceilDiv(Math.min(BLOCK, to - block), GROUP);
-      classify(bytes, block, groups * (GROUP / Long.BYTES));
+      int words = groups * (GROUP / Long.BYTES);
+      classify(bytes, block, words);
+      pack(words);
       count = list(block, groups, count);
     }
     marks[count] = to;
     return marks;
   }
 
+  /** The JIT turns this loop and the next into vector code, but not the two as one. */
   private void classify(byte[] bytes, int from, int words) {
     for (int i = 0; i < words; i++) {
       long word = Words.at(bytes, from + i * Long.BYTES);
@@ -68,11 +73,17 @@ final class Marker {
               & ((low ^ quotes) + LOW_BITS)
               & ((low ^ LINE_FEEDS) + LOW_BITS)
               & ((low ^ RETURNS) + LOW_BITS);
-      bits[i] = (byte) (((~(differs | word) & HIGH_BITS) * GATHER) >>> 56);
+      bitsOfWords[i] = ((~(differs | word) & HIGH_BITS) * GATHER) >>> 56;
     }
   }
 
-  /** Writes marks eight at a time, needed or not: the next group overwrites the surplus. */
+  private void pack(int words) {
+    for (int i = 0; i < words; i++) {
+      bits[i] = (byte) bitsOfWords[i];
+    }
+  }
+
+  /** Writes marks twelve at a time, needed or not: the next group overwrites the surplus. */
   private int list(int from, int groups, int first) {
     int[] marks = this.marks;
     int count = first;
@@ -81,13 +92,13 @@ final class Marker {
       int base = from + group * GROUP;
       int next = count;
       count += Long.bitCount(set);
-      do {
-        for (int i = 0; i < UNROLLED; i++) {
-          marks[next + i] = base + Long.numberOfTrailingZeros(set);
-          set &= set - 1;
-        }
-        next += UNROLLED;
-      } while (set != 0);
+      for (int i = 0; i < UNROLLED; i++) {
+        marks[next + i] = base + Long.numberOfTrailingZeros(set);
+        set &= set - 1;
+      }
+      for (next += UNROLLED; set != 0; set &= set - 1) {
+        marks[next++] = base + Long.numberOfTrailingZeros(set);
+      }
     }
     return count;
   }
