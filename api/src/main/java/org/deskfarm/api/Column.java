@@ -1,6 +1,7 @@
 package org.deskfarm.api;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,7 +14,7 @@ import java.util.Map;
  * }</pre>
  */
 public final class Column {
-  private static final Map<String, Column> BY_NAME = new HashMap<>();
+  private static final Map<String, Column> BY_NAME = new LinkedHashMap<>();
 
   private final String name;
   private final int id;
@@ -26,6 +27,13 @@ public final class Column {
   public static Column named(String name) {
     synchronized (BY_NAME) {
       return BY_NAME.computeIfAbsent(name, _ -> new Column(name, BY_NAME.size()));
+    }
+  }
+
+  /** For readers: every column that has been named in this process, in the order of their ids. */
+  public static List<Column> all() {
+    synchronized (BY_NAME) {
+      return List.copyOf(BY_NAME.values());
     }
   }
 

@@ -34,10 +34,7 @@ public final class Text implements Comparable<Text> {
   /** Points this view at some bytes, without copying them. */
   public Text wrap(byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    // Storing a reference costs a collector barrier, and most calls stay within one array.
-    if (this.bytes != bytes) {
-      this.bytes = bytes;
-    }
+    this.bytes = bytes;
     this.offset = offset;
     this.length = length;
     return this;

@@ -7,8 +7,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
@@ -63,22 +61,16 @@ record Header(
       end = scanner.seekNext(CSV_ROWS, head, start, head.length);
       var written = new String(head, start, end - start, UTF_8);
       var hint = DELIMITER_HINT.matcher(written);
+      boolean skipped = row < options.getSkipRows() || BLANK.matcher(written).matches();
       if (hint.matches()) {
         delimiter = delimiter.isEmpty() ? hint.group(1) : delimiter;
-      } else if (row >= options.getSkipRows() && !BLANK.matcher(written).matches()) {
+      } else if (!skipped || scanner.quoted()) {
+        // A title with an open quote has swallowed the file: splitting it will say so.
         char chosen = delimiter.isEmpty() ? delimiterOf(written) : delimiter.charAt(0);
         return new Found(new Text().wrap(head, start, end - start), (byte) chosen, line);
       }
     }
     return new Found(new Text(), (byte) ',', scanner.line());
-  }
-
-  /**
-   * The place of a column, or -1. An exact match comes before one that ignores case and spacing.
-   */
-  int indexOf(String name) {
-    int exact = indexOf(name, UnaryOperator.identity());
-    return exact >= 0 ? exact : indexOf(name, Header::loosely);
   }
 
   /** What the reader took for the header, and what to do if that is wrong. */
@@ -91,22 +83,6 @@ record Header(
     boolean undecoded = names.stream().anyMatch(name -> name.indexOf(0xFFFD) >= 0);
     return "the header, on line %d, is %s (if that is a title, use --skip-rows; if it is split wrongly, --delimiter%s)"
         .formatted(line, shown, undecoded ? "; it isn't UTF-8, so give --encoding" : "");
-  }
-
-  private int indexOf(String name, UnaryOperator<String> spelling) {
-    List<String> spelled = names.stream().map(spelling).toList();
-    String wanted = spelling.apply(name);
-    int index = spelled.indexOf(wanted);
-    if (index != spelled.lastIndexOf(wanted)) {
-      throw new BadRecordException(
-          "the header, on line %d, has more than one column %s"
-              .formatted(line, BadRecordException.quote(name)));
-    }
-    return index;
-  }
-
-  private static String loosely(String name) {
-    return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
   }
 
   /** The delimiter that the header has most of outside quotes; a comma wins a tie. */

@@ -14,17 +14,13 @@ import org.deskfarm.format.wire.TextOptions;
 
 /** Reads a source's CSV rows, leaving out the header, the rows above it, and blank rows. */
 public final class RowReader extends RecordReader implements Row {
-  private static final int UNKNOWN = -1;
-
   private final Header header;
   private final RowSplitter splitter;
   private final int fieldCount;
   private final Text[] values;
   private final Numbers numbers;
   private final Dates dates;
-
-  /** Each column's place in this file, by {@link Column#id}. */
-  private int[] places = {};
+  private final Places places;
 
   public RowReader(Source source, TextOptions options) throws IOException {
     Opened opened = Opened.of(source, RecordKind.CSV_ROWS, options);
@@ -43,6 +39,7 @@ public final class RowReader extends RecordReader implements Row {
     }
     splitter = new RowSplitter(window, header.delimiter());
     fieldCount = header.names().size();
+    places = new Places(header);
     values = new Text[fieldCount];
     Arrays.setAll(values, _ -> new Text());
     numbers = new Numbers(options.getDecimalMark(), header.delimiter());
@@ -91,7 +88,7 @@ public final class RowReader extends RecordReader implements Row {
 
   @Override
   public boolean has(Column column) {
-    return knownPlace(column) != UNKNOWN || header.indexOf(column.name()) >= 0;
+    return places.has(column);
   }
 
   @Override
@@ -101,12 +98,12 @@ public final class RowReader extends RecordReader implements Row {
 
   @Override
   public Text getText(Column column) {
-    return field(place(column));
+    return field(places.of(column));
   }
 
   @Override
   public long getLong(Column column) {
-    int field = place(column);
+    int field = places.of(column);
     long value = Numbers.plainLong(window.bytes, splitter.start(field), splitter.end(field));
     return value != Numbers.NOT_PLAIN ? value : numbers.toLong(column, field(field));
   }
@@ -127,36 +124,9 @@ public final class RowReader extends RecordReader implements Row {
   }
 
   private long date(Column column) {
-    int field = place(column);
+    int field = places.of(column);
     long date = dates.plain(window.bytes, splitter.start(field), splitter.end(field));
     return date != Dates.NOT_PLAIN ? date : dates.parse(column, field(field));
-  }
-
-  private int place(Column column) {
-    int place = knownPlace(column);
-    return place != UNKNOWN ? place : findPlace(column);
-  }
-
-  private int knownPlace(Column column) {
-    return column.id() < places.length ? places[column.id()] : UNKNOWN;
-  }
-
-  private int findPlace(Column column) {
-    int place = header.indexOf(column.name());
-    if (place < 0) {
-      throw new BadRecordException(
-          "there is no column "
-              + BadRecordException.quote(column.name())
-              + "; "
-              + header.describe());
-    }
-    int known = places.length;
-    if (column.id() >= known) {
-      places = Arrays.copyOf(places, column.id() + 1);
-      Arrays.fill(places, known, places.length, UNKNOWN);
-    }
-    places[column.id()] = place;
-    return place;
   }
 
   private static Text withoutSpaces(Text value) {

@@ -59,6 +59,13 @@ class SavedFilesTest {
   }
 
   @Test
+  void aSkippedTitleCannotSwallowTheFile() {
+    var options = TextOptions.newBuilder().setSkipRows(1).build();
+    assertThatThrownBy(() -> read(("\"Claims\n" + CLEAN).getBytes(UTF_8), options))
+        .hasMessageContaining("line 1: field 1 opens a quote");
+  }
+
+  @Test
   void skipRowsLeavesOutLinesToo() throws IOException {
     var options = TextOptions.newBuilder().setSkipRows(2).build();
     assertThat(Records.lines(Records.local("a\r\nb\nc\n"), options)).containsExactly("3:c");

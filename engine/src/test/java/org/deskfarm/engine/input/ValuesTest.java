@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.input.Records.DEFAULTS;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
@@ -171,6 +173,25 @@ class ValuesTest {
     assertThat(read("2024-01-02", dateFormat("yyyy-dd-MM"), date)).isEqualTo("2024-02-01");
     assertThatThrownBy(() -> read("31/02/2024", dateFormat("dd/MM/yyyy"), date))
         .isInstanceOf(BadRecordException.class);
+  }
+
+  @Test
+  void plainRowsCostNoAllocation() throws IOException {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Column day = Column.named("day");
+    int rows = 200_000;
+    Source source = Records.local("value,day\n" + "-12,\"2024-02-29\"\n".repeat(rows)).getFirst();
+    try (var row = new RowReader(source, DEFAULTS)) {
+      long before = 0;
+      long sum = 0;
+      while (row.next()) {
+        sum += row.getLong(VALUE) + row.getYear(day) + row.getText(day).length();
+        // By half-way, the buffers have stopped growing.
+        before = row.lineNumber() == rows / 2 ? threads.getCurrentThreadAllocatedBytes() : before;
+      }
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(rows / 2);
+      assertThat(sum).isEqualTo(rows * (-12L + 2024 + 10));
+    }
   }
 
   private static TextOptions decimalMark(String mark) {

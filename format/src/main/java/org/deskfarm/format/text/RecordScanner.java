@@ -61,6 +61,11 @@ public final class RecordScanner {
     return previous == '\r' && next == '\n' ? line - 1 : line;
   }
 
+  /** Whether the next byte is inside a quoted field. */
+  public boolean quoted() {
+    return quoted;
+  }
+
   /** Consumes all of the given bytes. */
   public void advance(byte[] bytes, int from, int to) {
     if (from == to) {
