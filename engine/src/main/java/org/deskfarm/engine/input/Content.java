@@ -21,6 +21,7 @@ import org.deskfarm.format.wire.TextOptions;
  *
  * @param head the file's first rows, likewise
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 record Content(InputStream bytes, byte[] head) {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 

@@ -23,6 +23,7 @@ public final class Source {
    * @param line the number of the first line
    * @param head the file's first rows, or null if the bytes are themselves the file's start
    */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Span(InputStream bytes, long line, byte @Nullable [] head, boolean wholeFile) {
     static Span ofWholeFile(InputStream bytes) {
       return new Span(bytes, 1, null, true);

@@ -36,7 +36,7 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
           new ChunkCutter(
               chunkSize,
               cut -> {
-                long id = 1 + extents.size();
+                long id = 1L + extents.size();
                 var object = new ObjectBuffer(256);
                 Chunk chunk = cut.seal(id, KEY.toByteArray(), object);
                 cut.release();
