@@ -39,8 +39,10 @@ final class Budget {
     return fullSpeedMillis(target, reads).keySet().stream().allMatch(lane -> free(lane, now));
   }
 
-  /** Books a transfer, and returns the bytes per second at which it keeps within every share. */
-  long book(Member target, List<Read> reads, double share, long now) {
+  /**
+   * Books a transfer, and returns the milliseconds that it must take to keep within every share.
+   */
+  double book(Member target, List<Read> reads, double share, long now) {
     double longest = 0;
     for (var use : fullSpeedMillis(target, reads).entrySet()) {
       double millis = use.getValue() / share;
@@ -48,8 +50,7 @@ final class Budget {
       bookedUntil.put(use.getKey(), start + millis);
       longest = Math.max(longest, millis);
     }
-    long bytes = reads.stream().mapToLong(Read::bytes).sum();
-    return (long) (longest == 0 ? share * port(target) / 8 : bytes * 1000 / longest);
+    return longest;
   }
 
   private boolean free(Lane lane, long now) {
@@ -62,10 +63,8 @@ final class Budget {
     for (Read read : reads) {
       Member from = read.from;
       double millibits = read.bytes * 8_000.0;
-      if (!from.equals(target)) {
-        uses.merge(new Lane(Part.OUT, from.name()), millibits / port(from), Double::sum);
-        uses.merge(new Lane(Part.IN, target.name()), millibits / port(target), Double::sum);
-      }
+      uses.merge(new Lane(Part.OUT, from.name()), millibits / port(from), Double::sum);
+      uses.merge(new Lane(Part.IN, target.name()), millibits / port(target), Double::sum);
       if (!from.floor().equals(target.floor())) {
         uses.merge(
             new Lane(Part.LEAVING_FLOOR, from.floor()), millibits / trunk(from), Double::sum);

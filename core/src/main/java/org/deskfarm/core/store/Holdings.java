@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.GroupFact;
@@ -128,16 +129,7 @@ final class Holdings {
       return;
     }
     repairBytes += change.getRepairBytes();
-    for (ObjectRef object : change.getAcquiredList()) {
-      long id = object.getId();
-      if (table.contains(id) && !table.heldBy(id, peer)) {
-        if (table.kind(id) == Kind.PARITY) {
-          table.setParitySize(id, object.getSize());
-        }
-        gain(id, peer);
-      }
-    }
-    change.getFoundList().stream().filter(table::contains).forEach(id -> gain(id, peer));
+    change.getGainedList().stream().filter(table::contains).forEach(id -> gain(id, peer));
     change.getMissingList().forEach(id -> lose(id, peer));
     for (long id : change.getDamagedList()) {
       if (table.heldBy(id, peer)) {
@@ -218,7 +210,8 @@ final class Holdings {
     long next = ObjectIds.first(lease);
     for (LongList data : Grouping.split(table, chunks, width)) {
       var sizes = data.longStream().map(table::size).summaryStatistics();
-      int count = Layout.parityCount(data.size(), sizes.getSum(), sizes.getMax());
+      long paritySize = ObjectWriter.paritySize(sizes.getMax());
+      int count = Layout.parityCount(data.size(), sizes.getSum(), paritySize);
       var group =
           new Group(
               GroupFact.newBuilder()
@@ -229,8 +222,7 @@ final class Holdings {
                   .setCopies(Layout.copies(data.size()))
                   .build());
       for (int i = 0; i < count; i++) {
-        table.insert(
-            ObjectRef.newBuilder().setId(next++).setSize(group.length).build(), Kind.PARITY);
+        table.insert(ObjectRef.newBuilder().setId(next++).setSize(paritySize).build(), Kind.PARITY);
       }
       enter(group);
       group.parity().forEach(this::changed);

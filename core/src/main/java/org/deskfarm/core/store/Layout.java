@@ -35,9 +35,9 @@ final class Layout {
   }
 
   /** Parity is as long as the longest chunk, so a group of uneven chunks gets fewer blocks. */
-  static int parityCount(int width, long totalBytes, long longest) {
+  static int parityCount(int width, long totalBytes, long paritySize) {
     int wanted = width >= NEARLY_WIDE ? width : width * 3 / 2;
     double room = DISK_LIMIT - copies(width) - 0.25;
-    return (int) Math.min(wanted, room * totalBytes / Math.max(1, longest));
+    return Math.clamp((long) (room * totalBytes / paritySize), 1, wanted);
   }
 }

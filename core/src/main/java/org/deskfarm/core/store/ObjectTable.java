@@ -112,12 +112,6 @@ final class ObjectTable {
     return sizes[row(id)];
   }
 
-  /** A parity object's size on disk is known only once it is built. */
-  void setParitySize(long id, long size) {
-    storedBytes += (size - size(id)) * copies(id);
-    sizes[row(id)] = size;
-  }
-
   Kind kind(long id) {
     return Kind.of(kinds[row(id)]);
   }

@@ -102,7 +102,7 @@ final class Reconciler {
       }
       int lease = ObjectIds.lease(id);
       if (table.contains(id)) {
-        change.addFound(id);
+        change.addGained(id);
       } else if (catalogue.leases.isClosed(lease)) {
         garbage.add(id);
       } else {
@@ -116,27 +116,28 @@ final class Reconciler {
         .filter(id -> table.heldBy(id, member.peer))
         .sorted()
         .forEach(change::addMissing);
-    if (change.getFoundCount() + change.getMissingCount() == 0) {
+    if (change.getGainedCount() + change.getMissingCount() == 0) {
       agree();
     } else {
       log(change, this::agree);
     }
   }
 
-  /** Logs the copies that the peer says it has acquired or found damaged. */
-  void changed(CopiesChanged.Builder change, Runnable applied) {
-    var acquired =
-        change.getAcquiredList().stream()
-            .filter(object -> !trimmed.contains(object.getId()))
-            .toList();
-    log(change.clearAcquired().addAllAcquired(acquired), applied);
+  void acquired(long id, long repairBytes, Runnable applied) {
+    var change = CopiesChanged.newBuilder().setRepairBytes(repairBytes);
+    log(canAcquire(id) ? change.addGained(id) : change, applied);
   }
 
-  /** False while a copy that is given up or newly ordered could be confused with an older one. */
-  boolean canChange(long id) {
+  void damaged(long id) {
+    log(CopiesChanged.newBuilder().addDamaged(id), () -> {});
+  }
+
+  /** False while a new copy here could be confused with one that was trimmed. */
+  boolean canAcquire(long id) {
     return !trimmed.contains(id);
   }
 
+  /** False while an inventory is on its way, which might still list the trimmed copy. */
   boolean canTrim() {
     return expected == null;
   }

@@ -2,16 +2,9 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
@@ -41,9 +34,6 @@ final class Repairer {
    */
   static final long MOSTLY_AWAY_BYTES_PER_PEER = 1_000_000_000;
 
-  private static final long RETRY_MILLIS = 1_000;
-  private static final long ANSWER_PATIENCE_MILLIS = 60_000;
-
   /** For each need in one pass: how many objects are tried, and how many may have to wait. */
   private static final int TRIES = 256;
 
@@ -54,8 +44,6 @@ final class Repairer {
     MUST_WAIT,
     NOT_POSSIBLE
   }
-
-  private record Transfer(Member target, long bytes, boolean protection, long deadline) {}
 
   private final Loop loop;
   private final Catalogue catalogue;
@@ -69,15 +57,7 @@ final class Repairer {
   final Inspector inspector;
   private final Budget lastCopyBudget = new Budget();
   private final Budget routineBudget = new Budget();
-  private final Long2ObjectMap<Transfer> transfers = new Long2ObjectLinkedOpenHashMap<>();
-
-  /** Being trimmed, or waiting after a failure. */
-  private final LongSet resting = new LongOpenHashSet();
-
-  /** The peer that last failed to acquire an object is passed over once. */
-  private final Long2ObjectMap<Member> failedAt = new Long2ObjectOpenHashMap<>();
-
-  private long bytesUnderway;
+  final Underway underway;
   private long rescuedWhileMostlyAway;
   private boolean shuffling;
   private long shuffledAt;
@@ -99,6 +79,7 @@ final class Repairer {
     table = catalogue.objects;
     targets = new RepairTargets(table, locator, placer);
     inspector = new Inspector(catalogue, members, locator, queue);
+    underway = new Underway(loop, table, inspector);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
   }
@@ -111,7 +92,7 @@ final class Repairer {
   }
 
   int backlog() {
-    return queue.size() + transfers.size();
+    return queue.size() + underway.size();
   }
 
   void tick() {
@@ -122,7 +103,7 @@ final class Repairer {
     if (!mostlyAway()) {
       rescuedWhileMostlyAway = 0;
     }
-    failWhere(transfer -> transfer.deadline < now || !transfer.target.reconciled);
+    underway.giveUpOnHopeless();
     inspector.tick(now);
     pass();
   }
@@ -136,7 +117,7 @@ final class Repairer {
       int waits = 0;
       for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < WAITS; tries--) {
         long id = queue.take(need);
-        if (transfers.containsKey(id) || resting.contains(id)) {
+        if (underway.busy(id)) {
           continue;
         }
         if (inspector.need(id) != need) {
@@ -150,34 +131,9 @@ final class Repairer {
     }
   }
 
-  /** Whether a copy that a peer has acquired counts as repair. */
-  boolean isRepair(long id) {
-    Transfer transfer = transfers.get(id);
-    return transfer != null
-        ? !transfer.protection
-        : table.contains(id) && table.kind(id) != Kind.PARITY;
-  }
-
-  /** Called once the log has the new copy. */
-  void acquired(Member member, long id) {
-    if (end(member, id)) {
-      inspector.inspect(id);
-    }
-  }
-
-  void failed(Member member, long id) {
-    if (end(member, id)) {
-      resting.add(id);
-      if (table.contains(id)) {
-        failedAt.put(id, member);
-      }
-      loop.after(RETRY_MILLIS, () -> wake(id));
-    }
-  }
-
   void discarded(long id) {
     queue.remove(id);
-    failedAt.remove(id);
+    underway.forgetFailures(id);
   }
 
   private Outcome acquire(long id, RepairQueue.Need need) {
@@ -192,7 +148,7 @@ final class Repairer {
     }
     Member target = target(id, need, rescue);
     if (target == null) {
-      failedAt.remove(id);
+      underway.forgetFailures(id);
       return Outcome.NOT_POSSIBLE;
     }
     if (!ready(target, need)) {
@@ -207,20 +163,13 @@ final class Repairer {
 
   private @Nullable Member target(long id, RepairQueue.Need need, boolean rescue) {
     Predicate<Member> eligible =
-        member -> !member.equals(failedAt.get(id)) && reconcilers.apply(member).canChange(id);
+        member -> !underway.failedAt(id, member) && reconcilers.apply(member).canAcquire(id);
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != Kind.PARITY) {
       return targets.forCopy(id, rescue, eligible, ready);
     }
     Group group = requireNonNull(table.group(id));
-    List<Peer> building =
-        group
-            .parity()
-            .mapToObj(transfers::get)
-            .filter(Objects::nonNull)
-            .map(transfer -> transfer.target.peer)
-            .toList();
-    return targets.forParity(group, building, eligible, ready);
+    return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
   }
 
   private Outcome order(long id, RepairQueue.Need need, Member target) {
@@ -239,7 +188,8 @@ final class Repairer {
       return Outcome.MUST_WAIT;
     }
     double share = need.lastCopy() ? LAST_COPY_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
-    long rate = Math.max(1, budget(need).book(target, reads, share, now));
+    double millis = budget(need).book(target, reads, share, now);
+    long rate = Math.max(1, (long) (table.size(id) * 1000.0 / millis));
     var acquire = Acquire.newBuilder().setObject(table.ref(id)).setBytesPerSecond(rate);
     holders.forEach(holder -> acquire.addSources(holder.contact()));
     if (!sources.isEmpty()) {
@@ -250,12 +200,7 @@ final class Repairer {
     }
     target.session.order(StoreOrder.newBuilder().setAcquire(acquire).build());
 
-    long millis = reads.stream().mapToLong(Budget.Read::bytes).sum() * 1000 / rate;
-    long deadline = now + ANSWER_PATIENCE_MILLIS + 4 * millis;
-    transfers.put(id, new Transfer(target, table.size(id), need.protection(), deadline));
-    target.acquiring++;
-    bytesUnderway += table.size(id);
-    failedAt.remove(id);
+    underway.started(id, target, need.protection(), (long) millis);
     placer.charge(target, table.kind(id) == Kind.MAP_OUTPUT);
     return Outcome.STARTED;
   }
@@ -271,8 +216,7 @@ final class Repairer {
       return Outcome.MUST_WAIT;
     }
     keepers.remove(surplus);
-    resting.add(id);
-    reconciler.trim(id, keepers, () -> wake(id));
+    reconciler.trim(id, keepers, underway.rest(id));
     return Outcome.STARTED;
   }
 
@@ -280,7 +224,7 @@ final class Repairer {
   private boolean hasRoom(long id, RepairQueue.Need need) {
     double limit = Layout.DISK_LIMIT - (need == RepairQueue.Need.COVERED_LAST_COPY ? 0.2 : 0);
     return table.copies(id) < ObjectTable.MAX_HOLDERS
-        && table.storedBytes() + bytesUnderway + table.size(id) <= limit * table.dataBytes();
+        && table.storedBytes() + underway.bytes() + table.size(id) <= limit * table.dataBytes();
   }
 
   private boolean ready(Member target, RepairQueue.Need need) {
@@ -299,34 +243,5 @@ final class Repairer {
   private boolean outputMayBeProtected() {
     long now = loop.now();
     return (!shuffling && now - shuffledAt >= LULL_MILLIS) || now - lullAt >= LULL_PATIENCE_MILLIS;
-  }
-
-  private void failWhere(Predicate<Transfer> hopeless) {
-    var ids = new LongArrayList();
-    transfers
-        .long2ObjectEntrySet()
-        .forEach(
-            entry -> {
-              if (hopeless.test(entry.getValue())) {
-                ids.add(entry.getLongKey());
-              }
-            });
-    ids.forEach(id -> failed(transfers.get(id).target, id));
-  }
-
-  private boolean end(Member member, long id) {
-    Transfer transfer = transfers.get(id);
-    if (transfer == null || !transfer.target.equals(member)) {
-      return false;
-    }
-    transfers.remove(id);
-    member.acquiring--;
-    bytesUnderway -= transfer.bytes;
-    return true;
-  }
-
-  private void wake(long id) {
-    resting.remove(id);
-    inspector.suspect(id);
   }
 }

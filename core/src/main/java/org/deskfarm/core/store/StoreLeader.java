@@ -52,7 +52,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   private final Locator locator;
   private final Placer placer;
   private final Checker checker;
-  private final Holders holders;
+  private final Custody custody;
   private final List<Held> held = new ArrayList<>();
   private long tickedAt;
   private long unloggedMillis;
@@ -67,14 +67,23 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     locator = new Locator(loop, catalogue.objects, members);
     placer = new Placer(loop, catalogue.peers, members);
     checker = new Checker(catalogue, members, locator);
-    holders = new Holders(catalogue, roster, recorder, members, locator, placer, this::retryHeld);
-    catalogue.holdings.watch(holders);
+    custody =
+        new Custody(
+            catalogue,
+            roster,
+            recorder,
+            members,
+            locator,
+            placer,
+            () -> loop.execute(this::retryHeld));
+    catalogue.holdings.watch(custody);
     tickedAt = loop.now();
   }
 
   /** Ends this spell of leading. */
   public void close() {
     catalogue.holdings.watch(null);
+    held.clear();
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
@@ -116,15 +125,15 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     long passed = now - tickedAt;
     tickedAt = now;
     retryHeld();
-    holders.deleteDiscarded();
+    custody.deleteDiscarded();
     if (!roster.settled()) {
       return;
     }
     if (!everSettled) {
       everSettled = true;
-      absent().forEach(holders.repairer.inspector::suspect);
+      absent().forEach(custody.repairer.inspector::suspect);
     }
-    holders.repairer.tick();
+    custody.repairer.tick();
     unloggedMillis += passed;
     if (unloggedMillis >= CLOCK_STEP_MILLIS) {
       logTime();
@@ -145,7 +154,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     status
         .setObjects(catalogue.objects.count())
         .setRepairBytes(catalogue.holdings.repairBytes())
-        .setRepairBacklog(holders.repairer.backlog());
+        .setRepairBacklog(custody.repairer.backlog());
   }
 
   /**
@@ -168,17 +177,17 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   @Override
   public void joined(Session peer) {
-    holders.joined(peer);
+    custody.joined(peer);
   }
 
   @Override
   public void reported(Session peer, Report report) {
-    holders.reported(peer, report);
+    custody.reported(peer, report);
   }
 
   @Override
   public void left(Session peer) {
-    holders.left(peer);
+    custody.left(peer);
   }
 
   @Override
@@ -215,7 +224,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   @Override
   public void shuffling(boolean shuffling) {
-    holders.repairer.shuffling(shuffling);
+    custody.repairer.shuffling(shuffling);
   }
 
   private boolean place(Place request, Call call, boolean last) {
@@ -281,7 +290,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     unloggedMillis = 0;
     // One of them may be back before the record is applied.
     recorder.append(
-        StoreRecord.newBuilder().setTimePassed(passed), () -> away.forEach(holders::logIfChanged));
+        StoreRecord.newBuilder().setTimePassed(passed), () -> away.forEach(custody::logIfChanged));
   }
 
   private Stream<Peer> absent() {

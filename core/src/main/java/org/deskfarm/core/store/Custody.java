@@ -13,7 +13,6 @@ import java.util.Map;
 import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Report;
@@ -21,7 +20,7 @@ import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreRecord;
 
 /** The leader's dealings with the peers as holders: admits them, hears their events, frees disk. */
-final class Holders implements Roster.Listener, Holdings.Watcher {
+final class Custody implements Roster.Listener, Holdings.Watcher {
   private record Discarded(long id, List<Peer> holders) {}
 
   private static final int DELETES_PER_TICK = 20_000;
@@ -35,7 +34,7 @@ final class Holders implements Roster.Listener, Holdings.Watcher {
   private final Deque<Discarded> discarded = new ArrayDeque<>();
   final Repairer repairer;
 
-  Holders(
+  Custody(
       Catalogue catalogue,
       Roster roster,
       Recorder recorder,
@@ -69,9 +68,8 @@ final class Holders implements Roster.Listener, Holdings.Watcher {
       switch (event.getKindCase()) {
         case INVENTORY -> reconciler.inventory(event.getInventory());
         case ACQUIRED -> acquired(member, event.getAcquired());
-        case ACQUIRE_FAILED -> repairer.failed(member, event.getAcquireFailed());
-        case DAMAGED ->
-            reconciler.changed(CopiesChanged.newBuilder().addDamaged(event.getDamaged()), () -> {});
+        case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
+        case DAMAGED -> reconciler.damaged(event.getDamaged());
         case KIND_NOT_SET -> {}
       }
     }
@@ -154,13 +152,13 @@ final class Holders implements Roster.Listener, Holdings.Watcher {
   }
 
   private void acquired(Member member, ObjectRef object) {
-    var change = CopiesChanged.newBuilder().addAcquired(object);
-    change.setRepairBytes(repairer.isRepair(object.getId()) ? object.getSize() : 0);
+    long repairBytes = repairer.underway.isRepair(object.getId()) ? object.getSize() : 0;
     reconciler(member)
-        .changed(
-            change,
+        .acquired(
+            object.getId(),
+            repairBytes,
             () -> {
-              repairer.acquired(member, object.getId());
+              repairer.underway.acquired(member, object.getId());
               if (member.acquiring == 0 && roster.settled()) {
                 repairer.pass();
               }

@@ -1,0 +1,67 @@
+package org.deskfarm.core.store;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Loop;
+
+/** A loop whose time passes only when a test says so. */
+final class FakeLoop implements Loop {
+  private record Timer(long at, long order, Runnable action) {}
+
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::at).thenComparingLong(Timer::order));
+  private final RandomGenerator random;
+  private long now;
+  private long scheduled;
+  long wallClockError;
+
+  FakeLoop(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  void run(long millis) {
+    long end = now + millis;
+    while (!timers.isEmpty() && timers.element().at <= end) {
+      Timer timer = timers.remove();
+      now = timer.at;
+      timer.action.run();
+    }
+    now = end;
+  }
+
+  void every(long millis, Runnable action) {
+    after(
+        millis,
+        () -> {
+          action.run();
+          every(millis, action);
+        });
+  }
+
+  @Override
+  public long now() {
+    return now;
+  }
+
+  @Override
+  public long wallClock() {
+    return 1_800_000_000_000L + now + wallClockError;
+  }
+
+  @Override
+  public void after(long millis, Runnable action) {
+    timers.add(new Timer(now + millis, scheduled++, action));
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    after(0, action);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+}

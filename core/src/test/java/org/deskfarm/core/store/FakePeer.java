@@ -1,0 +1,174 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Inventory;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreOrder;
+import org.jspecify.annotations.Nullable;
+
+/** A holder that keeps a few real bytes of each object, so that recipes are really computed. */
+final class FakePeer {
+  final String name;
+  final Map<Long, byte[]> disk = new TreeMap<>();
+  PeerInfo info;
+  long freeBytes = 100_000_000_000L;
+  boolean up;
+  boolean failsAcquires;
+
+  /** How long a message takes in each direction. */
+  long delayMillis = 1;
+
+  private final FakeOffice office;
+  private @Nullable Connection connection;
+  private long sessions;
+
+  FakePeer(FakeOffice office, PeerInfo info) {
+    this.office = office;
+    this.info = info;
+    name = info.getContact().getName();
+    office.loop.every(500, () -> report(List.of()));
+  }
+
+  String floor() {
+    return info.getContact().getFloor();
+  }
+
+  Copy copy() {
+    return Copy.newBuilder().setPeer(name).setDisk(info.getDisk()).build();
+  }
+
+  /** Opens a new session with whoever leads now. */
+  void join() {
+    up = true;
+    var opened = new Connection(office.term, ++sessions);
+    connection = opened;
+    var hello =
+        Hello.newBuilder()
+            .setSession(sessions)
+            .setInfo(info)
+            .setReport(opened.next(List.of()))
+            .build();
+    opened.toLeader(() -> opened.term.roster.hello(opened, hello));
+  }
+
+  void leave() {
+    Connection old = connection;
+    up = false;
+    connection = null;
+    if (old != null) {
+      old.toLeader(() -> old.term.roster.broken(old));
+    }
+  }
+
+  void wipe() {
+    leave();
+    disk.clear();
+    info = info.toBuilder().setDisk(info.getDisk() + 1).build();
+  }
+
+  void damage(long id) {
+    disk.remove(id);
+    report(List.of(StoreEvent.newBuilder().setDamaged(id).build()));
+  }
+
+  private void report(List<StoreEvent> events) {
+    Connection current = connection;
+    if (current != null) {
+      Report report = current.next(events);
+      current.toLeader(() -> current.term.roster.report(current, report));
+    }
+  }
+
+  private void obey(StoreOrder order) {
+    office.orders.add(new FakeOffice.Given(office.loop.now(), this, order));
+    switch (order.getKindCase()) {
+      case LIST_INVENTORY -> {
+        var inventory = Inventory.newBuilder().addAllObjects(disk.keySet());
+        report(List.of(StoreEvent.newBuilder().setInventory(inventory).build()));
+      }
+      case DELETE -> order.getDelete().getObjectsList().forEach(id -> office.delete(this, id));
+      case ACQUIRE -> {
+        Acquire acquire = order.getAcquire();
+        long millis = acquire.getObject().getSize() * 1000 / acquire.getBytesPerSecond();
+        office.loop.after(millis, () -> finish(acquire));
+      }
+      case KIND_NOT_SET -> throw new AssertionError("an empty order");
+    }
+  }
+
+  private void finish(Acquire order) {
+    if (!up) {
+      return;
+    }
+    long id = order.getObject().getId();
+    byte[] bytes =
+        order.hasRecipe()
+            ? office.compute(order.getRecipe())
+            : office.read(id, order.getSourcesList());
+    if (bytes == null || failsAcquires) {
+      report(List.of(StoreEvent.newBuilder().setAcquireFailed(id).build()));
+    } else {
+      assertThat(bytes).isEqualTo(office.truth.computeIfAbsent(id, _ -> bytes));
+      disk.put(id, bytes);
+      report(List.of(StoreEvent.newBuilder().setAcquired(order.getObject()).build()));
+    }
+  }
+
+  private final class Connection implements Link {
+    final FakeOffice.Term term;
+    private final long session;
+    private long reports;
+
+    Connection(FakeOffice.Term term, long session) {
+      this.term = term;
+      this.session = session;
+    }
+
+    Report next(List<StoreEvent> events) {
+      long digest = disk.keySet().stream().mapToLong(ObjectIds::hash).sum();
+      var state = DiskState.newBuilder().setInventoryDigest(digest).setFreeBytes(freeBytes);
+      return Report.newBuilder()
+          .setSession(session)
+          .setNumber(reports++)
+          .setDisk(state)
+          .addAllStore(events)
+          .build();
+    }
+
+    void toLeader(Runnable delivery) {
+      office.loop.after(delayMillis, () -> term.deliver(delivery));
+    }
+
+    @Override
+    public Identity remote() {
+      return new Identity(Identity.Role.PEER, name);
+    }
+
+    @Override
+    public void send(Message message) {
+      office.loop.after(
+          delayMillis,
+          () -> {
+            if (equals(connection) && message.hasDismissal()) {
+              join();
+            } else if (equals(connection)) {
+              message.getOrders().getStoreList().forEach(FakePeer.this::obey);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Purpose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParityTest {
+  @ParameterizedTest
+  @CsvSource({"2, 3", "8, 12", "32, 32"})
+  void anyWidthBlocksGiveEveryOther(int width, int parity) {
+    var random = new Random(width);
+    int[] blocks = random.ints(width + parity, 0, 256).toArray();
+    for (int block = width; block < blocks.length; block++) {
+      blocks[block] = 0;
+      for (int chunk = 0; chunk < width; chunk++) {
+        blocks[block] ^= Galois.multiply(blocks[chunk], Galois.inverse(block ^ chunk));
+      }
+    }
+    for (int round = 0; round < 200; round++) {
+      int[] chosen = random.ints(0, blocks.length).distinct().limit(width + 1).toArray();
+      int[] coefficients = Cauchy.coefficients(Arrays.copyOf(chosen, width), chosen[width]);
+      int sum =
+          IntStream.range(0, width)
+              .map(i -> Galois.multiply(coefficients[i], blocks[chosen[i]]))
+              .reduce(0, (a, b) -> a ^ b);
+      assertThat(sum).isEqualTo(blocks[chosen[width]]);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 5, 15",
+    "4, 5, 20",
+    "6, 5, 25",
+    "7, 8, 44",
+    "12, 1, 5",
+    "12, 2, 11",
+    "12, 10, 54",
+    "24, 80, 440",
+    "80, 64, 256"
+  })
+  void protectionFollowsTheSizesOfClusterAndFile(int peers, int chunks, int objectsOnDisk) {
+    var office = new FakeOffice(peers, 1);
+    office.putProtected("/claims", chunks);
+    assertThat(office.copiesOnDisks()).isEqualTo(objectsOnDisk);
+    office.purge("/claims");
+    office.run(200);
+    assertThat(office.copiesOnDisks()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 360, 7", "24, 720, 13"})
+  void everyChunkCanBeReadWithMoreThanHalfThePeersAway(int peers, int chunks, int away) {
+    var office = new FakeOffice(peers, 2);
+    List<Long> ids = office.putProtected("/claims", chunks);
+    assertThat(office.acquires())
+        .as("protection is built without the trunk")
+        .allSatisfy(
+            given ->
+                assertThat(given.order().getAcquire().getRecipe().getTermsList())
+                    .allMatch(term -> term.getHolders(0).getFloor().equals(given.to().floor())));
+    long rebuilt = 0;
+    for (int round = 0; round < 20; round++) {
+      var leavers = new ArrayList<>(office.peers);
+      Collections.shuffle(leavers, office.loop.random());
+      leavers.subList(0, away).forEach(FakePeer::leave);
+      office.run(10);
+      for (long id : ids) {
+        assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
+        rebuilt += office.leader().presentHolders(id).isEmpty() ? 1 : 0;
+      }
+      leavers.subList(0, away).forEach(FakePeer::join);
+      office.run(10);
+    }
+    assertThat(rebuilt).isGreaterThan(chunks / 2);
+  }
+
+  @Test
+  void aChunkWhoseEveryCopyWasDestroyedIsRebuilt() {
+    var office = new FakeOffice(12, 3);
+    long id = office.putProtected("/claims", 16).getFirst();
+    List<FakePeer> holders = office.holders(id);
+    holders.forEach(FakePeer::wipe);
+    holders.forEach(FakePeer::join);
+    office.run(120_000);
+    assertThat(office.holders(id)).hasSize(4);
+    assertThat(office.fsck()).isEqualTo(FsckReport.newBuilder().setObjects(16).build());
+  }
+
+  @Test
+  void parityLivesWhileAJobPinsRemovedData() {
+    var office = new FakeOffice(12, 4);
+    List<Long> ids = office.putProtected("/claims", 8);
+    ids.forEach(office.catalogue::pin);
+    office.purge("/claims");
+    office.run(30_000);
+    office.holders(ids.getFirst()).forEach(FakePeer::leave);
+    office.run(10);
+    assertThat(office.fetch(ids.getFirst(), "low")).isEqualTo(office.truth.get(ids.getFirst()));
+    ids.forEach(office.catalogue::release);
+    assertThat(office.status().getObjects()).isZero();
+  }
+
+  @Test
+  void outputIsProtectedOnceJobsPauseAndRegroupedWhenPartOfItGoes() {
+    var office = new FakeOffice(12, 5);
+    office.leader().shuffling(true);
+    var files = new ArrayList<NamedFile>();
+    var ids = new ArrayList<Long>();
+    for (List<FakePeer> targets : office.place(Place.newBuilder().setCount(8))) {
+      long id = office.store(Purpose.FILE, targets);
+      var manifest =
+          Manifest.newBuilder()
+              .addChunks(Chunk.newBuilder().setObject(office.catalogue.objects.ref(id)));
+      files.add(NamedFile.newBuilder().setPath("part-" + ids.size()).setManifest(manifest).build());
+      ids.add(id);
+      office.catalogue.closeLease(ObjectIds.lease(id));
+    }
+    office.catalogue.publish(office.catalogue.reserve("/out", FakeOffice.ANN, false), "ann", files);
+    ids.forEach(office.catalogue::release);
+    office.run(60_000);
+    assertThat(office.acquires()).isEmpty();
+    assertThat(office.fsck().getUnprotected()).isEqualTo(8);
+
+    office.leader().shuffling(false);
+    office.run(20_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(8 * 4 + 12);
+
+    office.purge("/out/part-0");
+    office.purge("/out/part-1");
+    office.run(30_000);
+    assertThat(office.holders(ids.getFirst())).isEmpty();
+    assertThat(office.copiesOnDisks()).isEqualTo(6 * 4 + 9);
+    assertThat(office.fsck().getUnprotected()).isZero();
+  }
+}

@@ -1,0 +1,121 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.AbortPut;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.ListFiles;
+import org.deskfarm.format.wire.PutBegun;
+import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Test;
+
+class PutTest {
+  private final FakeOffice office = new FakeOffice(3, 1);
+
+  private static BeginPut.Builder to(String path) {
+    return BeginPut.newBuilder().setPath(path).setFingerprint(ByteString.copyFromUtf8("monday"));
+  }
+
+  @Test
+  void aPutAppearsWholeOrNotAtAll() {
+    int lease = office.begin(to("/a")).getLease();
+    office.send(lease, 1, 2);
+    assertThatThrownBy(() -> office.commit(lease, 3))
+        .hasMessage("the chunks of /a don't fit it at byte 0");
+    assertThatThrownBy(() -> office.catalogue.inputFiles(List.of("/a")))
+        .hasMessage("/a does not exist");
+    office.ask(StoreRequest.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)));
+    office.run(200);
+    assertThat(office.copiesOnDisks()).isZero();
+  }
+
+  @Test
+  void ofTwoPutsToOneNameTheFirstToCommitWins() {
+    int slow = office.begin(to("/a")).getLease();
+    office.send(slow, 0, 2);
+    office.put("/a", 1);
+    assertThatThrownBy(() -> office.commit(slow, 2))
+        .isInstanceOfSatisfying(
+            Refused.class, refused -> assertThat(refused.reason()).isEqualTo(EXISTS));
+    office.run(200);
+    assertThat(office.copiesOnDisks()).isEqualTo(3);
+  }
+
+  @Test
+  void resumingKeepsWhatArrivedAndFencesTheFirstClient() {
+    int first = office.begin(to("/a")).getLease();
+    List<Long> sent = office.send(first, 0, 2);
+    assertThat(office.begin(to("/a").setResume(true).clearFingerprint()).getArrivedList())
+        .isEmpty();
+    PutBegun resumed = office.begin(to("a/").setResume(true));
+    assertThat(resumed.getArrivedList()).extracting(Put::id).isEqualTo(sent);
+    assertThatThrownBy(() -> office.commit(first, 2)).hasMessageContaining("resumed elsewhere");
+    office.send(resumed.getLease(), 2, 1);
+    office.commit(resumed.getLease(), 3);
+    office.run(5_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(9);
+  }
+
+  @Test
+  void aCommitNeedsThreeCopiesThatAreNotLost() {
+    int lease = office.begin(to("/a")).getLease();
+    office.send(lease, 0, 1);
+    office.peer("0").wipe();
+    office.peer("0").join();
+    office.run(10);
+    assertThatThrownBy(() -> office.commit(lease, 1))
+        .hasMessageContaining("fewer than three copies");
+    office.run(3_000);
+    office.commit(lease, 1);
+    assertThat(office.fsck().getUnderReplicated()).isZero();
+  }
+
+  @Test
+  void anAbandonedPutExpires() {
+    int lease = office.begin(to("/a")).getLease();
+    office.send(lease, 0, 2);
+    office.skip(Puts.KEPT_MILLIS - 60_000);
+    office.run(1_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(6);
+    office.run(70_000);
+    assertThat(office.copiesOnDisks()).isZero();
+    assertThatThrownBy(() -> office.commit(lease, 2)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void aPutCannotClaimAnotherFilesObjects() {
+    long theirs = office.put("/a", 1).getFirst();
+    var add = AddChunks.newBuilder().setLease(office.begin(to("/b")).getLease());
+    add.addChunksBuilder().getChunkBuilder().getObjectBuilder().setId(theirs);
+    assertThatThrownBy(() -> office.ask(StoreRequest.newBuilder().setAddChunks(add)))
+        .hasMessageContaining("isn't a new one of this put");
+  }
+
+  @Test
+  void jobCodeIsHiddenHasExtraCopiesAndGoesWhenUnused() {
+    var large = new FakeOffice(12, 2);
+    String path = "/.code/ann/beef";
+    int lease = large.begin(to(path).setCode(true)).getLease();
+    large.send(lease, 0, 1);
+    large.commit(lease, 1);
+    large.skip(CodeShelf.KEPT_MILLIS - 60_000);
+    assertThat(large.copiesOnDisks()).isEqualTo(6);
+    assertThat(large.catalogue.names.list(ListFiles.getDefaultInstance()).getEntriesList())
+        .isEmpty();
+    assertThatThrownBy(() -> large.begin(to(path).setCode(true))).hasMessageContaining("exists");
+    assertThatThrownBy(() -> large.begin(to("/.code/bob/beef").setCode(true)))
+        .hasMessageContaining("belongs under");
+
+    large.skip(CodeShelf.KEPT_MILLIS - 60_000);
+    assertThat(large.catalogue.code(path).getChunksCount()).isEqualTo(1);
+    large.skip(CodeShelf.KEPT_MILLIS);
+    large.run(200);
+    assertThat(large.copiesOnDisks()).isZero();
+  }
+}

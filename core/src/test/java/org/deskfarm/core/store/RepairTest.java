@@ -1,0 +1,215 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  private final FakeOffice office = new FakeOffice(12, 1);
+  private final List<FakePeer> three =
+      List.of(office.peer("0"), office.peer("1"), office.peer("6"));
+
+  @Test
+  void oneAbsenceCopiesNothing() {
+    office.putProtected("/claims", 40);
+    office.orders.clear();
+    office.peer("3").leave();
+    office.run(120_000);
+    office.peer("3").join();
+    office.run(10_000);
+    assertThat(office.orders).isEmpty();
+    assertThat(office.status().getRepairBytes()).isZero();
+  }
+
+  @Test
+  void aLastCopyIsRescuedOnItsOwnFloorAndOnlyOnce() {
+    long id = office.store(Purpose.FILE, three);
+    for (int night = 0; night < 3; night++) {
+      three.subList(0, 2).forEach(FakePeer::leave);
+      office.run(3_000);
+      assertThat(office.leader().presentHolders(id))
+          .extracting(Session::floor)
+          .containsExactly("high", "high");
+      three.subList(0, 2).forEach(FakePeer::join);
+      office.run(3_000);
+    }
+    assertThat(office.status().getRepairBytes()).isEqualTo(FakeOffice.CHUNK_BYTES);
+  }
+
+  @Test
+  void aNewDiskUnderAnOldNameHasLostItsCopies() {
+    long id = office.store(Purpose.FILE, three);
+    office.peer("6").wipe();
+    office.peer("6").join();
+    office.run(10);
+    assertThat(office.catalogue.copies(id)).isEqualTo(2);
+    office.run(3_000);
+    assertThat(office.holders(id))
+        .extracting(FakePeer::floor)
+        .containsExactly("low", "low", "high");
+  }
+
+  @Test
+  void awayBecomesLostAfterTheStatedTimeThroughFailovers() {
+    long id = office.store(Purpose.FILE, three);
+    office.peer("0").leave();
+    office.skip(Peers.LOST_AFTER_MILLIS - 60_000);
+    office.failOver();
+    office.run(30_000);
+    assertThat(office.status().getPeers(0).getPresence()).isEqualTo(Presence.AWAY);
+    assertThat(office.acquires()).isEmpty();
+    office.run(60_000);
+    assertThat(office.status().getPeers(0).getPresence()).isEqualTo(Presence.LOST);
+    assertThat(office.leader().presentHolders(id)).hasSize(3);
+
+    office.peer("0").join();
+    office.run(1_000);
+    assertThat(office.leader().presentHolders(id)).hasSize(4);
+  }
+
+  @Test
+  void aWallClockThatJumpsExpiresNothing() {
+    office.put("/claims", 1);
+    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/claims")));
+    office.peer("0").leave();
+    office.run(20_000);
+    office.loop.wallClockError = Duration.ofDays(31).toMillis();
+    office.run(20_000);
+    assertThat(office.status().getPeers(0).getPresence()).isEqualTo(Presence.AWAY);
+    assertThat(office.status().getObjects()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatWasPausedBlamesNobody() {
+    office.putProtected("/claims", 16);
+    office.orders.clear();
+    long before = office.catalogue.clock.elapsed;
+    office.term.freeze(600_000);
+    office.run(10_000);
+    assertThat(office.orders).isEmpty();
+    assertThat(office.status().getPeersList())
+        .allMatch(peer -> peer.getPresence() == Presence.PRESENT);
+    assertThat(office.catalogue.clock.elapsed - before).isLessThan(30_000);
+  }
+
+  @Test
+  void aNewLeaderRepairsNothingWhilePeersAreStillFindingIt() {
+    office.store(Purpose.FILE, three);
+    three.subList(0, 2).forEach(peer -> peer.delayMillis = 1_500);
+    office.failOver();
+    office.run(10_000);
+    assertThat(office.acquires()).isEmpty();
+  }
+
+  @Test
+  void aDestinationThatDiesCostsNoCopy() {
+    long id = office.store(Purpose.FILE, three);
+    office.peer("0").damage(id);
+    while (office.acquires().isEmpty()) {
+      office.run(1);
+    }
+    office.acquires().getFirst().to().leave();
+    office.run(5_000);
+    assertThat(office.leader().presentHolders(id)).hasSize(3);
+    assertThat(office.orders).noneMatch(given -> given.order().hasDelete());
+  }
+
+  @Test
+  void aPeerThatCannotAcquireIsPassedOver() {
+    long id = office.store(Purpose.FILE, three);
+    office.peers.stream()
+        .filter(peer -> !peer.name.equals("4"))
+        .forEach(peer -> peer.failsAcquires = true);
+    office.peer("6").damage(id);
+    office.run(60_000);
+    assertThat(office.holders(id)).hasSize(3);
+  }
+
+  @Test
+  void aDamagedLastCopyIsReportedAndHealsWhenAGoodHolderReturns() {
+    var small = new FakeOffice(3, 2);
+    long id = small.put("/claims", 1).getFirst();
+    small.peer("0").leave();
+    small.peer("1").leave();
+    small.peer("2").damage(id);
+    small.run(2_000);
+    FsckReport report = small.fsck();
+    assertThat(List.of(report.getCorrupt(), report.getUnreachable(), report.getUnderReplicated()))
+        .containsOnly(1L);
+    assertThat(report.getProblems(0)).contains("/claims", "damaged", "waits for one of the peers");
+
+    small.peer("0").join();
+    small.run(3_000);
+    assertThat(small.holders(id)).hasSize(3);
+    assertThat(small.fsck()).isEqualTo(FsckReport.newBuilder().setObjects(1).build());
+  }
+
+  @Test
+  void whileAShuffleRunsRepairKeepsToAFifthOfTheTrunk() {
+    office.leader().shuffling(true);
+    List<FakePeer> low = office.peers.subList(0, 2);
+    LongStream.range(0, 100).forEach(_ -> office.store(Purpose.FILE, low));
+    office.run(60_000);
+    double fifth = 0.2 * FakeOffice.TRUNK_BITS_PER_SECOND / 8 * 60;
+    assertThat((double) office.status().getRepairBytes()).isBetween(0.9 * fifth, fifth);
+  }
+
+  @Test
+  void lastCopiesOvertakeABacklog() {
+    office.leader().shuffling(true);
+    LongStream.range(0, 100).forEach(_ -> office.store(Purpose.FILE, office.peers.subList(0, 2)));
+    office.run(5_000);
+    long id =
+        office.store(
+            Purpose.MAP_OUTPUT, List.of(office.peer("0"), office.peer("2"), office.peer("3")));
+    office.peer("2").leave();
+    office.peer("3").leave();
+    office.run(1_500);
+    assertThat(office.leader().presentHolders(id)).hasSize(2);
+  }
+
+  @Test
+  void theMorningDoesNotCopyTheStoreOntoThoseWhoRemain() {
+    List<Long> ids =
+        LongStream.range(0, 2_000).mapToObj(_ -> office.store(Purpose.FILE, three)).toList();
+    office.peers.stream()
+        .filter(peer -> !Set.of("6", "7", "8").contains(peer.name))
+        .forEach(FakePeer::leave);
+    office.run(400_000);
+    assertThat(office.status().getRepairBytes())
+        .isPositive()
+        .isLessThan(3 * Repairer.MOSTLY_AWAY_BYTES_PER_PEER + FakeOffice.CHUNK_BYTES);
+
+    long wanted =
+        ids.stream().filter(id -> office.holders(id).size() == 3).findFirst().orElseThrow();
+    office.catalogue.pin(wanted);
+    office.run(5_000);
+    assertThat(office.leader().presentHolders(wanted)).hasSize(2);
+  }
+
+  @Test
+  void disksNeverHoldMoreThanSixCopiesWorth() {
+    office.putProtected("/claims", 48);
+    for (int round = 0; round < 15; round++) {
+      var leavers = new ArrayList<>(office.peers);
+      Collections.shuffle(leavers, office.loop.random());
+      leavers.subList(0, 7).forEach(FakePeer::leave);
+      leavers.subList(7, 12).stream().filter(peer -> !peer.up).forEach(FakePeer::join);
+      office.run(10_000);
+      assertThat(office.copiesOnDisks()).isLessThanOrEqualTo(6 * 48);
+    }
+    assertThat(office.status().getRepairBytes()).isPositive();
+  }
+}
