@@ -3,12 +3,13 @@
 # the jars and a start-up cache. An app never changes, so a rebuild can't harm a running cluster.
 
 apps=$root/target/apps
-packaged=$root/cli/target/classpath.txt
+packaged=$root/cli/target/deskfarm.jar
 
 # The cache only serves JVMs that agree with it on the first three.
 jvm_options=(
   -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED
   --sun-misc-unsafe-memory-access=allow
+  -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0
   -XX:+UseSerialGC -XX:-UsePerfData -Xlog:disable -Xlog:all=error:stderr
 )
 
@@ -38,7 +39,8 @@ prepare() (
   # Dated before the build, so that a file edited during it causes another.
   echo "${app##*/}" >"$app/name"
   package "$app" 9>&-
-  copy_jars "$app"
+  cp "$packaged" "$app/deskfarm.jar"
+  cp "$root"/examples/target/deskfarm-examples-*.jar "$app/examples.jar"
   train "$app" 9>&-
   ln -s "$JAVA_HOME" "$app/jdk"
   ln -s "$root" "$app/home"
@@ -46,9 +48,11 @@ prepare() (
   remove_unused_apps "$app"
 )
 
+# Maven's last package will do, unless it is stale or was cut short.
 package() {
   local examples=("$root"/examples/target/deskfarm-examples-*.jar)
-  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} && $(<"$packaged") == "$root"/* ]]; then
+  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} ]] &&
+    "$JAVA_HOME/bin/jar" --list --file "$packaged" &>/dev/null; then
     return
   fi
   if ! command -v mvn >/dev/null; then
@@ -64,23 +68,10 @@ package() {
   touch -r "$1/name" "$packaged"
 }
 
-copy_jars() {
-  local jars jar classpath=
-  IFS=: read -r -a jars <<<"$(<"$packaged")"
-  mkdir "$1/lib"
-  jars=("$root"/cli/target/deskfarm-cli-*.jar "${jars[@]}")
-  cp "${jars[@]}" "$1/lib"
-  for jar in "${jars[@]}"; do
-    classpath+=:$1/lib/${jar##*/}
-  done
-  echo "${classpath#:}" >"$1/classpath"
-  cp "$root"/examples/target/deskfarm-examples-*.jar "$1/examples.jar"
-}
-
 # Without a cache everything still works, but each JVM starts more slowly.
 train() {
   if ! "$JAVA_HOME/bin/java" "${jvm_options[@]}" "-XX:AOTCacheOutput=$1/cache.aot" \
-    "-Ddeskfarm.examples=$1/examples.jar" -cp "$(<"$1/classpath")" \
+    "-Ddeskfarm.examples=$1/examples.jar" -cp "$1/deskfarm.jar" \
     org.deskfarm.cli.Rehearsal "$1/scratch" >"$apps/train.log" 2>&1; then
     echo "The start-up cache is incomplete or missing; see $apps/train.log"
   fi

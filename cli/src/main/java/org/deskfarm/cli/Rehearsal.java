@@ -1,6 +1,5 @@
 package org.deskfarm.cli;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -87,17 +86,15 @@ public final class Rehearsal {
 
   /** Those for failures and for other commands, which a calm run never reaches. */
   private static void loadOwnClasses() throws IOException, ClassNotFoundException {
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      try (var jar = new JarFile(entry)) {
-        List<String> names =
-            jar.stream()
-                .map(ZipEntry::getName)
-                .filter(name -> name.startsWith("org/deskfarm/") && name.endsWith(".class"))
-                .map(name -> name.replace(".class", "").replace('/', '.'))
-                .toList();
-        for (String name : names) {
-          Class.forName(name, false, Rehearsal.class.getClassLoader());
-        }
+    try (var jar = new JarFile(System.getProperty("java.class.path"))) {
+      List<String> names =
+          jar.stream()
+              .map(ZipEntry::getName)
+              .filter(name -> name.startsWith("org/deskfarm/") && name.endsWith(".class"))
+              .map(name -> name.replace(".class", "").replace('/', '.'))
+              .toList();
+      for (String name : names) {
+        Class.forName(name, false, Rehearsal.class.getClassLoader());
       }
     }
   }

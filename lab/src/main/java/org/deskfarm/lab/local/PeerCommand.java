@@ -32,6 +32,8 @@ final class PeerCommand {
             "-XX:ActiveProcessorCount=" + Math.max(2, slots)));
     String cache = System.getProperty(AOT_CACHE_PROPERTY);
     if (cache != null) {
+      // Mapped where it was made, the cache needs no patching, so processes share its pages.
+      command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
       command.addAll(List.of("-XX:AOTCache=" + cache, "-D" + AOT_CACHE_PROPERTY + "=" + cache));
     }
     command.addAll(tuning.words(peer, "java_options"));
