@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Every peer that has joined, and which of them are away or lost. */
 final class Peers {
   /** Longer than a weekend, since almost every departure ends with the disk coming back. */
-  static final long LOST_AFTER_MILLIS = Duration.ofHours(72).toMillis();
+  static final long LOST_AFTER_MILLIS = Duration.ofDays(3).toMillis();
 
   /** The object table names a peer in 16 bits. */
   static final int LIMIT = Character.MAX_VALUE;

@@ -32,7 +32,7 @@ import org.deskfarm.format.wire.StoreFact;
  */
 final class Puts {
   /** How long a put that has gone silent can be resumed. */
-  static final long KEPT_MILLIS = Duration.ofHours(24).toMillis();
+  static final long KEPT_MILLIS = Duration.ofDays(1).toMillis();
 
   private static final int KEY_BYTES = 32;
 

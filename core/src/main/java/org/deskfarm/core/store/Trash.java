@@ -11,7 +11,7 @@ import org.deskfarm.format.wire.TrashFact;
 
 /** What was removed or replaced, until it is restored or its time is up. */
 final class Trash {
-  static final long KEPT_MILLIS = Duration.ofHours(72).toMillis();
+  static final long KEPT_MILLIS = Duration.ofDays(3).toMillis();
 
   /** So that a job that replaces its output every few minutes doesn't fill the disks. */
   static final int REPLACED_VERSIONS = 2;
