@@ -108,7 +108,7 @@ final class Backlog {
   }
 
   /** A map of splits that this peer holds, those with the fewest other holders first. */
-  @Nullable TaskName local(Session peer, int slots, boolean crossFloors) {
+  @Nullable TaskName local(Session peer, int slots, IntPredicate wanted) {
     IntSet held = byHolder.get(peer.name());
     if (held == null) {
       return null;
@@ -118,14 +118,14 @@ final class Backlog {
       int split = each.nextInt();
       if (!pending.get(split) || !holders(split).contains(peer)) {
         each.remove();
-      } else if (readable(split)) {
+      } else if (wanted.test(split) && readable(split)) {
         found.add(split);
       }
     }
     found.sort(Comparator.comparingInt(split -> holders(split).size()));
     if (!found.isEmpty() && job.spec.getMaps() > 0 && weight(found) < mapWeight(slots)) {
       IntList own = new IntArrayList(found);
-      found.addAll(nearby(peer, crossFloors, split -> !own.contains(split)));
+      found.addAll(nearby(peer, false, split -> !own.contains(split) && wanted.test(split)));
     }
     return map(found, slots);
   }
@@ -140,9 +140,8 @@ final class Backlog {
         .allMatch(chunk -> store.readable(chunk.getObject().getId()));
   }
 
-  /** Whether the split can be read without crossing between floors. */
-  boolean near(int split, Session peer) {
-    return holders(split).stream().anyMatch(holder -> holder.floor().equals(peer.floor()));
+  boolean onFloor(int split, @Nullable String floor) {
+    return holders(split).stream().anyMatch(holder -> holder.floor().equals(floor));
   }
 
   long weight(List<Integer> splits) {
@@ -157,7 +156,7 @@ final class Backlog {
 
   private boolean reachable(int split, Session peer, boolean crossFloors) {
     return job.splits.generators() > 0
-        || near(split, peer)
+        || onFloor(split, peer.floor())
         || (!holders(split).isEmpty() && (crossFloors || !anyWorksAt(split)));
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeSet;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
@@ -48,8 +49,16 @@ final class Homes {
     homeless.addAll(unfinished);
   }
 
-  /** Shares the homeless partitions out by slots. */
-  void settle(Collection<Hand> hands) {
+  int partitionsOn(String floor) {
+    return homes.keySet().stream()
+        .filter(hand -> hand.session.floor().equals(floor))
+        .mapToInt(hand -> at(hand).size())
+        .sum();
+  }
+
+  /** Shares the partitions that have no home among these peers out between them, by slots. */
+  void settle(Set<Hand> hands) {
+    homes.keySet().stream().filter(hand -> !hands.contains(hand)).toList().forEach(this::evict);
     if (homeless.isEmpty() || hands.isEmpty()) {
       return;
     }

@@ -37,6 +37,7 @@ final class Planner {
 
   private final Job job;
   private final Office office;
+  private final HomeFloor floor;
   private final Suspects suspects = new Suspects();
   private final Pace mapPace = new Pace();
   private final Pace reducePace = new Pace();
@@ -51,6 +52,7 @@ final class Planner {
     this.office = office;
     backlog = new Backlog(job, office.store);
     homes = new Homes(job);
+    floor = new HomeFloor(job, office);
     smallInput = job.story.status().getInputBytes() < SMALL_INPUT_BYTES;
     progressedAt = office.now();
   }
@@ -76,8 +78,19 @@ final class Planner {
         || !trusted(hand, now)) {
       return null;
     }
+    if (!floor.includes(hand) && !stuck()) {
+      // Only what the job's own floor has no copy of: a map's output is smaller than its input.
+      return search == Search.LOCAL
+          ? backlog.local(
+              hand.session, office.slots(), split -> !backlog.onFloor(split, floor.floor()))
+          : null;
+    }
     TaskName task = job.winners.mapsComplete() ? reduce(hand, search) : map(hand, search, now);
     return task == null && search == Search.ANYWHERE ? backup(hand) : task;
+  }
+
+  boolean keptToOneFloor() {
+    return floor.floor() != null;
   }
 
   void claim(TaskName task) {
@@ -116,9 +129,6 @@ final class Planner {
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
   void failed(Attempt attempt, Blame blame) {
     suspects.failed(Tasks.key(attempt.task), attempt.hand.name(), blame, office.now());
-    if (!trusted(attempt.hand, office.now())) {
-      homes.evict(attempt.hand);
-    }
     if (attempt.replaces == 0 && !retries.contains(attempt.task)) {
       claim(attempt.task);
       retries.add(attempt.task);
@@ -130,7 +140,12 @@ final class Planner {
     long now = office.now();
     backlog.survey();
     homes.review();
-    homes.settle(office.hands().stream().filter(hand -> trusted(hand, now)).toList());
+    floor.review(homes);
+    if (job.winners.splitsWon() > 0 || job.winners.mapsComplete()) {
+      Set<Hand> fit = new LinkedHashSet<>(office.hands());
+      fit.removeIf(hand -> !trusted(hand, now) || !floor.includes(hand));
+      homes.settle(fit);
+    }
     for (TaskName retry : List.copyOf(retries)) {
       if (!job.winners.open(retry) && retries.remove(retry)) {
         release(retry);
@@ -184,8 +199,10 @@ final class Planner {
   }
 
   private int doubt(Hand hand, TaskName task, long now) {
-    boolean far = !task.hasPartition() && !backlog.near(task.getSplits(0), hand.session);
-    return 2 * suspects.doubt(Tasks.key(task), hand.name(), now) + (far ? 1 : 0);
+    boolean far = !task.hasPartition() && !backlog.onFloor(task.getSplits(0), hand.session.floor());
+    return 4 * suspects.doubt(Tasks.key(task), hand.name(), now)
+        + (far ? 2 : 0)
+        + (floor.includes(hand) ? 0 : 1);
   }
 
   /** When every peer is banned, the fault is not theirs. */
@@ -194,19 +211,27 @@ final class Planner {
         || office.hands().stream().allMatch(any -> suspects.banned(any.name(), now));
   }
 
+  /** Whether every peer on the job's floor is banned, so that the others have to step in. */
+  private boolean stuck() {
+    return office.hands().stream()
+        .noneMatch(hand -> floor.includes(hand) && trusted(hand, office.now()));
+  }
+
   private @Nullable TaskName map(Hand hand, Search search, long now) {
     int slots = office.slots();
     boolean crossFloors =
-        smallInput || Math.max(mapPace.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS;
+        !keptToOneFloor()
+            && (smallInput
+                || Math.max(mapPace.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS);
     return switch (search) {
       case LOCAL -> {
         TaskName orphan = office.roster.settled() ? backlog.orphan() : null;
-        yield orphan != null ? orphan : backlog.local(hand.session, slots, crossFloors);
+        yield orphan != null ? orphan : backlog.local(hand.session, slots, _ -> true);
       }
       case ANYWHERE -> backlog.remote(hand.session, slots, crossFloors);
       case AHEAD ->
           mapPace.known() && mapPace.meanMillis() < SHORT_TASK_MILLIS && backlog.plentiful(slots)
-              ? backlog.local(hand.session, slots, crossFloors)
+              ? backlog.local(hand.session, slots, _ -> true)
               : null;
     };
   }
@@ -230,7 +255,7 @@ final class Planner {
           && runnable(late.task)
           && (late.task.hasPartition()
               || smallInput
-              || backlog.near(late.task.getSplits(0), hand.session))) {
+              || backlog.onFloor(late.task.getSplits(0), hand.session.floor()))) {
         return late.task;
       }
     }

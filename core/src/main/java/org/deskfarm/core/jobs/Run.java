@@ -87,6 +87,7 @@ final class Run {
         StartAttempt.newBuilder()
             .setTask(job.task(attempt.id, task))
             .setName(task)
+            .setOutputStaysOnFloor(planner.keptToOneFloor())
             .setPriority(job.spec.getPriority());
     hand.order(JobOrder.newBuilder().setStart(start));
   }

@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure;
@@ -42,6 +43,7 @@ final class AttemptRun implements Runnable {
   private static final long PROGRESS_STEP = 256_000;
 
   private final Task task;
+  private final Purpose outputPlacement;
   private final Agenda.Ticket ticket;
   private final JobSpace space;
   private final Tools tools;
@@ -50,8 +52,9 @@ final class AttemptRun implements Runnable {
   private final AtomicLong fetchedBytes = new AtomicLong();
   private long lapStart = System.nanoTime();
 
-  AttemptRun(Task task, Agenda.Ticket ticket, JobSpace space, Tools tools) {
-    this.task = task;
+  AttemptRun(StartAttempt order, Agenda.Ticket ticket, JobSpace space, Tools tools) {
+    task = order.getTask();
+    outputPlacement = order.getOutputStaysOnFloor() ? Purpose.MAP_OUTPUT : Purpose.FILE;
     this.ticket = ticket;
     this.space = space;
     this.tools = tools;
@@ -125,7 +128,7 @@ final class AttemptRun implements Runnable {
       done.addStored(store(output.getMap().getObject(), Purpose.MAP_OUTPUT));
     }
     for (Chunk chunk : output.getChunksList()) {
-      done.addStored(store(chunk.getObject(), Purpose.FILE));
+      done.addStored(store(chunk.getObject(), outputPlacement));
     }
     done.getTimesBuilder().setStoreMillis(lap());
   }

@@ -24,7 +24,7 @@ public final class TaskHost implements Work {
   @Override
   public void start(StartAttempt order, Agenda.Ticket ticket) {
     Task task = order.getTask();
-    var attempt = new AttemptRun(task, ticket, space(task.getJob()), tools);
+    var attempt = new AttemptRun(order, ticket, space(task.getJob()), tools);
     attempts.put(task.getAttempt(), Thread.startVirtualThread(attempt));
   }
 
