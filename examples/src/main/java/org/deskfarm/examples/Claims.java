@@ -51,13 +51,14 @@ public final class Claims {
   private static final Text[] NOTE_WORDS =
       encode(
           Stream.of(
-              """
-              adjuster approved assessment awaiting broker call closed contractor cover damage \
-              deductible estimate excess final inspection insured interim invoice legal medical \
-              paid partial payment pending photos received recovery repair report review roof \
-              salvage settled supplier third-party vehicle café naïve Müller €\s\
-              """
-                  .split("(?<= )(?=.)", -1)));
+                  """
+                  adjuster approved assessment awaiting broker call closed contractor cover damage \
+                  deductible estimate excess final inspection insured interim invoice legal medical \
+                  paid partial payment pending photos received recovery repair report review roof \
+                  salvage settled supplier third-party vehicle café naïve Müller €\s\
+                  """
+                      .split(" ", -1))
+              .map(word -> word + " "));
 
   /** What makes a note need quotes. The last looks like the start of a row to a careless reader. */
   private static final Text[] AWKWARD =
