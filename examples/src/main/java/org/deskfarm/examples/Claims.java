@@ -49,16 +49,14 @@ public final class Claims {
   private static final Text[] PERILS =
       fields("collision collision water water theft fire storm flood hail injury glass other");
   private static final Text[] NOTE_WORDS =
-      encode(
-          Stream.of(
-                  """
-                  adjuster approved assessment awaiting broker call closed contractor cover damage \
-                  deductible estimate excess final inspection insured interim invoice legal medical \
-                  paid partial payment pending photos received recovery repair report review roof \
-                  salvage settled supplier third-party vehicle café naïve Müller €\s\
-                  """
-                      .split(" ", -1))
-              .map(word -> word + " "));
+      words(
+          """
+          adjuster approved assessment awaiting broker call closed contractor cover damage \
+          deductible estimate excess final inspection insured interim invoice legal medical \
+          paid partial payment pending photos received recovery repair report review roof \
+          salvage settled supplier third-party vehicle café naïve Müller €\
+          """,
+          " ");
 
   /** What makes a note need quotes. The last looks like the start of a row to a careless reader. */
   private static final Text[] AWKWARD =
@@ -162,8 +160,12 @@ public final class Claims {
     return mixed ^ (mixed >>> 31);
   }
 
-  private static Text[] fields(String words) {
-    return encode(Stream.of(words.split(" ", -1)).map(word -> word + ","));
+  private static Text[] fields(String list) {
+    return words(list, ",");
+  }
+
+  private static Text[] words(String list, String ending) {
+    return encode(Stream.of(list.split(" ", -1)).map(word -> word + ending));
   }
 
   private static Text[] encode(Stream<String> strings) {
