@@ -1,8 +1,7 @@
 package org.deskfarm.cli;
 
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,12 +14,11 @@ import java.util.concurrent.TimeoutException;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
-import org.deskfarm.api.Job;
 import org.deskfarm.cli.jobs.Examples;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.JavaJob;
 import org.deskfarm.engine.job.InvalidJobException;
-import org.deskfarm.engine.job.LocalJob;
+import org.deskfarm.engine.worker.WorkerRehearsal;
 import org.deskfarm.lab.local.EmbeddedCluster;
 
 /**
@@ -71,16 +69,11 @@ public final class Rehearsal {
   }
 
   /** The cluster's tasks run in other processes, where the cache wouldn't see them. */
-  private static void runTasks(Path claims)
-      throws IOException, InvalidJobException, ClassNotFoundException {
+  private static void runTasks(Path claims) throws IOException, InvalidJobException {
     JavaJob risk = Examples.risk(Map.of());
-    try (var loader = new URLClassLoader(new URL[] {risk.jar().toUri().toURL()});
-        Stream<Path> files = Files.list(claims)) {
-      LocalJob job = LocalJob.of(loader.loadClass(risk.className()).asSubclass(Job.class));
-      for (Path file : files.toList()) {
-        job.input(file);
-      }
-      job.reducers(2).run();
+    try (Stream<Path> files = Files.list(claims);
+        InputStream csv = Files.newInputStream(files.sorted().toList().getFirst())) {
+      WorkerRehearsal.run(risk.jar(), risk.className(), csv);
     }
   }
 
