@@ -5,19 +5,28 @@ package org.deskfarm.engine.worker;
  * many tasks as it has really run at once.
  */
 final class HeapCap {
+  /** For the worker's own objects, and for garbage made since the collection. */
+  private static final long SLACK_BYTES = 32 << 20;
+
   private volatile long allowedBytes;
+  private long nextCheckNanos = System.nanoTime();
 
   /** Never lowers the cap, since a task's buffers stay with the worker for the next one. */
   synchronized void allow(long bytes) {
     allowedBytes = Math.max(allowedBytes, bytes);
   }
 
+  /**
+   * Only a collection tells garbage from what is held, so checks take a tenth of the time at most.
+   */
   void check() {
-    if (usedBytes() > allowedBytes + WorkerCommand.NURSERY_BYTES) {
+    long start = System.nanoTime();
+    if (start - nextCheckNanos >= 0 && usedBytes() > allowedBytes) {
       System.gc();
-      if (usedBytes() > allowedBytes + WorkerCommand.NURSERY_BYTES) {
+      if (usedBytes() > allowedBytes + SLACK_BYTES) {
         throw new OutOfMemoryError("the tasks hold more than their cap");
       }
+      nextCheckNanos = start + 10 * (System.nanoTime() - start);
     }
   }
 

@@ -13,20 +13,28 @@ final class WorkerCommand {
   /** Set by the launcher to an ahead-of-time cache that was made with the same class path. */
   private static final String AOT_CACHE_PROPERTY = "deskfarm.aot";
 
-  /** Tasks hardly allocate, and a small nursery stays in the processor's cache. */
-  static final long NURSERY_BYTES = 32 << 20;
+  /**
+   * An eighth of the usual cap holds a map's buffers, so that they die young. In a smaller nursery
+   * they are promoted, and the process grows to its limit.
+   */
+  private static final int HEAP_TO_NURSERY = 8;
+
+  private static final long MAX_TASK_NURSERY_BYTES = 128 << 20;
+  private static final long FIRST_OLD_BYTES = 64 << 20;
 
   private WorkerCommand() {}
 
   /** The same for any task, so that a worker can be started before its task is known. */
-  static List<String> of(long heapBytes) {
+  static List<String> of(Path folder, int tasks, long taskBytes) {
+    long heapBytes = tasks * taskBytes;
+    long nurseryBytes = tasks * Math.min(taskBytes / HEAP_TO_NURSERY, MAX_TASK_NURSERY_BYTES);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         List.of(
-            "-Xmx" + (heapBytes + NURSERY_BYTES) / 1024 + "k",
-            "-Xms" + Math.min(heapBytes + NURSERY_BYTES, 256 << 20) / 1024 + "k",
-            "-Xmn" + NURSERY_BYTES,
+            "-Xmx" + (heapBytes + nurseryBytes) / 1024 + "k",
+            "-Xms" + (Math.min(heapBytes, FIRST_OLD_BYTES) + nurseryBytes) / 1024 + "k",
+            "-Xmn" + nurseryBytes / 1024 + "k",
             "-XX:+UseSerialGC",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+ExitOnOutOfMemoryError",
@@ -40,11 +48,18 @@ final class WorkerCommand {
             "-Duser.language=en",
             "-Duser.country=US",
             "-Duser.timezone=UTC",
-            "-Djava.awt.headless=true"));
+            "-Djava.awt.headless=true",
+            // A killed JVM leaves its temporary files, but its folder is deleted.
+            "-Djava.io.tmpdir=" + folder));
     command.addAll(Platform.CURRENT.jvmFlags());
     String cache = System.getProperty(AOT_CACHE_PROPERTY);
     if (cache != null) {
-      command.add("-XX:AOTCache=" + cache);
+      // Mapped where it was made, the cache needs no patching, and all JVMs share its pages.
+      command.addAll(
+          List.of(
+              "-XX:AOTCache=" + cache,
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:ArchiveRelocationMode=0"));
     }
     command.addAll(List.of("-cp", absoluteClassPath(), WorkerMain.class.getName()));
     return Platform.CURRENT.atLowPriority(command);

@@ -18,7 +18,6 @@ final class WorkerPool {
   /** A worker and what it has been used for. Guarded by the pool. */
   static final class Member {
     final WorkerProcess process;
-    private final long heapBytes;
     private final Set<List<String>> unpackedCode = new HashSet<>();
 
     /** Null in a spare, which has seen nobody's code or keys. */
@@ -30,9 +29,8 @@ final class WorkerPool {
     private long lastUsedNanos = System.nanoTime();
     private volatile boolean wasShared;
 
-    private Member(WorkerProcess process, long heapBytes) {
+    private Member(WorkerProcess process) {
       this.process = process;
-      this.heapBytes = heapBytes;
     }
 
     /** Whether two tasks ever ran in it at once, so that its death can't be laid on one. */
@@ -88,7 +86,7 @@ final class WorkerPool {
   /** Starts a spare, unless there is a worker of any kind. */
   synchronized void warm() throws IOException {
     if (members.isEmpty()) {
-      start(slots * SPARE_TASK_BYTES);
+      start(slots, SPARE_TASK_BYTES);
     }
     for (Member member : members) {
       if (member.tenant == null) {
@@ -115,7 +113,6 @@ final class WorkerPool {
   private Member find(Task task, boolean alone) throws IOException {
     members.removeIf(member -> !member.process.isAlive());
     Tenant tenant = Tenant.of(task);
-    long heapBytes = tenant.memoryBytes() * (alone ? 1 : slots);
     Member spare = null;
     for (Member member : members) {
       if (tenant.equals(member.tenant)
@@ -123,21 +120,21 @@ final class WorkerPool {
           && member.exclusive == alone
           && (!alone || member.tasks == 0)) {
         return member;
-      } else if (member.tenant == null && member.heapBytes >= heapBytes) {
+      } else if (member.tenant == null && tenant.memoryBytes() <= SPARE_TASK_BYTES) {
         spare = member;
       }
     }
-    Member member = spare != null ? spare : start(heapBytes);
+    Member member = spare != null ? spare : start(alone ? 1 : slots, tenant.memoryBytes());
     member.tenant = tenant;
     member.exclusive = alone;
     return member;
   }
 
-  private Member start(long heapBytes) throws IOException {
+  private Member start(int tasks, long taskBytes) throws IOException {
     if (closed) {
       throw new IOException("the peer is stopping");
     }
-    Member member = new Member(WorkerProcess.start(folder, heapBytes), heapBytes);
+    Member member = new Member(WorkerProcess.start(folder, tasks, taskBytes));
     members.add(member);
     return member;
   }

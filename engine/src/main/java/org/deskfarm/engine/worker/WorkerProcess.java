@@ -53,9 +53,9 @@ final class WorkerProcess {
     this.folder = folder;
   }
 
-  static WorkerProcess start(Path parentFolder, long heapBytes) throws IOException {
+  static WorkerProcess start(Path parentFolder, int tasks, long taskBytes) throws IOException {
     Path folder = Files.createTempDirectory(Files.createDirectories(parentFolder), "worker-");
-    ProcessBuilder builder = new ProcessBuilder(WorkerCommand.of(heapBytes));
+    ProcessBuilder builder = new ProcessBuilder(WorkerCommand.of(folder, tasks, taskBytes));
     // The path of the user's credentials is no business of a job's.
     builder.environment().remove("DESKFARM_PROFILE");
     // File names and arguments must not depend on how the PC was set up.
