@@ -14,7 +14,8 @@ import org.deskfarm.lab.local.ProcessGroup.Signal;
 
 /** One peer of a local cluster, and what an office can do to it and its tasks. */
 public final class LocalPeer {
-  private static final int LOG_TAIL_BYTES = 1_500;
+  private static final int LOG_TAIL_BYTES = 32_000;
+  private static final int LOG_TAIL_LINES = 6;
 
   private final Layout layout;
   private final int number;
@@ -90,9 +91,13 @@ public final class LocalPeer {
       byte[] tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
       log.seek(log.length() - tail.length);
       log.readFully(tail);
+      // Stack frames would crowd out the cause.
+      List<String> lines =
+          new String(tail, UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
+      List<String> last = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
       throw new IOException(
-          "peer %d has stopped. The end of %s:%n%s"
-              .formatted(number, layout.log(number), new String(tail, UTF_8).strip()));
+          "peer %d has stopped. The end of %s:\n%s"
+              .formatted(number, layout.log(number), String.join("\n", last)));
     }
   }
 }
