@@ -37,6 +37,7 @@ public final class Directory implements Network.Receiver {
   public record RollCall(List<String> seats, List<String> missing) {}
 
   private static final long QUIET_MILLIS = 300;
+  private static final long DOUBT_MILLIS = 200;
   private static final long ANSWER_MILLIS = 700;
   private static final long FIRST_SEARCH_GAP_MILLIS = 100;
   private static final long LONGEST_SEARCH_GAP_MILLIS = 1_000;
@@ -56,6 +57,7 @@ public final class Directory implements Network.Receiver {
   private final List<Set<String>> rollCalls = new ArrayList<>();
   private WhoLeads question = WhoLeads.getDefaultInstance();
   private Seating seating;
+  private Seating saved;
   private Position seen;
   private Position rumoured;
   private boolean trusted;
@@ -70,6 +72,7 @@ public final class Directory implements Network.Receiver {
     this.network = network;
     this.memory = memory;
     seating = memory.load();
+    saved = seating;
     seen = seating.getSeen();
     rumoured = seen;
     contactsIn(seating).forEach(addresses::put);
@@ -125,6 +128,14 @@ public final class Directory implements Network.Receiver {
     }
     checking = true;
     ask(leader);
+    loop.after(
+        DOUBT_MILLIS,
+        () -> {
+          if (heardAt < askedAt) {
+            // They will then tell this process of a successor as soon as there is one.
+            seating.getSeatsList().forEach(seat -> ask(addresses.current(seat)));
+          }
+        });
     loop.after(
         ANSWER_MILLIS,
         () -> {
@@ -220,7 +231,7 @@ public final class Directory implements Network.Receiver {
   void see(Position position) {
     if (Positions.before(seen, position)) {
       seen = position;
-      save();
+      memory.save(saved.toBuilder().setSeen(seen).build());
     }
   }
 
@@ -264,12 +275,17 @@ public final class Directory implements Network.Receiver {
 
   private void meet(String sender, Contact claimed) {
     if (claimed.getName().equals(sender)) {
+      boolean moved = !claimed.equals(addresses.find(sender));
       addresses.put(claimed);
+      if (moved) {
+        save();
+      }
     }
   }
 
   private void save() {
-    memory.save(seating());
+    saved = seating();
+    memory.save(saved);
   }
 
   private void search() {

@@ -40,7 +40,10 @@ public final class Seats implements Network.Receiver {
   private final Archivist archivist;
   private final Keeper keeper;
 
-  /** Those who asked for the leader, and are told as soon as another is known. */
+  /**
+   * Those who asked for the leader or asked this one for something, and are told as soon as another
+   * is known.
+   */
   private final Set<Link> askers = new LinkedHashSet<>();
 
   public Seats(
@@ -125,6 +128,7 @@ public final class Seats implements Network.Receiver {
     if (seat == null || lead == null) {
       redirect(from, message);
     } else if (seat.includes(seen)) {
+      askers.add(from);
       lead.leadership().receive(from, message);
     } else if (seen.getEpoch() > lead.log().position().getEpoch()) {
       redirect(from, message);

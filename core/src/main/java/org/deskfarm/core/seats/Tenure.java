@@ -54,6 +54,9 @@ final class Tenure {
   private @Nullable Runnable left;
   private boolean inquiring;
 
+  /** Accepts the last invitation that came while the peer still held a log. */
+  private @Nullable Runnable deferredAcceptance;
+
   Tenure(
       Loop loop,
       Courier courier,
@@ -160,6 +163,7 @@ final class Tenure {
     if (charter != null) {
       // The inviter may be a deposed leader. Only a verdict, which takes a quorum, erases a log.
       courier.send(link, inquiry(charter));
+      deferredAcceptance = () -> invited(link, invitation);
     } else if (willing && left == null && invitation.getEpoch() >= directory.epoch()) {
       var acceptance = SeatMessage.newBuilder().setAcceptance(SeatAcceptance.getDefaultInstance());
       courier.answer(link, invitation, acceptance.setFrom(nextMember.getId()));
@@ -207,7 +211,10 @@ final class Tenure {
     disk.replace(List.of());
     if (left != null) {
       disk.sync(left);
+    } else if (deferredAcceptance != null) {
+      deferredAcceptance.run();
     }
+    deferredAcceptance = null;
   }
 
   private void inquireLater() {

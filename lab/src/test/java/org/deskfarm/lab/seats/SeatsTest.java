@@ -73,6 +73,19 @@ class SeatsTest {
   }
 
   @Test
+  void aRestartedSeatIsItsOwnStandbyAndIsBackAtOnce() {
+    var office = new Office(1, 5);
+    Pc restarted = office.followers().getFirst();
+    restarted.crash();
+    office.timeline.runFor(5_000);
+    long revision = office.seating().getRevision();
+    restarted.start();
+    office.timeline.runFor(300);
+    assertThat(office.seating().getRevision()).isGreaterThan(revision);
+    assertThat(office.seats()).hasSize(5).contains(restarted);
+  }
+
+  @Test
   void aSeatWithAStuckDiskIsReplaced() {
     var office = new Office(1, 12);
     Pc stuck = office.leader();

@@ -1,0 +1,214 @@
+package org.deskfarm.core.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.RaftBatch;
+import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.RaftSnapshotHead;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SeatMessage;
+import org.deskfarm.format.wire.SeatRecord;
+import org.junit.jupiter.api.Test;
+
+/** Raft nodes whose messages and syncs each test lets through one by one. */
+class ConsensusTest {
+  private record Letter(int from, int to, SeatMessage message) {}
+
+  private final List<Consensus> nodes = new ArrayList<>();
+  private final Deque<Letter> post = new ArrayDeque<>();
+  private final Map<Integer, List<Runnable>> heldSyncs = new HashMap<>();
+
+  @Test
+  void anEntryCommitsOnlyOnceAMajorityHasSyncedIt() {
+    Consensus leader = elect(3, 0, 1);
+    long committed = leader.commitIndex();
+    holdSyncs(0, 1, 2);
+    leader.propose(RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build());
+    deliverAmong(0, 1);
+    releaseSyncs(1);
+    deliverAmong(0, 1);
+    assertThat(leader.commitIndex()).isEqualTo(committed);
+    releaseSyncs(0);
+    assertThat(leader.commitIndex()).isEqualTo(committed + 1);
+  }
+
+  @Test
+  void aVoteCountsOnlyOnceItIsSynced() {
+    holdSyncs(1);
+    Consensus candidate = elect(3, 0, 1);
+    assertThat(candidate.leading()).isFalse();
+    releaseSyncs(1);
+    deliverAmong(0, 1);
+    assertThat(candidate.leading()).isTrue();
+  }
+
+  @Test
+  void halfOfAnEvenGroupCommitsNothingThatTheOtherHalfCouldOverwrite() {
+    Consensus first = elect(4, 0, 1, 2, 3);
+    long common = first.commitIndex();
+    first.propose(RaftOperation.newBuilder().setMembership(voters(3)).build());
+    post.clear();
+
+    // Node 1 is elected by three of the four, but its entries reach node 3 alone.
+    Consensus second = nodes.get(1);
+    nodes.forEach(Consensus::forgetLeader);
+    second.campaign();
+    while (!second.leading()) {
+      deliverOne(1, 2, 3);
+    }
+    deliverAmong(1, 3);
+
+    // To node 0 the group is 0, 1 and 2, so the vote of node 2 is enough.
+    first.stepDown(second.term());
+    nodes.forEach(Consensus::forgetLeader);
+    first.campaign();
+    deliverAmong(0, 2);
+    assertThat(first.commitIndex()).isGreaterThan(common);
+    assertThat(second.commitIndex()).isEqualTo(common);
+  }
+
+  /** Starts a group, in which node 0 stands with only these nodes in touch. */
+  private Consensus elect(int size, int... inTouch) {
+    for (int number = 0; number < size; number++) {
+      nodes.add(node(number, size));
+    }
+    nodes.getFirst().campaign();
+    deliverAmong(inTouch);
+    return nodes.getFirst();
+  }
+
+  private Consensus node(int number, int size) {
+    StoredSeat alone = StoredSeat.founding(1, member(number), List.of());
+    RaftSnapshotHead head = alone.snapshot().toBuilder().setMembership(voters(size)).build();
+    var stored = new StoredSeat(alone.charter(), alone.vote(), head, alone.parts(), List.of());
+    var loop = new StillLoop(new SplittableRandom(number));
+    return new Consensus(
+        loop,
+        new Disk(number),
+        stored,
+        new Machine(loop, new Blank(), 1),
+        (to, message) -> post.add(new Letter(number, (int) to.getId(), message.build())),
+        () -> {});
+  }
+
+  private void deliverAmong(int... inTouch) {
+    while (!post.isEmpty()) {
+      deliverOne(inTouch);
+    }
+  }
+
+  private void deliverOne(int... inTouch) {
+    Letter letter = post.remove();
+    if (Arrays.stream(inTouch).filter(end -> end == letter.from() || end == letter.to()).count()
+        == 2) {
+      nodes.get(letter.to()).receive(member(letter.from()), letter.message());
+    }
+  }
+
+  private void holdSyncs(int... numbers) {
+    Arrays.stream(numbers).forEach(number -> heldSyncs.put(number, new ArrayList<>()));
+  }
+
+  private void releaseSyncs(int number) {
+    heldSyncs.remove(number).forEach(Runnable::run);
+  }
+
+  private static Membership voters(int count) {
+    return Membership.newBuilder()
+        .addAllVoters(IntStream.range(0, count).mapToObj(ConsensusTest::member).toList())
+        .build();
+  }
+
+  private static Member member(int number) {
+    return Member.newBuilder().setName("" + number).setId(number).build();
+  }
+
+  private record StillLoop(RandomGenerator random) implements Loop {
+    @Override
+    public long now() {
+      return 0;
+    }
+
+    @Override
+    public long wallClock() {
+      return 0;
+    }
+
+    @Override
+    public void after(long millis, Runnable action) {}
+
+    @Override
+    public void execute(Runnable action) {
+      action.run();
+    }
+  }
+
+  private final class Disk implements SeatDisk {
+    private final int number;
+
+    Disk(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public Contents load() {
+      return new Contents(Condition.INTACT, List.of());
+    }
+
+    @Override
+    public void append(SeatRecord record) {}
+
+    @Override
+    public void replace(List<SeatRecord> records) {}
+
+    @Override
+    public void compact(List<SeatRecord> records) {}
+
+    @Override
+    public void sync(Runnable done) {
+      if (heldSyncs.containsKey(number)) {
+        heldSyncs.get(number).add(done);
+      } else {
+        done.run();
+      }
+    }
+  }
+
+  private static final class Blank implements Replica {
+    @Override
+    public Reply apply(LogRecord record) {
+      return Reply.getDefaultInstance();
+    }
+
+    @Override
+    public List<ByteString> snapshot() {
+      return List.of();
+    }
+
+    @Override
+    public void restore(List<ByteString> snapshot) {}
+
+    @Override
+    public void recovered() {}
+
+    @Override
+    public Leadership lead(Log log) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
