@@ -137,6 +137,13 @@ final class Chair {
     }
   }
 
+  /** A seat may be waiting for this standby, so it is promoted the moment that it has caught up. */
+  void progressed(Member member) {
+    if (turnout.catchingUp(member)) {
+      planSoon();
+    }
+  }
+
   void accepted(Member newcomer) {
     if (invitedAt.containsKey(newcomer.getName())) {
       accepted.put(newcomer.getName(), newcomer);

@@ -134,7 +134,13 @@ final class Seat {
           consensus.receive(from, message);
         }
       }
-      case APPEND, APPENDED, VOTE, SNAPSHOT_PART, SNAPSHOT_PULL -> consensus.receive(from, message);
+      case APPENDED -> {
+        consensus.receive(from, message);
+        if (chair != null) {
+          chair.progressed(from);
+        }
+      }
+      case APPEND, VOTE, SNAPSHOT_PART, SNAPSHOT_PULL -> consensus.receive(from, message);
       default -> {}
     }
   }

@@ -101,6 +101,11 @@ final class Turnout {
     members.values().forEach(seen -> seen.heardAt = loop.now());
   }
 
+  boolean catchingUp(Member member) {
+    Seen seen = members.get(member);
+    return seen != null && !seen.everReady;
+  }
+
   /** Whether a member has taken part in Raft within the last {@code millis}. */
   boolean heardWithin(Member member, long millis) {
     Seen seen = members.get(member);
