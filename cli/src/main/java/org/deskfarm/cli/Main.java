@@ -6,6 +6,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Root;
@@ -117,6 +118,8 @@ public final class Main {
       var suggestions = new StringWriter();
       unmatched.printSuggestions(new PrintWriter(suggestions));
       terminal.message(suggestions.toString());
+    } else if (!command.getSubcommands().isEmpty()) {
+      terminal.message(command.getHelp().commandList());
     }
     terminal.message("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     return ExitStatus.USAGE;
@@ -128,7 +131,8 @@ public final class Main {
         switch (error) {
           case Refused _, InvalidJobException _ -> error.getMessage();
           case IOException failure -> Causes.of(failure);
-          case UncheckedIOException failure -> Causes.of(failure.getCause());
+          case UncheckedIOException failure ->
+              Causes.of(Objects.requireNonNull(failure.getCause()));
           case InterruptedException _ -> "interrupted";
           default -> throw error;
         };

@@ -113,16 +113,27 @@ final class JobText {
     return table.toString();
   }
 
-  static String log(AttemptLog attempt) {
+  /** The standard error of the attempt whose failure ended the job, if it wrote any. */
+  static String lastWords(JobStatus job, List<AttemptLog> logs) {
+    return logs.reversed().stream()
+        .filter(
+            attempt ->
+                !attempt.getFailure().isEmpty() && job.getFailure().contains(attempt.getFailure()))
+        .findFirst()
+        .filter(attempt -> !attempt.getLog().isBlank())
+        .map(
+            attempt ->
+                "The end of standard error, from " + place(attempt) + ":\n" + attempt.getLog())
+        .orElse("");
+  }
+
+  private static String place(AttemptLog attempt) {
     String input = attempt.getInput().isEmpty() ? "" : ", reading " + attempt.getInput();
+    return attempt.getTask() + " on PC " + attempt.getPeer() + input;
+  }
+
+  static String log(AttemptLog attempt) {
     String failure = attempt.getFailure().isEmpty() ? "" : ", failed: " + attempt.getFailure();
-    return "== "
-        + attempt.getTask()
-        + " on PC "
-        + attempt.getPeer()
-        + input
-        + failure
-        + "\n"
-        + attempt.getLog();
+    return "== " + place(attempt) + failure + "\n" + attempt.getLog();
   }
 }

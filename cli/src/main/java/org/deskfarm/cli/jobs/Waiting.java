@@ -7,6 +7,7 @@ import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.Jobs;
+import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,13 @@ public final class Waiting {
     format.print(terminal, () -> JobJson.of(job), () -> "");
     if (report != null) {
       Files.writeString(report, Terminal.toJson(JobJson.of(job)) + "\n");
+    }
+    if (job.getState() == JobState.FAILED) {
+      try {
+        terminal.message(JobText.lastWords(job, jobs.logs(job.getJob())));
+      } catch (Unreachable e) {
+        terminal.message("its logs can't be had just now: " + e.getMessage());
+      }
     }
     return job.getState() == JobState.COMMITTED ? ExitStatus.DONE : ExitStatus.FAILED;
   }

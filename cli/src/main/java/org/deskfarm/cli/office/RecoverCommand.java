@@ -82,7 +82,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         survey.certainLoss()
             ? "Later changes were committed, and are missing from it."
             : "Nobody who answered has seen a later change, but the very last may still be"
-                  + " missing.");
+                + " missing.");
     lines.add("A missing change is a put, move, removal or job commit that will be undone.");
     if (!survey.silentMembers().isEmpty()) {
       lines.add(

@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.deskfarm.client.Patience;
-import org.deskfarm.format.object.DamagedObjectException;
-import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Location;
@@ -35,14 +33,8 @@ final class Batch {
     }
   }
 
-  /** Takes the bytes of a chunk, a frame at a time. */
-  interface Sink {
-    void write(byte[] bytes, int length) throws IOException;
-  }
-
-  final List<Part> parts = new ArrayList<>();
+  private final List<Part> parts = new ArrayList<>();
   private long storedBytes;
-  private final Map<Piece, ByteBuffer> fetched = new HashMap<>();
 
   static List<Batch> of(List<NamedFile> files) {
     List<Batch> batches = new ArrayList<>();
@@ -67,7 +59,8 @@ final class Batch {
   }
 
   /** Waits briefly for a chunk that is out of reach, and then fails with its holders' names. */
-  void fetch(Transfers transfers) throws IOException, InterruptedException {
+  List<SealedChunk> fetch(Transfers transfers) throws IOException, InterruptedException {
+    Map<Piece, ByteBuffer> fetched = new HashMap<>();
     var patience = new Patience();
     List<Part> missing = parts;
     while (true) {
@@ -76,7 +69,9 @@ final class Batch {
           transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
       missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();
       if (missing.isEmpty()) {
-        return;
+        return parts.stream()
+            .map(part -> new SealedChunk(part, Objects.requireNonNull(fetched.get(part.piece()))))
+            .toList();
       }
       if (!patience.pause()) {
         Part first = missing.getFirst();
@@ -99,26 +94,5 @@ final class Batch {
     return holders.isEmpty()
         ? chunk + " has no sound copy on any PC; see `deskfarm fsck`"
         : chunk + " is only on PCs that are absent or don't answer: " + String.join(", ", holders);
-  }
-
-  /** Decrypts a fetched chunk, once. */
-  void decode(Part part, Sink sink) throws IOException {
-    byte[] key = part.file().getManifest().getKey().toByteArray();
-    ByteBuffer sealed = Objects.requireNonNull(fetched.remove(part.piece()));
-    try {
-      SectionReader reader = SectionReader.ofSections(part.id(), key, Cut.BODY_SECTION, sealed);
-      byte[] frame = new byte[0];
-      long total = 0;
-      for (int length = reader.nextLength(); length > 0; length = reader.nextLength()) {
-        frame = frame.length < length ? new byte[length] : frame;
-        total += reader.read(frame, 0);
-        sink.write(frame, length);
-      }
-      if (total != part.chunk().getLength()) {
-        throw new DamagedObjectException(part.id(), "its length is not the manifest's");
-      }
-    } catch (DamagedObjectException e) {
-      throw new IOException(part.file().getPath() + " is damaged: " + e.getMessage(), e);
-    }
   }
 }

@@ -90,10 +90,10 @@ public final class Download {
         crew.start(
             batch.storedBytes(),
             () -> {
-              batch.fetch(transfers);
+              List<SealedChunk> chunks = batch.fetch(transfers);
               turn.await();
-              for (Batch.Part part : batch.parts) {
-                batch.decode(part, (bytes, length) -> out.write(bytes, 0, length));
+              for (SealedChunk chunk : chunks) {
+                chunk.unsealTo(out);
               }
               out.flush();
               written.countDown();
@@ -113,10 +113,9 @@ public final class Download {
         crew.start(
             batch.storedBytes(),
             () -> {
-              batch.fetch(transfers);
-              for (Batch.Part part : batch.parts) {
-                write(batch, part, targets.get(part.number()));
-                progress.update(done.addAndGet(part.chunk().getLength()), total);
+              for (SealedChunk chunk : batch.fetch(transfers)) {
+                write(chunk, targets.get(chunk.part().number()));
+                progress.update(done.addAndGet(chunk.part().chunk().getLength()), total);
               }
             });
       }
@@ -124,11 +123,10 @@ public final class Download {
     }
   }
 
-  private static void write(Batch batch, Batch.Part part, Target target) throws IOException {
+  private static void write(SealedChunk chunk, Target target) throws IOException {
     try (FileChannel file = FileChannel.open(target.path(), WRITE)) {
-      OutputStream out =
-          Channels.newOutputStream(file.position(target.start() + part.chunk().getOffset()));
-      batch.decode(part, (bytes, length) -> out.write(bytes, 0, length));
+      file.position(target.start() + chunk.part().chunk().getOffset());
+      chunk.unsealTo(Channels.newOutputStream(file));
     }
   }
 

@@ -1,0 +1,186 @@
+package org.deskfarm.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.Source;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The file commands, on a calm cluster. */
+final class FilesIT {
+  @TempDir static Path folder;
+  private static Farm farm;
+
+  @BeforeAll
+  static void start() throws Exception {
+    farm = Farm.start(folder, 3);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    farm.close();
+  }
+
+  @Test
+  void aFolderComesBackAsItWas() throws Exception {
+    Path tree = folder.resolve("tree");
+    Samples.random(tree.resolve("large.bin"), 5_000_001);
+    Samples.text(tree.resolve("a/b/empty.csv"), "");
+    Samples.text(tree.resolve("a/.hidden and spaced"), "\uFEFFone\r\ntwo");
+    Files.createDirectories(tree.resolve("a/hollow"));
+    for (int i = 0; i < 1_000; i++) {
+      Samples.random(tree.resolve("tiny/" + i), i);
+    }
+
+    farm.ok("put", "tree", "/deep/new/tree", "--chunk-size", "1MB");
+    farm.ok("get", "deep/new/tree/", "copies/tree");
+
+    assertThat(Samples.contents(folder.resolve("copies/tree"))).isEqualTo(Samples.contents(tree));
+    assertThat(folder.resolve("copies").toFile().list()).containsExactly("tree");
+    Deskfarm.Result fsck = farm.ok("fsck", "/deep", "--json");
+    assertThat(fsck.number("objects")).isGreaterThan(1_000);
+    assertThat(fsck.number("under_replicated")).isZero();
+  }
+
+  @Test
+  void emptyThingsAreKept() throws Exception {
+    farm.ok("put", Files.createDirectory(folder.resolve("hollow")), "/hollow");
+    farm.ok("put", Files.createFile(folder.resolve("nothing")), "/nothing");
+    farm.ok("get", "/hollow", "hollow-again");
+    farm.ok("get", "/nothing", "nothing-again");
+
+    assertThat(folder.resolve("hollow-again")).isEmptyDirectory();
+    assertThat(folder.resolve("nothing-again")).isEmptyFile();
+  }
+
+  @Test
+  void aNameThatExistsIsRefusedAtBothEnds() throws Exception {
+    Path first = Samples.text(folder.resolve("first"), "first");
+    Path second = Samples.text(folder.resolve("second"), "second");
+    farm.ok("put", first, "/taken/name");
+
+    assertThat(farm.refused("put", second, "/taken/name")).contains("/taken/name");
+    assertThat(farm.refused("put", second, "/taken")).contains("/taken");
+    assertThat(farm.refused("get", "/taken/name", second)).contains("already exists");
+    assertThat(farm.refused("cat", "/taken/name", "/absent")).contains("/absent");
+    assertThat(second).hasContent("second");
+    assertThat(farm.ok("cat", "/taken").out()).isEqualTo("first");
+  }
+
+  @Test
+  void catAndMergeJoinFilesInNameOrder() throws Exception {
+    Samples.text(folder.resolve("parts/b"), "2\r\n3");
+    Samples.text(folder.resolve("parts/a"), "1\n");
+    Samples.text(folder.resolve("parts/c"), "4\n");
+    farm.ok("put", "parts", "/parts", "--chunk-size", 1);
+
+    farm.ok("get", "/parts", "merged", "--merge", "--header", "n");
+
+    assertThat(Files.readString(folder.resolve("merged"))).isEqualTo("n\n1\n2\r\n34\n");
+    assertThat(farm.ok("cat", "/parts/c", "/parts").out()).isEqualTo("4\n1\n2\r\n34\n");
+  }
+
+  @Test
+  void aPipeIsStoredUnderANonAsciiNameInAnAsciiLocale() throws Exception {
+    // The names are spelled in octal so that this process's own locale plays no part.
+    String script =
+        """
+        name=$(printf 'M\\303\\274ller')
+        printf piped | "$0" put - "/pipes/$name" && "$0" get /pipes pipes &&
+          cat "pipes/$name" && "$0" ls /pipes
+        """;
+
+    assertThat(shell(script)).startsWith("pipedfile").endsWith("/pipes/Müller\n");
+  }
+
+  @Test
+  void catEndsQuietlyWhenItsReaderDoes() throws Exception {
+    farm.ok("put", Samples.text(folder.resolve("long"), "line\n".repeat(2_000_000)), "/long");
+
+    assertThat(shell("set -o pipefail; \"$0\" cat /long | head -1")).isEqualTo("line\n");
+  }
+
+  @Test
+  void whatIsRemovedCanBeRestoredUntilTheTrashIsEmptied() throws Exception {
+    farm.ok("put", Samples.text(folder.resolve("kept"), "kept"), "/old/kept");
+    farm.ok("mv", "/old", "/archive/2026");
+    assertThat(farm.refused("rm", "/archive")).contains("-r");
+    farm.ok("rm", "-r", "/archive");
+    farm.refused("ls", "/archive");
+
+    JsonObject entry =
+        farm.ok("trash", "list", "--json").json().getAsJsonArray().get(0).getAsJsonObject();
+    assertThat(entry.get("path").getAsString()).isEqualTo("/archive");
+    farm.ok("trash", "restore", "/archive");
+    assertThat(farm.ok("cat", "/archive/2026/kept").out()).isEqualTo("kept");
+
+    farm.ok("rm", "-r", "/archive");
+    farm.ok("trash", "empty");
+    farm.refused("trash", "restore", "/archive");
+  }
+
+  @Test
+  void aFileThatChangesWhileItIsReadIsRefused() throws Exception {
+    Path file = Samples.text(folder.resolve("growing"), "row\n");
+    Source source = Source.of(file);
+    Files.writeString(file, "more\n", StandardOpenOption.APPEND);
+
+    try (Cluster cluster = farm.connect()) {
+      assertThatThrownBy(
+              () -> cluster.store().put(source, "/growing", PutOptions.DEFAULT, (_, _) -> {}))
+          .hasMessageContaining("changed while it was being read");
+    }
+    farm.refused("ls", "/growing");
+  }
+
+  @Test
+  void aKilledPutLeavesNoNameAndCanBeResumed() throws Exception {
+    Path file = Samples.random(folder.resolve("resumed"), 20_000_000);
+    try (Cluster cluster = farm.connect()) {
+      long before = cluster.status().getObjects();
+      Deskfarm put = farm.begin("put", file, "/resumed", "--chunk-size", "4kB");
+      Farm.eventually("chunks arrive", () -> cluster.status().getObjects() > before + 100);
+      put.process.destroyForcibly().waitFor();
+    }
+    farm.refused("ls", "/resumed");
+
+    String said = farm.ok("put", file, "/resumed", "--chunk-size", "4kB", "--resume").err();
+
+    assertThat(said).contains("had already arrived");
+    assertThat(farm.ok("cat", "/resumed").outFile()).hasSameBinaryContentAs(file);
+  }
+
+  @Test
+  void statusHasTheFieldsThatScriptsUse() throws Exception {
+    JsonObject status =
+        farm.ok("--profile", farm.profile(), "status", "--json").json().getAsJsonObject();
+
+    assertThat(status.get("peers_present").getAsInt()).isEqualTo(3);
+    assertThat(status.get("peers_away").getAsInt()).isZero();
+    assertThat(status.getAsJsonArray("seats")).hasSize(3).contains(status.get("leader"));
+    assertThat(status.get("repair_bytes").getAsLong()).isNotNegative();
+  }
+
+  /** Runs a script in which $0 is the launcher, and returns what it printed but for put's line. */
+  private static String shell(String script) throws Exception {
+    var builder = new ProcessBuilder("bash", "-c", script, Deskfarm.LAUNCHER.toString());
+    builder
+        .environment()
+        .putAll(Map.of("LC_ALL", "C", "DESKFARM_PROFILE", farm.profile().toString()));
+    Process shell = builder.directory(folder.toFile()).redirectErrorStream(true).start();
+    String output = new String(shell.getInputStream().readAllBytes(), UTF_8);
+    assertThat(shell.waitFor()).as(output).isZero();
+    return output.replaceFirst("^put .*\n", "");
+  }
+}

@@ -1,0 +1,214 @@
+package org.deskfarm.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+import org.deskfarm.api.Emitter;
+import org.deskfarm.api.Line;
+import org.deskfarm.api.LineJob;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.examples.Claims;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.Refusal;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Java jobs, from the command line to the commit, on a calm cluster. */
+final class JobsIT {
+  @TempDir static Path folder;
+  private static Farm farm;
+
+  @BeforeAll
+  static void start() throws Exception {
+    farm = Farm.start(folder, 4);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    farm.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8MB, 300kB", "200kB, 97", "4kB, 1"})
+  void theRiskJobAgreesWithDuckDbWhereverChunksEnd(String size, String chunkSize) throws Exception {
+    String name = "claims-" + size;
+    farm.ok("gen", "claims", name, "--size", size, "--seed", 7);
+    farm.ok("put", name, name, "--chunk-size", chunkSize);
+
+    farm.ok("run", "risk", "--input", name, "--output", name + "-risk", "--report", name + ".json");
+
+    List<String> expected = RiskOracle.answer(folder.resolve(name));
+    assertThat(farm.lines(name + "-risk")).isNotEmpty().isEqualTo(expected);
+    JsonObject report =
+        JsonParser.parseString(Files.readString(folder.resolve(name + ".json"))).getAsJsonObject();
+    assertThat(report.get("input_records").getAsLong())
+        .isEqualTo(
+            expected.stream().mapToLong(line -> Long.parseLong(line.split(",", -1)[3])).sum());
+    assertThat(report.get("finished_maps_rerun").getAsLong()).isZero();
+  }
+
+  @Test
+  void thePeersGenerateTheSameClaimsAsTheClient() throws Exception {
+    farm.ok("gen", "claims", "twin", "--size", "1MB", "--seed", 3);
+    farm.ok("put", "twin", "/twin");
+
+    farm.ok("gen", "claims", "/generated", "--size", "1MB", "--seed", 3, "--remote");
+
+    assertThat(farm.ok("cat", "/generated").outFile())
+        .hasSameBinaryContentAs(farm.ok("cat", "/twin").outFile());
+  }
+
+  @Test
+  void aReaderOfTheOutputSeesNothingAndThenEverything() throws Exception {
+    farm.ok("gen", "claims", "/polled", "--size", "20MB", "--remote");
+    List<List<Entry>> sights = new ArrayList<>();
+    try (Cluster cluster = farm.connect()) {
+      Deskfarm job =
+          farm.begin(
+              "run", "risk", "--input", "/polled", "--output", "/polled-risk", "--reducers", 12);
+      while (job.process.isAlive()) {
+        see(cluster, sights);
+      }
+      job.await().expect(0);
+      see(cluster, sights);
+    }
+
+    assertThat(sights).hasSize(2).first().isEqualTo(List.of());
+    assertThat(sights.getLast())
+        .hasSize(13)
+        .extracting(Entry::getPath)
+        .contains("/polled-risk/_SUCCESS", "/polled-risk/part-00000", "/polled-risk/part-00011");
+  }
+
+  /** Notes the listing of the output, if it differs from the last one. */
+  private static void see(Cluster cluster, List<List<Entry>> sights) throws Exception {
+    List<Entry> sight;
+    try {
+      sight = cluster.names().list("/polled-risk");
+      assertThat(sight).isNotEmpty();
+    } catch (Refused refused) {
+      assertThat(refused.reason()).isEqualTo(Refusal.Reason.NOT_FOUND);
+      sight = List.of();
+    }
+    if (sights.isEmpty() || !sights.getLast().equals(sight)) {
+      sights.add(sight);
+    }
+  }
+
+  @Test
+  void aMalformedRowFailsTheJobWithItsFileLineAndCause() throws Exception {
+    String row = "%d,P0000000001,1,2020-01-01,2020-02-01,motor,north,fire,%s,0,\"two\nlines\"\n";
+    Path bad =
+        Samples.text(
+            folder.resolve("bad.csv"),
+            Claims.HEADER + "\n" + row.formatted(1, "5") + row.formatted(2, "lots"));
+    farm.ok("put", bad, "/bad.csv", "--chunk-size", 50);
+
+    String said = farm.refused("run", "risk", "--input", "/bad.csv", "--output", "/bad-risk");
+
+    assertThat(said).contains("/bad.csv", "line 4", "paid_cents", "lots");
+    farm.refused("ls", "/bad-risk");
+  }
+
+  /** Throws on one line of its input. */
+  public static final class Fussy extends LineJob {
+    @Override
+    public void map(Line line, Emitter out) {
+      if (line.text().toString().equals(parameter("hates"))) {
+        throw new IllegalStateException("not on my watch");
+      }
+    }
+  }
+
+  @Test
+  void aMissingClassOrAMapperThatThrowsLeavesNoOutput() throws Exception {
+    String entry = Fussy.class.getName().replace('.', '/') + ".class";
+    try (var jar = new JarOutputStream(Files.newOutputStream(folder.resolve("fussy.jar")));
+        var code = Fussy.class.getClassLoader().getResourceAsStream(entry)) {
+      jar.putNextEntry(new JarEntry(entry));
+      code.transferTo(jar);
+    }
+    farm.ok("put", Samples.text(folder.resolve("menu"), "soup\nfish\nx=\"y\"\n"), "/menu");
+
+    String missing =
+        farm.refused(
+            "run",
+            "--jar",
+            "fussy.jar",
+            "--class",
+            "no.Such",
+            "--input",
+            "/menu",
+            "--output",
+            "/meal");
+    String thrown =
+        farm.refused(
+            "run",
+            "--jar",
+            "fussy.jar",
+            "--class",
+            Fussy.class.getName(),
+            "--param",
+            "hates=x=\"y\"",
+            "--input",
+            "/menu",
+            "--output",
+            "/meal");
+
+    assertThat(missing).contains("no.Such");
+    assertThat(thrown).contains("/menu", "line 3", "not on my watch");
+    farm.refused("ls", "/meal");
+  }
+
+  @Test
+  void oneReducerTakesFourTimesItsMemory() throws Exception {
+    farm.ok("gen", "claims", "wide", "--size", "200MB");
+    farm.ok("put", "wide", "/wide");
+    Path jar = Deskfarm.LAUNCHER.resolveSibling("examples/target/deskfarm-examples-0.1.0.jar");
+
+    Deskfarm.Result job =
+        farm.ok(
+            "run",
+            "--jar",
+            jar,
+            "--class",
+            "org.deskfarm.examples.SortLines",
+            "--input",
+            "/wide",
+            "--output",
+            "/sorted",
+            "--reducers",
+            1,
+            "--memory",
+            "32MB",
+            "--json");
+
+    assertThat(job.number("output_bytes"))
+        .isEqualTo(job.number("input_bytes"))
+        .isGreaterThan(4 * 32_000_000);
+    assertThat(job.number("output_records")).isEqualTo(job.number("input_records"));
+    try (Stream<String> lines = Files.lines(farm.ok("cat", "/sorted").outFile(), ISO_8859_1)) {
+      var _ =
+          lines.reduce(
+              "",
+              (previous, line) -> {
+                assertThat(previous.compareTo(line)).isNotPositive();
+                return line;
+              });
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The {@code stream} and {@code job} commands, on a calm cluster. */
+final class StreamIT {
+  @TempDir static Path folder;
+  private static Farm farm;
+
+  @BeforeAll
+  static void start() throws Exception {
+    farm = Farm.start(folder, 3);
+    farm.ok("put", Samples.text(folder.resolve("words"), "b\na\nb\n"), "/words");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    farm.close();
+  }
+
+  @Test
+  void scriptsGetTheirFilesAndSettingsOnTheClusterAndLocally() throws Exception {
+    Samples.text(
+        folder.resolve("scripts/tag.sh"),
+        "echo reporter:counter:tags,runs,1 >&2; sed \"s/$/\t$TAG$my_setting/\"\n");
+    List<Object> job =
+        List.of(
+            "stream",
+            "--mapper",
+            "sh m.sh",
+            "--reducer",
+            "uniq",
+            "--files",
+            "scripts/tag.sh#m.sh",
+            "--cmdenv",
+            "TAG=x=",
+            "-D",
+            "my.setting=y",
+            "--input",
+            "words");
+
+    Deskfarm.Result local = farm.ok(with(job, "--local"));
+    Deskfarm.Result remote = farm.ok(with(job, "--output", "/tagged"));
+
+    assertThat(local.out().lines()).containsExactly("a\tx=y", "b\tx=y");
+    assertThat(farm.lines("/tagged")).containsExactly("a\tx=y", "b\tx=y");
+    assertThat(remote.err()).contains("runs");
+    assertThat(remote.out()).isEmpty();
+  }
+
+  @Test
+  void aBrokenScriptExplainsItselfAndLeavesTheOldResult() throws Exception {
+    List<Object> job =
+        List.of("stream", "--input", "/words", "--output", "/nightly", "--reducers", 0);
+    farm.ok(with(job, "--mapper", "sed s/$/\\\\t1/"));
+    List<String> old = farm.lines("/nightly");
+    assertThat(farm.refused(with(job, "--mapper", "cat"))).contains("/nightly");
+    Samples.text(folder.resolve("broken.sh"), "printf '\\033[2Jno such table\\n' >&2; exit 7\n");
+
+    Deskfarm.Result failed =
+        farm.run(
+                with(
+                    job, "--mapper", "sh broken.sh", "--files", "broken.sh", "--replace", "--json"))
+            .expect(1);
+
+    assertThat(failed.err()).contains("no such table", "/words", "7").doesNotContain("\033");
+    assertThat(farm.ok("job", "logs", failed.number("id")).out())
+        .contains("no such table", "on PC")
+        .doesNotContain("\033");
+    assertThat(farm.lines("/nightly")).hasSize(3).isEqualTo(old);
+    farm.ok(with(job, "--mapper", "grep a", "--replace"));
+    assertThat(farm.lines("/nightly")).hasSize(1);
+  }
+
+  @Test
+  void aDetachedJobIsFoundAgainByItsTokenAndCanBeCancelled() throws Exception {
+    Object[] submit = {
+      "stream",
+      "--mapper",
+      "sleep 600",
+      "--input",
+      "/words",
+      "--output",
+      "/never",
+      "--token",
+      "monday",
+      "--detach"
+    };
+    String id = farm.ok(submit).out().strip();
+
+    assertThat(farm.ok(submit).out().strip()).isEqualTo(id);
+    assertThat(farm.ok("job", "list").out())
+        .containsPattern("(?m)^ *" + id + " +running .*/never$");
+    Deskfarm waiter = farm.begin("job", "wait", id);
+    farm.ok("job", "cancel", id);
+
+    assertThat(waiter.await().expect(1).err()).contains("cancelled");
+    assertThat(farm.ok("job", "status", id).out()).contains("cancelled");
+    assertThat(farm.ok("job", "explain", id).out()).contains("PHASE");
+    farm.refused("ls", "/never");
+    farm.refused("job", "status", 999_999);
+  }
+
+  private static Object[] with(List<Object> common, Object... more) {
+    return Stream.concat(common.stream(), Stream.of(more)).toArray();
+  }
+}

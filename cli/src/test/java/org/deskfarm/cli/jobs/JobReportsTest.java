@@ -1,0 +1,89 @@
+package org.deskfarm.cli.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.Map;
+import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Stall;
+import org.deskfarm.format.wire.TaskTimes;
+import org.junit.jupiter.api.Test;
+
+final class JobReportsTest {
+  private static final JobStatus TROUBLED =
+      JobStatus.newBuilder()
+          .setState(JobState.COMMITTED)
+          .setElapsedMillis(50_500)
+          .setMapsDone(90)
+          .setReducers(10)
+          .setReducersDone(10)
+          .setFigures(
+              JobFigures.newBuilder()
+                  .setInputRecords(1_000)
+                  .setAttempts(104)
+                  .setDepartedAttempts(3)
+                  .setFinishedMapsRerun(1)
+                  .setWastedTaskMillis(2_250)
+                  .setStalledMillis(12_000)
+                  .setFirstMapDoneMillis(1_000)
+                  .setMapsDoneMillis(20_000)
+                  .setShuffleBytes(100_000_000)
+                  .setLargestPartitionBytes(70_000_000)
+                  .setReduceTimes(
+                      TaskTimes.newBuilder().setRunMillis(40_000).setLongestRunMillis(30_000)))
+          .build();
+
+  @Test
+  void theReportHasTheFieldsThatScriptsUse() {
+    JsonObject report = JobJson.of(TROUBLED);
+
+    Map.of(
+            "seconds", "50.5",
+            "maps", "90",
+            "reducers", "10",
+            "input_records", "1000",
+            "attempts", "104",
+            "finished_maps_rerun", "1",
+            "wasted_task_seconds", "2.25",
+            "shuffle_bytes", "100000000")
+        .forEach((field, value) -> assertThat(report.get(field)).as(field).hasToString(value));
+  }
+
+  @Test
+  void theExplanationNamesPhasesSkewDeparturesAndWaits() {
+    assertThat(new Explanation(TROUBLED).toString())
+        .containsPattern("reduce and commit +30.5 s")
+        .contains(
+            "waited 12.0 s",
+            "3 attempts lost",
+            "gets 70.0 MB",
+            "slowest reducer computed for 30.0 s")
+        .doesNotContain("slowest map", "No time was lost");
+  }
+
+  @Test
+  void aStallIsToldAtOnceAndAgainOnlyWhenItChanges() {
+    var err = new ByteArrayOutputStream();
+    Stall.Builder stall =
+        Stall.newBuilder().setChunks(2).addFiles("/claims/a.csv").addAbsentPeers("pc7");
+    JobStatus.Builder job = JobStatus.newBuilder().setJob(4);
+    try (var watch = new JobWatch(new Terminal(OutputStream.nullOutputStream(), err, false))) {
+      watch.running(job.setStall(stall).build());
+      watch.running(job.build());
+      watch.running(job.setStall(stall.addAbsentPeers("pc9")).build());
+      watch.running(job.clearStall().build());
+    }
+
+    assertThat(err.toString(UTF_8).lines())
+        .containsExactly(
+            "job 4 is waiting for 2 chunks of /claims/a.csv; absent PCs that hold them: pc7",
+            "job 4 is waiting for 2 chunks of /claims/a.csv; absent PCs that hold them: pc7, pc9",
+            "job 4 is moving again");
+  }
+}

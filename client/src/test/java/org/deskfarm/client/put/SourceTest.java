@@ -1,0 +1,52 @@
+package org.deskfarm.client.put;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SourceTest {
+  @TempDir Path folder;
+
+  @Test
+  void listsFilesInNameOrderAndOnlyTheFoldersWithNothingInThem() throws IOException {
+    Files.createDirectories(folder.resolve("a/b/hollow"));
+    Files.writeString(folder.resolve("z"), "12");
+    Files.createSymbolicLink(folder.resolve("a/link"), folder.resolve("z"));
+
+    Source source = Source.of(folder);
+
+    assertThat(source.files).extracting(SourceFile::name).containsExactly("a/link", "z");
+    assertThat(source.emptyFolders).containsExactly("a/b/hollow");
+    assertThat(source.bytes()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesABrokenLinkRatherThanLeaveItOut() throws IOException {
+    Files.createSymbolicLink(folder.resolve("link"), folder.resolve("gone"));
+
+    assertThatThrownBy(() -> Source.of(folder)).hasMessageContaining("broken link");
+  }
+
+  @Test
+  void noticesAnEditThatKeptTheSizeAndTheTime() throws Exception {
+    Path file = Files.writeString(folder.resolve("file"), "old");
+    FileTime time = Files.getLastModifiedTime(file);
+    Source before = Source.of(file);
+    assertThat(Source.of(file).fingerprint(10)).isEqualTo(before.fingerprint(10));
+    assertThat(before.fingerprint(11)).isNotEqualTo(before.fingerprint(10));
+
+    // File systems keep time in ticks of a few milliseconds.
+    Thread.sleep(50);
+    Files.setLastModifiedTime(Files.writeString(file, "new"), time);
+
+    assertThat(Source.of(file).fingerprint(10)).isNotEqualTo(before.fingerprint(10));
+    assertThatThrownBy(() -> before.files.getFirst().requireUnchanged(3))
+        .hasMessageContaining("changed");
+  }
+}
