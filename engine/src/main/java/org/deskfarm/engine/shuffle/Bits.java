@@ -75,11 +75,11 @@ final class Bits {
   }
 
   /** Writes the bits below each value's highest one, which its length already implies. */
-  void writeTails(long[] values, long[] lengths, int count) {
+  void writeTails(long[] values, int count) {
     int at = position;
     long open = words[at >>> 6];
     for (int i = 0; i < count; i++) {
-      int width = Math.max((int) lengths[i] - 1, 0);
+      int width = length(values[i] >>> 1);
       open = put(open, at, values[i] & ((1L << width) - 1), width);
       at += width;
     }

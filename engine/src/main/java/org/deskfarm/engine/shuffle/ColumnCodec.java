@@ -2,11 +2,10 @@ package org.deskfarm.engine.shuffle;
 
 /**
  * Packs one block's values of one field. A transform makes the values small; they are then written
- * either at one width, or each with its own length, which suits heavy tails and runs of zeros. Both
- * choices are made afresh for each column of each block.
+ * either at one width, or each with its own length, which suits heavy tails and runs of zeros. A block states both choices.
  */
 final class ColumnCodec {
-  // The transforms. Their numbers are stored.
+  // The transforms. Their numbers are stored; the odd ones zigzag the differences.
   private static final int ABOVE_SMALLEST = 0;
   private static final int NEAR_ZERO = 1;
   private static final int RISING = 2;
@@ -15,11 +14,17 @@ final class ColumnCodec {
   private static final int TRANSFORM_BITS = 2;
   private static final int LENGTH_BITS = 7;
 
-  /** How many values a transform is tried on. */
-  private static final int SAMPLE = 24;
+  /** A column keeps its transform for this many values before the others are tried again. */
+  private static final int VALUES_PER_TRIAL = 8192;
 
   private final long[] coded;
   private final long[] lengths;
+  private int transform;
+  private int valuesUntilTrial;
+
+  // What the last call of apply found.
+  private int width;
+  private int bitsWithOwnLengths;
 
   ColumnCodec(int maxCount) {
     coded = new long[maxCount];
@@ -32,12 +37,15 @@ final class ColumnCodec {
   }
 
   void write(long[] values, int count, Bits out) {
-    long smallest = smallest(values, count);
-    int transform = bestTransform(values, Math.min(count, SAMPLE), smallest);
-    long base = base(transform, values[0], smallest);
-    apply(transform, base, values, count);
-    int width = widest(count);
-    boolean ownLengths = sizeWithOwnLengths(count, width) < count * width;
+    if (valuesUntilTrial <= 0) {
+      chooseTransform(values, count);
+      // A choice that was made on few values doesn't last long.
+      valuesUntilTrial = Math.min(VALUES_PER_TRIAL, count * count);
+    }
+    valuesUntilTrial -= count;
+    long base = base(values, count);
+    apply(base, values, count);
+    boolean ownLengths = bitsWithOwnLengths < count * width;
 
     out.write(transform, TRANSFORM_BITS);
     out.write(ownLengths ? 1 : 0, 1);
@@ -45,8 +53,9 @@ final class ColumnCodec {
     out.write(Bits.length(zigzag(base)), LENGTH_BITS);
     out.write(zigzag(base), Bits.length(zigzag(base)));
     if (ownLengths) {
+      measureLengths(count);
       out.writeAll(lengths, count, Bits.length(width));
-      out.writeTails(coded, lengths, count);
+      out.writeTails(coded, count);
     } else {
       out.writeAll(coded, count, width);
     }
@@ -54,53 +63,60 @@ final class ColumnCodec {
 
   /** Reads a column into every {@code stride}th cell, starting at {@code first}. */
   void read(Bits in, int count, long[] cells, int first, int stride) {
-    int transform = (int) in.read(TRANSFORM_BITS);
+    transform = (int) in.read(TRANSFORM_BITS);
     boolean ownLengths = in.read(1) == 1;
-    int width = (int) in.read(LENGTH_BITS);
+    width = (int) in.read(LENGTH_BITS);
     long base = unzigzag(in.read((int) in.read(LENGTH_BITS)));
     in.readAll(coded, count, ownLengths ? Bits.length(width) : width);
     if (ownLengths) {
       in.readTails(coded, count);
     }
-    undo(transform, base, count, cells, first, stride);
+    undo(base, count, cells, first, stride);
   }
 
-  private int bestTransform(long[] values, int count, long smallest) {
+  private void chooseTransform(long[] values, int count) {
     int best = ABOVE_SMALLEST;
-    int bestSize = Integer.MAX_VALUE;
-    for (int transform = ABOVE_SMALLEST; transform <= NEAR_PREVIOUS; transform++) {
-      apply(transform, base(transform, values[0], smallest), values, count);
-      int width = widest(count);
-      int size = Math.min(count * width, sizeWithOwnLengths(count, width));
-      if (size < bestSize) {
+    int fewestBits = Integer.MAX_VALUE;
+    for (transform = ABOVE_SMALLEST; transform <= NEAR_PREVIOUS; transform++) {
+      apply(base(values, count), values, count);
+      int bits = Math.min(count * width, bitsWithOwnLengths);
+      if (bits < fewestBits) {
         best = transform;
-        bestSize = size;
+        fewestBits = bits;
       }
     }
-    return best;
+    transform = best;
   }
 
-  private static long base(int transform, long first, long smallest) {
+  private long base(long[] values, int count) {
     return switch (transform) {
-      case ABOVE_SMALLEST -> smallest;
+      case ABOVE_SMALLEST -> smallest(values, count);
       case NEAR_ZERO -> 0;
-      default -> first;
+      default -> values[0];
     };
   }
 
-  /** Differences wrap around, so every transform is exact for any values. */
-  private void apply(int transform, long base, long[] values, int count) {
-    long follows = followsPrevious(transform);
-    int signed = transform & 1;
+  /** Codes and measures the values. Differences wrap around, so any transform is exact for any. */
+  private void apply(long base, long[] values, int count) {
+    long follows = followsPrevious();
+    long signed = -(transform & 1);
+    long fixedBase = base & ~follows;
+    long all = 0;
+    int tailBits = 0;
     for (int i = 0; i < count; i++) {
       long difference = values[i] - base;
-      coded[i] = (difference << signed) ^ ((difference >> 63) & -signed);
-      base += difference & follows;
+      base = fixedBase | (values[i] & follows);
+      long code = (difference + (difference & signed)) ^ ((difference >> 63) & signed);
+      coded[i] = code;
+      all |= code;
+      tailBits += Bits.length(code >>> 1);
     }
+    width = Bits.length(all);
+    bitsWithOwnLengths = count * Bits.length(width) + tailBits;
   }
 
-  private void undo(int transform, long base, int count, long[] cells, int first, int stride) {
-    long follows = followsPrevious(transform);
+  private void undo(long base, int count, long[] cells, int first, int stride) {
+    long follows = followsPrevious();
     int signed = transform & 1;
     for (int i = 0; i < count; i++) {
       long difference = (coded[i] >>> signed) ^ -(coded[i] & signed);
@@ -110,27 +126,14 @@ final class ColumnCodec {
   }
 
   /** All ones if each value is the next one's base. One loop then serves every transform. */
-  private static long followsPrevious(int transform) {
+  private long followsPrevious() {
     return transform >= RISING ? -1 : 0;
   }
 
-  private int widest(int count) {
-    long all = 0;
+  private void measureLengths(int count) {
     for (int i = 0; i < count; i++) {
-      all |= coded[i];
+      lengths[i] = Bits.length(coded[i]);
     }
-    return Bits.length(all);
-  }
-
-  /** Also fills {@link #lengths}. */
-  private int sizeWithOwnLengths(int count, int width) {
-    int size = count * Bits.length(width);
-    for (int i = 0; i < count; i++) {
-      int length = Bits.length(coded[i]);
-      lengths[i] = length;
-      size += Math.max(length - 1, 0);
-    }
-    return size;
   }
 
   private static long smallest(long[] values, int count) {

@@ -1,62 +1,66 @@
 package org.deskfarm.engine.shuffle;
 
-/** Finds the row that has a key. Open addressing, at most half full. */
+/** Finds the row that has a key. Open addressing, at most half full. Row 0 can't be added. */
 final class KeyTable {
   static final int BYTES_PER_ROW = 4 * Long.BYTES;
+  static final int ABSENT = 0;
 
   private static final int FIRST_SLOTS = 64;
 
   private final Rows rows;
 
-  /** The upper half of the key's hash, then the row's number plus one; zero if empty. */
+  /** The upper half of the key's hash, then the row's number; zero if empty. */
   private long[] slots = new long[FIRST_SLOTS];
+
+  private int size;
 
   KeyTable(Rows rows) {
     this.rows = rows;
   }
 
-  /**
-   * Returns the earlier row with this row's key. If there is none, adds this row and returns it.
-   */
-  int findOrAdd(int row, long keyHash) {
-    long tag = keyHash & 0xffffffff00000000L;
-    int mask = slots.length - 1;
-    int at = home(tag, mask);
-    for (long slot = slots[at]; slot != 0; slot = slots[at]) {
-      int earlier = (int) slot - 1;
-      if ((slot ^ tag) >>> 32 == 0 && rows.compare(earlier, rows, row, 0, rows.keyFields) == 0) {
+  /** The row that was added with the same key as this one, or {@link #ABSENT}. */
+  int find(int row, long keyHash) {
+    for (int at = home(keyHash); slots[at] != 0; at = after(at)) {
+      int earlier = (int) slots[at];
+      if ((slots[at] ^ keyHash) >>> 32 == 0 && rows.same(earlier, rows, row, rows.keyFields)) {
         return earlier;
       }
-      at = (at + 1) & mask;
     }
-    slots[at] = tag | (row + 1);
-    if (2 * (row + 1) > slots.length) {
-      grow();
+    return ABSENT;
+  }
+
+  void add(int row, long keyHash) {
+    put((keyHash & 0xffffffff00000000L) | row);
+    if (2 * ++size > slots.length) {
+      long[] old = slots;
+      slots = new long[2 * old.length];
+      for (long slot : old) {
+        if (slot != 0) {
+          put(slot);
+        }
+      }
     }
-    return row;
   }
 
   void clear() {
     slots = new long[FIRST_SLOTS];
+    size = 0;
   }
 
-  private void grow() {
-    long[] old = slots;
-    slots = new long[2 * old.length];
-    int mask = slots.length - 1;
-    for (long slot : old) {
-      if (slot != 0) {
-        int at = home(slot, mask);
-        while (slots[at] != 0) {
-          at = (at + 1) & mask;
-        }
-        slots[at] = slot;
-      }
+  private void put(long slot) {
+    int at = home(slot);
+    while (slots[at] != 0) {
+      at = after(at);
     }
+    slots[at] = slot;
   }
 
   /** The top bits of the hash, which a product mixes best. */
-  private static int home(long slot, int mask) {
-    return (int) (slot >>> Long.numberOfLeadingZeros(mask));
+  private int home(long hash) {
+    return (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1));
+  }
+
+  private int after(int at) {
+    return (at + 1) & (slots.length - 1);
   }
 }

@@ -97,6 +97,6 @@ final class Merger {
     for (int row = 0; row < batch.size; row++) {
       order[row] = row;
     }
-    sorter.sort(order, 0, batch.size);
+    sorter.sort(order, batch.size);
   }
 }

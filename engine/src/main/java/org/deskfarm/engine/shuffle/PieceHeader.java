@@ -19,7 +19,9 @@ record PieceHeader(long rows, int largestText) {
   static final int BLOCK_TEXT_BYTES = 16 << 10;
 
   /** A reader holds one frame of each piece that it merges. Smaller frames compress worse. */
-  static final int FRAME_BYTES = 64 << 10;
+  static int frameBytes(Layout layout) {
+    return layout.hasText() ? 64 << 10 : 16 << 10;
+  }
 
   static PieceHeader read(DataInput in) throws IOException {
     int version = in.readUnsignedByte();

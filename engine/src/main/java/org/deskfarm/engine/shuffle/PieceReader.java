@@ -6,12 +6,16 @@ import org.deskfarm.format.object.SectionReader;
 
 /** Decodes a piece a block at a time, and hands its rows over in order. */
 final class PieceReader {
+  /** Roughly the objects and the cipher key behind an open piece. */
+  private static final int READER_BYTES = 1024;
+
   final PieceHeader header;
 
   /** The current block. Rows before {@link #taken} have been handed over. */
   final Rows block;
 
   private final DataInputStream in;
+  private final int frameBytes;
   private int taken;
   private long rowsLeft;
 
@@ -19,6 +23,7 @@ final class PieceReader {
     in = new DataInputStream(section.asStream());
     header = PieceHeader.read(in);
     block = new Rows(layout);
+    frameBytes = PieceHeader.frameBytes(layout);
     rowsLeft = header.rows();
   }
 
@@ -28,8 +33,9 @@ final class PieceReader {
     long text =
         Math.min(rows * header.largestText(), PieceHeader.BLOCK_TEXT_BYTES + header.largestText());
     long blockBytes = rows * (block.width * Long.BYTES + RowSorter.BYTES_PER_ROW) + text;
-    long blocks = Math.min(header.rows(), PieceHeader.FRAME_BYTES) / Math.max(rows, 1) + 1;
-    return Math.min(blocks * blockBytes, PieceHeader.FRAME_BYTES) + 3 * blockBytes + 1024;
+    long frame = header.rows() > rows ? frameBytes : Math.min(blockBytes, frameBytes);
+    // The batch doubles as it grows, so its part counts twice.
+    return READER_BYTES + frame + 3 * blockBytes;
   }
 
   /** Decodes the next block. Returns false only once the section's sealed end has been read. */

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.ObjectRef;
@@ -17,28 +18,32 @@ import org.deskfarm.format.wire.ObjectRef;
 final class PieceWriter implements AutoCloseable {
   private final FileChannel file;
   private final ObjectWriter object;
-  private final Frames frames = new Frames();
-  private final DataOutputStream out = new DataOutputStream(frames);
-  private final ColumnCodec codec = new ColumnCodec(PieceHeader.BLOCK_ROWS);
+  private final Frames frames;
+  private final DataOutputStream out;
+  private final ColumnCodec[] codecs;
   private final long[] column = new long[PieceHeader.BLOCK_ROWS];
   private final Bits bits;
   private final List<Long> pieceBytes = new ArrayList<>();
 
   PieceWriter(Layout layout, long id, byte[] key, Path path) throws IOException {
     bits = new Bits(layout.fields() * ColumnCodec.maxBits(PieceHeader.BLOCK_ROWS));
+    codecs = new ColumnCodec[layout.fields()];
+    Arrays.setAll(codecs, _ -> new ColumnCodec(PieceHeader.BLOCK_ROWS));
+    frames = new Frames(PieceHeader.frameBytes(layout));
+    out = new DataOutputStream(frames);
     file = FileChannel.open(path, CREATE_NEW, WRITE);
     // Packed numbers leave a compressor next to nothing to find.
     object = new ObjectWriter(id, key, file).compress(layout.hasText());
   }
 
   /** Writes a whole piece. */
-  void writePiece(Rows rows, int[] order, int from, int to) throws IOException {
+  void writePiece(Rows rows, int[] order, int count) throws IOException {
     int largestText = 0;
-    for (int i = from; i < to && rows.textFields.length > 0; i++) {
+    for (int i = 0; i < count && rows.textFields.length > 0; i++) {
       largestText = Math.max(largestText, rows.textLength(order[i]));
     }
-    startPiece(new PieceHeader(to - from, largestText));
-    write(rows, order, from, to);
+    startPiece(new PieceHeader(count, largestText));
+    write(rows, order, count);
     endPiece();
   }
 
@@ -46,11 +51,11 @@ final class PieceWriter implements AutoCloseable {
     header.write(out);
   }
 
-  void write(Rows rows, int[] order, int from, int to) throws IOException {
-    while (from < to) {
-      int count = blockRows(rows, order, from, Math.min(to - from, PieceHeader.BLOCK_ROWS));
-      writeBlock(rows, order, from, count);
-      from += count;
+  void write(Rows rows, int[] order, int count) throws IOException {
+    for (int from = 0; from < count; ) {
+      int taken = blockRows(rows, order, from, Math.min(count - from, PieceHeader.BLOCK_ROWS));
+      writeBlock(rows, order, from, taken);
+      from += taken;
     }
   }
 
@@ -87,7 +92,7 @@ final class PieceWriter implements AutoCloseable {
   private void writeBlock(Rows rows, int[] order, int from, int count) throws IOException {
     for (int field = 0; field < rows.width; field++) {
       gather(rows, order, from, count, field);
-      codec.write(column, count, bits);
+      codecs[field].write(column, count, bits);
     }
     int length = bits.export();
     out.writeShort(count);
@@ -117,8 +122,12 @@ final class PieceWriter implements AutoCloseable {
 
   /** Cuts a piece into frames smaller than the object writer's own. */
   private final class Frames extends OutputStream {
-    private final byte[] frame = new byte[PieceHeader.FRAME_BYTES];
+    private final byte[] frame;
     private int size;
+
+    Frames(int frameBytes) {
+      frame = new byte[frameBytes];
+    }
 
     @Override
     public void write(int value) throws IOException {

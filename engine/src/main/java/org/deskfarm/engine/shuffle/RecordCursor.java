@@ -19,10 +19,10 @@ public final class RecordCursor {
     this.batches = batches;
   }
 
-  void show(int[] order, int from, int to) {
+  void show(int[] order, int count) {
     this.order = order;
-    position = from;
-    end = to;
+    position = 0;
+    end = count;
   }
 
   public boolean next() {
@@ -66,6 +66,6 @@ public final class RecordCursor {
 
   /** Whether this record starts with the fields that {@link #copyKey} copied. */
   public boolean hasKey(Rows key, int fields) {
-    return rows.compare(row, key, 0, 0, fields) == 0;
+    return rows.same(row, key, 0, fields);
   }
 }

@@ -1,7 +1,6 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,44 +18,58 @@ public final class RecordSink {
   /** An array that doubles is briefly three times the size of what it holds. */
   private static final int GROWTH_FACTOR = 3;
 
+  /** The row that holds the record that is being set. */
+  private static final int OPEN = 0;
+
   /** Folds records with equal keys together as they arrive. */
   public interface Fold {
     /** Changes the values of row {@code total} to take in those of row {@code next}. */
     void fold(int total, int next);
   }
 
-  /** The row after the last is the record that is being set. */
-  final Rows rows;
+  /** Is given each partition in turn, sorted: the first {@code count} rows of {@code order}. */
+  interface PartitionConsumer {
+    void accept(Rows rows, int[] order, int count) throws IOException;
+  }
 
-  private final Layout layout;
+  private final Rows rows;
+  private final int partitionFields;
   private final int partitions;
   private final long limitBytes;
   private final long bytesPerRow;
   private final Runnable whenFull;
   private final @Nullable Fold fold;
   private final KeyTable keys;
-  private int[] partitionOfRow = new int[1];
+  private final Pages pages;
   private int textBeforeRecord;
   private long records;
   private long digest;
 
   /** {@code whenFull} must {@link #drain} the sink. */
   RecordSink(
-      Layout layout, int partitions, long memoryBytes, @Nullable Function<Rows, Fold> foldOver, Runnable whenFull) {
-    this.layout = layout;
+      Layout layout,
+      int partitions,
+      long memoryBytes,
+      @Nullable Function<Rows, Fold> foldOver,
+      Runnable whenFull) {
     this.partitions = partitions;
     this.whenFull = whenFull;
+    partitionFields = layout.partitionFields();
     rows = new Rows(layout);
+    SpareArrays.lend(rows, memoryBytes);
     fold = foldOver == null ? null : foldOver.apply(rows);
     keys = new KeyTable(rows);
     limitBytes = Math.min(memoryBytes / GROWTH_FACTOR, MAX_BUFFER_BYTES);
-    int bookkeeping =
-        2 * Integer.BYTES + RowSorter.BYTES_PER_ROW + (fold == null ? 0 : KeyTable.BYTES_PER_ROW);
-    bytesPerRow = (long) layout.fields() * Long.BYTES + bookkeeping / 2;
+    // Sorting's own arrays don't double, so they count for half.
+    int sortBytes = (Integer.BYTES + RowSorter.BYTES_PER_ROW) / 2;
+    bytesPerRow =
+        (long) rows.width * Long.BYTES + sortBytes + (fold == null ? 0 : KeyTable.BYTES_PER_ROW);
+    pages = new Pages(rows, partitions, limitBytes / bytesPerRow);
+    clear();
   }
 
   public void setNumber(int field, long value) {
-    rows.setNumber(rows.size, field, value);
+    rows.setNumber(OPEN, field, value);
   }
 
   /** Copies the bytes. */
@@ -65,35 +78,52 @@ public final class RecordSink {
       throw new IllegalArgumentException(
           "A record may hold " + MAX_RECORD_BYTES + " bytes of text at most.");
     }
-    rows.setText(rows.size, field, bytes, offset, length);
+    rows.setText(OPEN, field, bytes, offset, length);
   }
 
   /** Ends the record. Its partition fields choose its partition. */
   public void emit() {
-    long hash = RowHash.extend(RowHash.SEED, rows, rows.size, 0, layout.partitionFields());
+    long hash = RowHash.extend(RowHash.SEED, rows, OPEN, 0, partitionFields);
     emit(hash, RowHash.partition(hash, partitions));
   }
 
   /** Ends the record, in the partition that Hadoop would choose for this hash of its key. */
   public void emit(int hash) {
     emit(
-        RowHash.extend(RowHash.SEED, rows, rows.size, 0, layout.partitionFields()),
+        RowHash.extend(RowHash.SEED, rows, OPEN, 0, partitionFields),
         (hash & Integer.MAX_VALUE) % partitions);
   }
 
   private void emit(long partitionHash, int partition) {
-    int row = rows.size;
-    int keyFields = layout.keyFields();
-    long keyHash = RowHash.extend(partitionHash, rows, row, layout.partitionFields(), keyFields);
-    digest += RowHash.extend(keyHash, rows, row, keyFields, rows.width);
     records++;
-    if (fold == null || !folded(fold, row, keyHash)) {
-      keep(row, partition);
+    if (fold == null) {
+      digest += RowHash.extend(partitionHash, rows, OPEN, partitionFields, rows.width);
+      rows.move(OPEN, pages.add(partition));
+    } else {
+      foldOrKeep(fold, partitionHash, partition);
     }
-    startRecord();
+    textBeforeRecord = rows.textSize;
     if (rows.size * bytesPerRow + rows.textSize > limitBytes) {
       whenFull.run();
     }
+  }
+
+  private void foldOrKeep(Fold fold, long partitionHash, int partition) {
+    long keyHash = RowHash.extend(partitionHash, rows, OPEN, partitionFields, rows.keyFields);
+    digest += RowHash.extend(keyHash, rows, OPEN, rows.keyFields, rows.width);
+    int total = keys.find(OPEN, keyHash);
+    if (total == KeyTable.ABSENT) {
+      int row = pages.add(partition);
+      rows.move(OPEN, row);
+      keys.add(row, keyHash);
+      return;
+    }
+    int textBeforeFold = rows.textSize;
+    fold.fold(total, OPEN);
+    if (rows.textSize == textBeforeFold) {
+      rows.textSize = textBeforeRecord;
+    }
+    rows.blank(OPEN);
   }
 
   /** How many records have been emitted. */
@@ -106,76 +136,34 @@ public final class RecordSink {
     return digest;
   }
 
+  boolean isEmpty() {
+    return rows.size == OPEN + 1;
+  }
+
   /** Sorts the records, a partition at a time so that each is still in cache when it is used. */
   void drain(PartitionConsumer consumer) throws IOException {
     RowSorter sorter = new RowSorter(rows);
-    int[] starts = new int[partitions + 1];
-    int[] order = groupByPartition(starts);
+    int[] order = new int[pages.largestPartition()];
     for (int partition = 0; partition < partitions; partition++) {
-      sorter.sort(order, starts[partition], starts[partition + 1]);
-      consumer.accept(rows, order, starts[partition], starts[partition + 1]);
+      int count = pages.list(partition, order);
+      sorter.sort(order, count);
+      consumer.accept(rows, order, count);
     }
     clear();
   }
 
-  /** Is given each partition in turn, as {@code order[from]} up to {@code order[to]}. */
-  interface PartitionConsumer {
-    void accept(Rows rows, int[] order, int from, int to) throws IOException;
-  }
-
-  /** Gives up the memory of a drained sink. */
+  /** Gives the sink's memory to whoever needs it next. */
   void release() {
-    rows.release();
-    partitionOfRow = new int[1];
+    SpareArrays.takeBack(rows);
+    clear();
   }
 
   private void clear() {
     rows.clear();
+    rows.blank(OPEN);
+    rows.size = OPEN + 1;
+    textBeforeRecord = 0;
     keys.clear();
-    startRecord();
-  }
-
-  private boolean folded(Fold fold, int row, long keyHash) {
-    int total = keys.findOrAdd(row, keyHash);
-    if (total == row) {
-      return false;
-    }
-    int textBeforeFold = rows.textSize;
-    fold.fold(total, row);
-    if (rows.textSize == textBeforeFold) {
-      rows.textSize = textBeforeRecord;
-    }
-    return true;
-  }
-
-  private void keep(int row, int partition) {
-    if (row == partitionOfRow.length) {
-      partitionOfRow = Arrays.copyOf(partitionOfRow, 2 * row);
-    }
-    partitionOfRow[row] = partition;
-    rows.size++;
-    rows.reserveRows(1);
-  }
-
-  private void startRecord() {
-    for (int field = 0; field < rows.width; field++) {
-      rows.setNumber(rows.size, field, 0);
-    }
-    textBeforeRecord = rows.textSize;
-  }
-
-  private int[] groupByPartition(int[] starts) {
-    for (int row = 0; row < rows.size; row++) {
-      starts[partitionOfRow[row] + 1]++;
-    }
-    for (int partition = 0; partition < partitions; partition++) {
-      starts[partition + 1] += starts[partition];
-    }
-    int[] next = starts.clone();
-    int[] order = new int[rows.size];
-    for (int row = 0; row < rows.size; row++) {
-      order[next[partitionOfRow[row]]++] = row;
-    }
-    return order;
+    pages.clear();
   }
 }

@@ -42,16 +42,16 @@ final class RowSorter {
     this.rows = rows;
   }
 
-  void sort(int[] order, int from, int to) {
-    if (words.length < to - from) {
-      int capacity = (to - from) + (to - from) / 8;
+  void sort(int[] order, int count) {
+    if (words.length < count) {
+      int capacity = count + count / 8;
       words = new long[capacity];
       digits = new long[capacity];
       unsorted = new int[capacity];
     }
     field = 0;
     textOffset = 0;
-    schedule(order, from, to);
+    schedule(order, 0, count);
     while (pendingSize > 0) {
       pendingSize -= 4;
       field = pending[pendingSize + 2];

@@ -123,6 +123,32 @@ public final class Rows {
     size += to - from;
   }
 
+  /** Copies a row over another, and leaves it blank. */
+  void move(int from, int to) {
+    for (int field = 0; field < width; field++) {
+      cells[to * width + field] = cells[from * width + field];
+      cells[from * width + field] = 0;
+    }
+  }
+
+  void blank(int row) {
+    for (int field = 0; field < width; field++) {
+      cells[row * width + field] = 0;
+    }
+  }
+
+  /** Whether two rows are equal in their first {@code fields} fields. */
+  boolean same(int row, Rows other, int otherRow, int fields) {
+    for (int field = 0; field < fields; field++) {
+      long cell = cell(row, field);
+      long otherCell = other.cell(otherRow, field);
+      if (isText[field] ? compareText(cell, other, otherCell) != 0 : cell != otherCell) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** The bytes of text in a row. */
   int textLength(int row) {
     int total = 0;

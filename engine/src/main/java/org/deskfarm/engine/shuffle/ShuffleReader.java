@@ -80,7 +80,7 @@ public final class ShuffleReader implements AutoCloseable {
       if (failure == null) {
         context.progress(merger.progress());
         ended = !merger.nextBatch();
-        cursor.show(merger.order(), 0, merger.batch.size);
+        cursor.show(merger.order(), merger.batch.size);
         return !ended;
       }
     } catch (IOException e) {

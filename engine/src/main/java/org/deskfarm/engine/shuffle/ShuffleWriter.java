@@ -85,14 +85,14 @@ public final class ShuffleWriter implements AutoCloseable {
     guarded(this::combine);
     if (!spilled.isEmpty()) {
       guarded(this::spill);
-      buffer.release();
-      front.release();
+      release();
     }
     long id = task.getAttempt();
     Path path = scratch.resolve(ObjectIds.name(id));
     try (PieceWriter writer = new PieceWriter(layout, id, task.getKey().toByteArray(), path)) {
       if (spilled.isEmpty()) {
         drainInto(writer);
+        release();
       } else {
         mergeInto(writer);
       }
@@ -138,14 +138,20 @@ public final class ShuffleWriter implements AutoCloseable {
 
   private void combine() throws IOException {
     SortedCombiner sortedCombiner = combiner;
-    if (sortedCombiner != null && front.rows.size > 0) {
+    if (sortedCombiner != null && !front.isEmpty()) {
       front.drain(
-          (rows, order, from, to) -> {
+          (rows, order, count) -> {
             RecordCursor sorted = new RecordCursor(rows, _ -> false);
-            sorted.show(order, from, to);
+            sorted.show(order, count);
             sortedCombiner.combine(sorted, buffer);
           });
     }
+  }
+
+  /** Never after a failure: another thread might then still be emitting into lent arrays. */
+  private void release() {
+    buffer.release();
+    front.release();
   }
 
   private void spill() throws IOException {
@@ -154,8 +160,8 @@ public final class ShuffleWriter implements AutoCloseable {
 
   private void drainInto(PieceWriter writer) throws IOException {
     buffer.drain(
-        (rows, order, from, to) -> {
-          writer.writePiece(rows, order, from, to);
+        (rows, order, count) -> {
+          writer.writePiece(rows, order, count);
           context.alive();
         });
   }
