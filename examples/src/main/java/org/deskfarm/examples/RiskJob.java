@@ -43,9 +43,16 @@ public final class RiskJob extends CsvJob implements IndependentKeys {
   private final LongField paid = value().longField();
   private final LongField reserve = value().longField();
 
-  private final ExactSum claimIncurred = new ExactSum("a claim's incurred amount");
+  // The totals of the policy and year at hand.
   private final ExactSum totalPaid = new ExactSum("the sum of paid_cents");
   private final ExactSum totalReserve = new ExactSum("the sum of reserve_cents");
+  private long claims;
+  private long transactions;
+  private long transactionIdSum;
+  private long largestIncurred;
+  private long ceded;
+
+  private final ExactSum claimIncurred = new ExactSum("a claim's incurred amount");
 
   @Override
   public void map(Row row, Emitter out) {
@@ -61,45 +68,58 @@ public final class RiskJob extends CsvJob implements IndependentKeys {
 
   @Override
   public void reduce(Group group, Output out) {
-    long claims = 0;
-    long transactions = 0;
-    long transactionIdSum = 0;
-    long largestIncurred = Long.MIN_VALUE;
-    long ceded = 0;
-    totalPaid.reset();
-    totalReserve.reset();
-
-    // A claim's transactions are next to each other, in no particular order.
+    resetTotals();
     boolean more = group.next();
     while (more) {
-      long claimId = group.get(claim);
-      long latestDay = Long.MIN_VALUE;
-      long latestId = 0;
-      long latestReserve = 0;
-      claimIncurred.reset();
-      do {
-        long day = group.epochDay(date);
-        long id = group.get(transaction);
-        if (day > latestDay || (day == latestDay && id > latestId)) {
-          latestDay = day;
-          latestId = id;
-          latestReserve = group.get(reserve);
-        }
-        claimIncurred.add(group.get(paid));
-        totalPaid.add(group.get(paid));
-        transactions++;
-        transactionIdSum += id;
-        more = group.next();
-      } while (more && group.get(claim) == claimId);
-
-      claimIncurred.add(latestReserve);
-      totalReserve.add(latestReserve);
-      long incurred = claimIncurred.value();
-      largestIncurred = Math.max(largestIncurred, incurred);
-      ceded += Math.min(Math.max(incurred, RETENTION_CENTS) - RETENTION_CENTS, LAYER_CENTS);
-      claims++;
+      more = addClaim(group);
     }
+    writeTotals(group, out);
+  }
 
+  private void resetTotals() {
+    totalPaid.reset();
+    totalReserve.reset();
+    claims = 0;
+    transactions = 0;
+    transactionIdSum = 0;
+    largestIncurred = Long.MIN_VALUE;
+    ceded = 0;
+  }
+
+  /** Reads one claim's transactions, which come in any order. Returns whether a claim follows. */
+  private boolean addClaim(Group group) {
+    long claimId = group.get(claim);
+    long latestDay = Long.MIN_VALUE;
+    long latestId = 0;
+    long latestReserve = 0;
+    claimIncurred.reset();
+    boolean more;
+    do {
+      long day = group.epochDay(date);
+      long id = group.get(transaction);
+      if (day > latestDay || (day == latestDay && id > latestId)) {
+        latestDay = day;
+        latestId = id;
+        latestReserve = group.get(reserve);
+      }
+      long cents = group.get(paid);
+      claimIncurred.add(cents);
+      totalPaid.add(cents);
+      transactions++;
+      transactionIdSum += id;
+      more = group.next();
+    } while (more && group.get(claim) == claimId);
+
+    claimIncurred.add(latestReserve);
+    totalReserve.add(latestReserve);
+    long incurred = claimIncurred.value();
+    largestIncurred = Math.max(largestIncurred, incurred);
+    ceded += Math.min(Math.max(incurred, RETENTION_CENTS) - RETENTION_CENTS, LAYER_CENTS);
+    claims++;
+    return more;
+  }
+
+  private void writeTotals(Group group, Output out) {
     out.append('P').appendPadded(group.get(policy), POLICY_DIGITS).comma();
     out.append(group.get(lossYear)).comma().append(claims).comma().append(transactions).comma();
     out.append(totalPaid.value()).comma().append(totalReserve.value()).comma();
@@ -107,7 +127,7 @@ public final class RiskJob extends CsvJob implements IndependentKeys {
     out.appendUnsigned(transactionIdSum).endLine();
   }
 
-  /** A number shuffles in a third of the bytes that the id's text would take. */
+  /** A number sorts and packs far better than the id's text would. */
   private static long policyNumber(Text id) {
     if (id.length() != 1 + POLICY_DIGITS || id.byteAt(0) != 'P') {
       throw badPolicy(id);

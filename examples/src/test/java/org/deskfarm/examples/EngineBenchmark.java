@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.engine.job.WarmUp;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.JavaProgram;
@@ -103,6 +104,9 @@ final class EngineBenchmark {
     for (Workload map : maps) {
       inputBytes += map.getTask().getMap().getSplits(0).getChunks(0).getLength();
     }
+    if (Boolean.getBoolean("warmUp")) {
+      warmUp(Files.createTempDirectory(folder, "warm-up"));
+    }
     for (int round = 1; round <= rounds; round++) {
       Path scratch = Files.createTempDirectory(folder, "round");
       System.out.printf("round %d", round);
@@ -115,6 +119,20 @@ final class EngineBenchmark {
     }
   }
 
+  /** As a spare worker does, and then waits for the compiler to finish. */
+  private static void warmUp(Path scratch) throws Exception {
+    WarmUp.run(scratch, new TaskContext(TASK_MEMORY));
+    Folders.delete(scratch);
+    Thread.sleep(2000);
+    System.out.printf("warm-up %.1f CPU-s  ", cpuSeconds());
+  }
+
+  private static double cpuSeconds() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getProcessCpuTime()
+        / 1e9;
+  }
+
   private static List<TaskOutput> timeShare(
       String phase, List<Workload> all, int peers, long inputBytes, Path scratch) throws Exception {
     List<Workload> share = new ArrayList<>();
@@ -122,12 +140,11 @@ final class EngineBenchmark {
       Path own = Files.createDirectory(scratch.resolve(phase + index));
       share.add(all.get(index).toBuilder().setScratch(own.toString()).build());
     }
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    long cpuBefore = system.getProcessCpuTime();
+    double cpuBefore = cpuSeconds();
     long before = System.nanoTime();
     List<TaskOutput> outputs = runAll(share);
     double seconds = (System.nanoTime() - before) / 1e9;
-    double cpuSeconds = (system.getProcessCpuTime() - cpuBefore) / 1e9;
+    double cpuSeconds = cpuSeconds() - cpuBefore;
     double gigabytes = inputBytes / 1e9 * share.size() / all.size();
     System.out.printf("  %s %.2f s, %.2f CPU-s/GB", phase, seconds, cpuSeconds / gigabytes);
     return outputs;

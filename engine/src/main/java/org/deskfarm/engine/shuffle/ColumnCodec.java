@@ -2,7 +2,8 @@ package org.deskfarm.engine.shuffle;
 
 /**
  * Packs one block's values of one field. A transform makes the values small; they are then written
- * either at one width, or each with its own length, which suits heavy tails and runs of zeros. A block states both choices.
+ * either at one width, or each with its own length, which suits heavy tails and runs of zeros. A
+ * block states both choices.
  */
 final class ColumnCodec {
   // The transforms. Their numbers are stored; the odd ones zigzag the differences.

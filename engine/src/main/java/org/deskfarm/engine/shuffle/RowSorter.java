@@ -172,16 +172,34 @@ final class RowSorter {
     }
   }
 
+  /**
+   * Most ties are rows with the very same key, which need nothing more. Where such runs begin and
+   * end can't be predicted, so the one branch is on a tie whose cells differ.
+   */
   private void scheduleTies(long[] sorted, int count, int positionBits, int[] order, int from) {
-    int start = 0;
-    for (int i = 1; i <= count; i++) {
-      if (i == count || (sorted[i] ^ sorted[start]) >>> positionBits != 0) {
-        if (i - start > 1) {
-          schedule(order, from + start, from + i);
+    for (int i = 1; i < count; i++) {
+      long tie = (((sorted[i] ^ sorted[i - 1]) >>> positionBits) - 1) >> 63;
+      if ((tie & differences(order[from + i - 1], order[from + i])) != 0) {
+        long key = sorted[i] >>> positionBits;
+        int start = i - 1;
+        while (start > 0 && sorted[start - 1] >>> positionBits == key) {
+          start--;
         }
-        start = i;
+        while (i < count && sorted[i] >>> positionBits == key) {
+          i++;
+        }
+        schedule(order, from + start, from + i);
       }
     }
+  }
+
+  /** Zero only if the rest of two keys is equal. Equal texts may have different cells. */
+  private long differences(int row, int other) {
+    long differences = 0;
+    for (int rest = field; rest < rows.keyFields; rest++) {
+      differences |= rows.cell(row, rest) ^ rows.cell(other, rest);
+    }
+    return differences;
   }
 
   private void insertionSort(int[] order, int from, int to) {
