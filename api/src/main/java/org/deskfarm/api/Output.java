@@ -147,7 +147,7 @@ public abstract class Output {
       flush();
     }
     // 1233 / 4096 is just under log10(2), so the estimate is right or one too small.
-    int estimate = (Long.SIZE - Long.numberOfLeadingZeros(unsigned)) * 1233 >>> 12;
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(unsigned)) * 1233) >>> 12;
     int count = Math.max(atLeast, estimate + (unsigned >= POWERS_OF_TEN[estimate] ? 1 : 0));
     int at = size + count;
     for (; at - size >= 2; unsigned /= 100) {

@@ -105,7 +105,7 @@ final class EngineBenchmark {
       inputBytes += map.getTask().getMap().getSplits(0).getChunks(0).getLength();
     }
     if (Boolean.getBoolean("warmUp")) {
-      warmUp(Files.createTempDirectory(folder, "warm-up"));
+      warmUp();
     }
     for (int round = 1; round <= rounds; round++) {
       Path scratch = Files.createTempDirectory(folder, "round");
@@ -120,9 +120,8 @@ final class EngineBenchmark {
   }
 
   /** As a spare worker does, and then waits for the compiler to finish. */
-  private static void warmUp(Path scratch) throws Exception {
-    WarmUp.run(scratch, new TaskContext(TASK_MEMORY));
-    Folders.delete(scratch);
+  private static void warmUp() throws Exception {
+    WarmUp.run(new TaskContext(TASK_MEMORY));
     Thread.sleep(2000);
     System.out.printf("warm-up %.1f CPU-s  ", cpuSeconds());
   }

@@ -3,6 +3,7 @@ package org.deskfarm.engine.job;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.deskfarm.api.Output;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.MapOutput;
@@ -35,14 +37,15 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  /** Uses an empty folder, which the caller deletes. Cancel the context to end it early. */
-  public static void run(Path folder, TaskContext context) throws IOException {
+  /** Takes a few seconds of CPU. Cancel the context to end it at once. */
+  public static void run(TaskContext context) throws IOException {
     Program program =
         Program.newBuilder()
             .setJava(JavaProgram.newBuilder().setClassName(Totals.class.getName()))
             .setRecords(RecordKind.CSV_ROWS)
             .build();
     ClassLoader loader = WarmUp.class.getClassLoader();
+    Path folder = Files.createTempDirectory("warm-up");
     LocalWorkloads workloads = new LocalWorkloads(folder);
     try {
       workloads.put("warm-up", table(context), ChunkCutter.DEFAULT_CHUNK_SIZE);
@@ -58,6 +61,8 @@ public final class WarmUp {
       if (!context.cancelled()) {
         throw e;
       }
+    } finally {
+      Folders.delete(folder);
     }
   }
 

@@ -44,7 +44,7 @@ final class Bits {
   void write(long value, int width) {
     int word = position >>> 6;
     words[word] |= value << position;
-    words[word + 1] = value >>> 1 >>> ~position;
+    words[word + 1] = (value >>> 1) >>> ~position;
     position += width;
   }
 
@@ -105,14 +105,14 @@ final class Bits {
    * because whether a word fills up can't be predicted.
    */
   private long put(long open, int at, long value, int width) {
-    long word = open | value << at;
+    long word = open | (value << at);
     words[at >>> 6] = word;
     long keep = (((at & 63) + width) >>> 6) - 1L;
-    return (word & keep) | value >>> 1 >>> ~at;
+    return (word & keep) | ((value >>> 1) >>> ~at);
   }
 
   private long peek(int at) {
-    return words[at >>> 6] >>> at | words[(at >>> 6) + 1] << 1 << ~at;
+    return (words[at >>> 6] >>> at) | ((words[(at >>> 6) + 1] << 1) << ~at);
   }
 
   private static long mask(int width) {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * memory. It reports progress as it goes. Its failures are {@link TaskException}s.
  */
 public final class ShuffleReader implements AutoCloseable {
-  private final Layout layout;
   private final Workload workload;
   private final TaskContext context;
   private final Spills spills;
@@ -27,7 +26,6 @@ public final class ShuffleReader implements AutoCloseable {
   private @Nullable RuntimeException failure;
 
   public ShuffleReader(Layout layout, Workload workload, TaskContext context) {
-    this.layout = layout;
     this.workload = workload;
     this.context = context;
     spills = new Spills(layout, Path.of(workload.getScratch()), context);
