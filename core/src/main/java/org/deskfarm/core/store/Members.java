@@ -98,9 +98,7 @@ final class Members {
     List<Member> floor = reconciledByFloor.computeIfAbsent(member.floor(), _ -> new ArrayList<>());
     if (!floor.isEmpty()) {
       // Level with the others, or it would get every new object until it had caught up.
-      Member neighbour = any(floor);
-      member.fileLoad = neighbour.fileLoad;
-      member.mapOutputLoad = neighbour.mapOutputLoad;
+      member.loads.putAll(any(floor).loads);
     }
     floor.add(member);
     member.reconciled = true;

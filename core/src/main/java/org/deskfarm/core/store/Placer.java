@@ -57,31 +57,28 @@ final class Placer {
    * that seem asleep come last.
    */
   @Nullable Member choose(
-      long size, Predicate<Member> eligible, ToLongFunction<Member> rank, boolean mapOutput) {
+      long size, Predicate<Member> eligible, ToLongFunction<Member> rank, Member.Load load) {
     Predicate<Member> fits = member -> member.freeBytes() > size && eligible.test(member);
-    Member best = best(members.sample(), fits, rank, mapOutput);
-    return best != null ? best : best(members.everyReconciled(), fits, rank, mapOutput);
+    Member best = best(members.sample(), fits, rank, load);
+    return best != null ? best : best(members.everyReconciled(), fits, rank, load);
   }
 
   /** Notes that the peer got an object. The less room it has, the longer it waits for the next. */
-  void charge(Member member, boolean mapOutput) {
+  void charge(Member member, Member.Load load) {
     long mostFree = members.sample().stream().mapToLong(Member::freeBytes).max().orElse(0);
     double weight =
         Math.clamp((double) member.freeBytes() / Math.max(1, mostFree), LEAST_WEIGHT, 1);
-    if (mapOutput) {
-      member.mapOutputLoad += 1 / weight;
-    } else {
-      member.fileLoad += 1 / weight;
-    }
+    member.loads.merge(load, 1 / weight, Double::sum);
   }
 
   private List<Member> targets(Place request, List<Peer> holders) {
-    boolean mapOutput = request.getPurpose() == Purpose.MAP_OUTPUT;
+    Member.Load load =
+        request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
     while (holders.size() + targets.size() < Layout.COPIES) {
       // A file's second copy goes to another floor. Every other copy stays where one is already.
-      boolean wantsNewFloor = !mapOutput && spread.floors() < 2;
+      boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
       Member target =
           choose(
               request.getSize(),
@@ -93,11 +90,11 @@ final class Placer {
                       spread.onMachine(member.peer),
                       (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
                       spread.onSwitch(member.peer)),
-              mapOutput);
+              load);
       if (target == null) {
         throw refusal(request);
       }
-      charge(target, mapOutput);
+      charge(target, load);
       spread.add(target.peer);
       targets.add(target);
     }
@@ -108,7 +105,7 @@ final class Placer {
       List<Member> candidates,
       Predicate<Member> fits,
       ToLongFunction<Member> rank,
-      boolean mapOutput) {
+      Member.Load load) {
     long now = loop.now();
     Member best = null;
     long bestRank = Long.MAX_VALUE;
@@ -117,12 +114,11 @@ final class Placer {
       if (fits.test(member)) {
         long memberRank = rank.applyAsLong(member) + (member.session.quiet(now) ? 1L << 60 : 0);
         // The dice keep the same three peers from being chosen together again and again.
-        double load =
-            (mapOutput ? member.mapOutputLoad : member.fileLoad) + loop.random().nextDouble();
-        if (memberRank < bestRank || (memberRank == bestRank && load < bestLoad)) {
+        double given = member.loads.getOrDefault(load, 0.0) + loop.random().nextDouble();
+        if (memberRank < bestRank || (memberRank == bestRank && given < bestLoad)) {
           best = member;
           bestRank = memberRank;
-          bestLoad = load;
+          bestLoad = given;
         }
       }
     }

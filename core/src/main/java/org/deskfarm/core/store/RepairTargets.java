@@ -39,7 +39,7 @@ final class RepairTargets {
                 floorCost.applyAsInt(member.peer),
                 holders.onSwitch(member.peer),
                 ready.test(member) ? 0 : 1),
-        mapOutput);
+        Member.Load.of(table.kind(id)));
   }
 
   /**
@@ -63,7 +63,7 @@ final class RepairTargets {
                 all.onMachine(member.peer),
                 all.onSwitch(member.peer),
                 ready.test(member) ? 0 : 1),
-        false);
+        Member.Load.PARITY);
   }
 
   /** The copy that has most in common with the others, and of those the one on the fullest disk. */

@@ -166,7 +166,8 @@ final class Repairer {
         member -> !underway.failedAt(id, member) && reconcilers.apply(member).canAcquire(id);
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != Kind.PARITY) {
-      return targets.forCopy(id, rescue, eligible, ready);
+      // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
+      return targets.forCopy(id, rescue, eligible, need.protection() ? _ -> true : ready);
     }
     Group group = requireNonNull(table.group(id));
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
@@ -201,7 +202,7 @@ final class Repairer {
     target.session.order(StoreOrder.newBuilder().setAcquire(acquire).build());
 
     underway.started(id, target, need.protection(), (long) millis);
-    placer.charge(target, table.kind(id) == Kind.MAP_OUTPUT);
+    placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
   }
 

@@ -75,6 +75,11 @@ class ParityTest {
             given ->
                 assertThat(given.order().getAcquire().getRecipe().getTermsList())
                     .allMatch(term -> term.getHolders(0).getFloor().equals(given.to().floor())));
+    assertThat(office.peers)
+        .allSatisfy(
+            peer ->
+                assertThat(ids.stream().filter(peer.disk::containsKey).count())
+                    .isBetween(117L, 123L));
     long rebuilt = 0;
     for (int round = 0; round < 20; round++) {
       var leavers = new ArrayList<>(office.peers);

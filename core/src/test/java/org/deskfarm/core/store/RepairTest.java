@@ -53,7 +53,8 @@ class RepairTest {
     long id = office.store(Purpose.FILE, three);
     office.peer("6").wipe();
     office.peer("6").join();
-    office.run(10);
+    // Long enough to log the join, and too short for an inventory.
+    office.run(1 + office.commitMillis);
     assertThat(office.catalogue.copies(id)).isEqualTo(2);
     office.run(3_000);
     assertThat(office.holders(id))
