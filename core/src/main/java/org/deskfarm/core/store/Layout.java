@@ -15,6 +15,7 @@ final class Layout {
 
   private static final int FEWEST_PEERS_FOR_PARITY = 7;
   private static final int NARROW = 8;
+  private static final int MIDDLING = 12;
   private static final int WIDE = 32;
 
   /** From this width on, parity averages out bad luck well enough to do without a fourth copy. */
@@ -27,7 +28,10 @@ final class Layout {
     if (peers < FEWEST_PEERS_FOR_PARITY) {
       return 1;
     }
-    return peers >= 2 * WIDE ? WIDE : Math.min(NARROW, peers * 2 / 3);
+    if (peers >= 2 * WIDE) {
+      return WIDE;
+    }
+    return peers >= 2 * MIDDLING ? MIDDLING : Math.min(NARROW, peers * 2 / 3);
   }
 
   static int copies(int width) {

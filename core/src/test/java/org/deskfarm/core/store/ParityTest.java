@@ -52,7 +52,7 @@ class ParityTest {
     "12, 1, 5",
     "12, 2, 11",
     "12, 10, 54",
-    "24, 80, 440",
+    "24, 96, 528",
     "80, 64, 256"
   })
   void protectionFollowsTheSizesOfClusterAndFile(int peers, int chunks, int objectsOnDisk) {
