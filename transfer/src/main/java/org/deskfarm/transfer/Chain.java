@@ -21,16 +21,21 @@ final class Chain implements AutoCloseable {
   private @Nullable BulkStream stream;
   private String problem = "";
 
-  Chain(Holders holders, ObjectRef object, List<Contact> targets) throws IOException {
+  Chain(Holders holders, ObjectRef object, List<Contact> targets, boolean hasty)
+      throws IOException {
     this.holders = holders;
     this.targets = targets;
     if (targets.isEmpty()) {
       return;
     }
     var write =
-        WriteObject.newBuilder().setObject(object).addAllOnward(targets.subList(1, targets.size()));
+        WriteObject.newBuilder()
+            .setObject(object)
+            .setHasty(hasty)
+            .addAllOnward(targets.subList(1, targets.size()));
     try {
-      stream = holders.open(targets.getFirst(), TransferRequest.newBuilder().setWrite(write));
+      stream =
+          holders.open(targets.getFirst(), TransferRequest.newBuilder().setWrite(write), hasty);
     } catch (BulkStream.Broken e) {
       problem = String.valueOf(e.getMessage());
     }
@@ -42,10 +47,12 @@ final class Chain implements AutoCloseable {
   }
 
   void send(Content content) throws IOException {
-    if (stream != null && problem.isEmpty()) {
+    if (stream != null) {
       try {
         content.sendTo(stream);
       } catch (BulkStream.Broken e) {
+        // If the target was only asleep, this tells it not to wait for the rest.
+        close();
         problem = String.valueOf(e.getMessage());
       }
     }
@@ -58,7 +65,6 @@ final class Chain implements AutoCloseable {
     }
     if (stream != null) {
       try {
-        // Even after a send has failed: a target that refuses says why before it closes.
         return WriteOutcome.parseFrom(stream.receiveMessage());
       } catch (BulkStream.Broken e) {
         problem = String.valueOf(e.getMessage());
@@ -79,6 +85,7 @@ final class Chain implements AutoCloseable {
   public void close() {
     if (stream != null) {
       stream.close();
+      stream = null;
     }
   }
 }

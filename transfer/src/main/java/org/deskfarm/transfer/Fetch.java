@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +55,9 @@ final class Fetch<T> {
 
   /** By address as well as name, so that a peer that has moved is tried again. */
   private final Set<Contact> unreachable = ConcurrentHashMap.newKeySet();
+
+  /** Given up on in haste. They are tried again, with patience, if nobody else will do. */
+  private final Set<Contact> doubted = ConcurrentHashMap.newKeySet();
 
   private final Set<Lacked> lacked = ConcurrentHashMap.newKeySet();
 
@@ -149,6 +153,7 @@ final class Fetch<T> {
       throws IOException, InterruptedException {
     Set<String> suspects = holders.suspects().names();
     Map<Long, List<Contact>> choices = new LinkedHashMap<>();
+    Set<Long> lastChance = new HashSet<>();
     for (long id : objects) {
       List<Contact> untried =
           present.getOrDefault(id, List.of()).stream()
@@ -156,17 +161,24 @@ final class Fetch<T> {
               .filter(peer -> !lacked.contains(new Lacked(id, peer.getName())))
               .toList();
       List<Contact> trusted =
-          untried.stream().filter(peer -> !suspects.contains(peer.getName())).toList();
+          untried.stream()
+              .filter(peer -> !suspects.contains(peer.getName()) && !doubted.contains(peer))
+              .toList();
       choices.put(id, trusted.isEmpty() ? untried : trusted);
+      if (trusted.isEmpty() || untried.size() == 1) {
+        lastChance.add(id);
+      }
     }
     Parallel.forEach(
         Cover.of(choices, holders.floor(), ThreadLocalRandom.current()).entrySet(),
         share -> {
+          Contact holder = share.getKey();
+          boolean hasty = !lastChance.containsAll(share.getValue());
           streams.acquire();
           try {
             // Another share may have found it silent while this one waited its turn.
-            if (!unreachable.contains(share.getKey())) {
-              readFrom(share.getKey(), share.getValue());
+            if (!unreachable.contains(holder) && !(hasty && doubted.contains(holder))) {
+              readFrom(holder, share.getValue(), hasty);
             }
           } finally {
             streams.release();
@@ -178,7 +190,7 @@ final class Fetch<T> {
         });
   }
 
-  private void readFrom(Contact holder, List<Long> objects) throws IOException {
+  private void readFrom(Contact holder, List<Long> objects, boolean hasty) throws IOException {
     var read = ReadObjects.newBuilder();
     for (long id : objects) {
       ReadObject.Builder object = ReadObject.newBuilder().setObject(id);
@@ -187,7 +199,8 @@ final class Fetch<T> {
       }
       read.addObjects(object);
     }
-    try (BulkStream stream = holders.open(holder, TransferRequest.newBuilder().setRead(read))) {
+    try (BulkStream stream =
+        holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
       for (long id : objects) {
         if (!receive(id, stream)) {
           lacked.add(new Lacked(id, holder.getName()));
@@ -195,7 +208,7 @@ final class Fetch<T> {
       }
     } catch (BulkStream.Broken e) {
       log.debug("A read falls over: {}", e.getMessage());
-      unreachable.add(holder);
+      (hasty ? doubted : unreachable).add(holder);
       holders.suspects().add(holder.getName());
     } catch (DamagedObjectException e) {
       lacked.add(new Lacked(e.object(), holder.getName()));

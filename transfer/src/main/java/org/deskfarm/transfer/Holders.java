@@ -2,6 +2,7 @@ package org.deskfarm.transfer;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Holders {
 
   /** In place of a piece's length. */
   static final long ABSENT = -1;
+
+  /** Three missed pings. A peer that is only slow may miss them too, so this is never final. */
+  private static final Duration HASTY_PATIENCE = Duration.ofMillis(1500);
 
   private final Streams streams;
   private final String floor;
@@ -106,7 +110,11 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request) throws IOException {
-    BulkStream stream = streams.open(peer);
+    return open(peer, request, false);
+  }
+
+  BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
+    BulkStream stream = hasty ? streams.open(peer, HASTY_PATIENCE) : streams.open(peer);
     try {
       stream.sendMessage(request.build().toByteArray());
       return stream;

@@ -22,6 +22,9 @@ public interface LocalStore {
   /** Sets room aside for an object, or fails if there is none. */
   Incoming receive(ObjectRef object) throws IOException;
 
+  /** Fails if this many more bytes, even of scratch, would eat into the owner's reserve. */
+  void requireRoom(long bytes) throws IOException;
+
   /** Verifies, keeps and syncs the object in {@code file}, which stays where it is. */
   void adopt(ObjectRef object, Path file) throws IOException, InterruptedException;
 

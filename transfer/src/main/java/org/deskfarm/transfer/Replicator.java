@@ -35,7 +35,9 @@ final class Replicator {
 
   StoredObject store(ObjectRef object, ByteBuffer bytes, Purpose purpose)
       throws IOException, InterruptedException {
-    return new Write(object, purpose, stream -> stream.send(bytes.duplicate())).complete();
+    var write = new Write(object, purpose, stream -> stream.send(bytes.duplicate()));
+    write.tryFirst(Set.of());
+    return write.complete();
   }
 
   StoredObject store(ObjectRef object, Path file, Purpose purpose)
@@ -49,9 +51,9 @@ final class Replicator {
       if (local != null) {
         // This peer syncs its own copy while the others receive theirs.
         Set<String> self = Set.of(local.identity().getPeer());
-        Parallel.forEach(
-            List.of(true, false),
-            here -> write.record(here ? adopt(local, object, file) : write.send(self, Set.of())));
+        Parallel.both(() -> write.record(adopt(local, object, file)), () -> write.tryFirst(self));
+      } else {
+        write.tryFirst(Set.of());
       }
       return write.complete();
     }
@@ -83,11 +85,20 @@ final class Replicator {
       this.content = content;
     }
 
+    /** A target that fails this hasty try is only a suspect, and is used again if need be. */
+    void tryFirst(Set<String> have) throws IOException, InterruptedException {
+      WriteOutcome outcome = send(have, Set.of(), true);
+      if (outcome.hasFailure()) {
+        holders.suspects().add(outcome.getFailure().getPeer());
+      }
+      record(outcome.toBuilder().clearFailure().build());
+    }
+
     StoredObject complete() throws IOException, InterruptedException {
       while (copies.size() < COPIES) {
         int before = copies.size() + failures.size();
         try {
-          record(send(copies.keySet(), failures.keySet()));
+          record(send(copies.keySet(), failures.keySet(), false));
         } catch (Refused refusal) {
           throw explained(refusal.reason(), String.valueOf(refusal.getMessage()));
         }
@@ -100,10 +111,10 @@ final class Replicator {
       return StoredObject.newBuilder().setObject(object).addAllCopies(copies.values()).build();
     }
 
-    WriteOutcome send(Set<String> have, Set<String> failed)
+    private WriteOutcome send(Set<String> have, Set<String> failed, boolean hasty)
         throws IOException, InterruptedException {
       List<Contact> targets = placer.targets(purpose, object.getSize(), have, failed);
-      try (var chain = new Chain(holders, object, targets)) {
+      try (var chain = new Chain(holders, object, targets, hasty)) {
         chain.send(content);
         return chain.outcome();
       }

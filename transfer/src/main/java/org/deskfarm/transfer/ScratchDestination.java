@@ -52,6 +52,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
 
   @Override
   public Extent receive(Piece piece, long length, Bytes bytes) throws IOException {
+    requireRoom(length);
     long start = end.getAndAdd(length);
     write(bytes, channel(), start);
     return Extent.newBuilder()
@@ -65,6 +66,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   @Override
   public Map<Piece, Extent> rebuilt(ObjectRef object, List<Piece> pieces, Bytes bytes)
       throws IOException, InterruptedException {
+    requireRoom(object.getSize());
     Path whole = newName();
     try (FileChannel out = FileChannel.open(whole, CREATE_NEW, WRITE)) {
       write(bytes, out, 0);
@@ -93,6 +95,12 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     Map<Piece, Extent> extents = new HashMap<>();
     pieces.forEach(piece -> extents.put(piece, index.extent(whole, piece.first(), piece.count())));
     return extents;
+  }
+
+  private void requireRoom(long bytes) throws IOException {
+    if (local != null) {
+      local.requireRoom(bytes);
+    }
   }
 
   private Path newName() {

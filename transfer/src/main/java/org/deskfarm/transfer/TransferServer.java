@@ -2,6 +2,7 @@ package org.deskfarm.transfer;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
@@ -41,11 +42,14 @@ public final class TransferServer implements Streams.Handler {
   }
 
   /** Passes each block on before writing it, so that the whole chain writes and syncs at once. */
-  private WriteOutcome write(WriteObject request, BulkStream stream) throws InterruptedException {
+  private WriteOutcome write(WriteObject request, BulkStream stream)
+      throws IOException, InterruptedException {
     ObjectRef object = request.getObject();
+    var unread = new AtomicLong(object.getSize());
     try (LocalStore.Incoming incoming = store.receive(object);
-        var onward = new Chain(holders, object, request.getOnwardList())) {
+        var onward = new Chain(holders, object, request.getOnwardList(), request.getHasty())) {
       Bytes.of(stream, object.getSize())
+          .countedBy(count -> unread.addAndGet(-count))
           .writeTo(
               block -> {
                 onward.send(next -> next.send(block.duplicate()));
@@ -56,8 +60,12 @@ public final class TransferServer implements Streams.Handler {
           .addCopies(store.identity())
           .mergeFrom(onward.outcome())
           .build();
+    } catch (BulkStream.Broken writerLeft) {
+      throw writerLeft;
     } catch (IOException e) {
       log.info("Did not store object {}: {}", ObjectIds.name(object.getId()), e.getMessage());
+      // The writer listens for the reason only once it has sent everything.
+      stream.receive(unread.get(), _ -> {});
       return Chain.failure(store.identity().getPeer(), String.valueOf(e.getMessage()));
     }
   }

@@ -10,8 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.deskfarm.format.wire.Extent;
 import org.junit.jupiter.api.Test;
@@ -154,10 +159,28 @@ class ObjectCodecTest {
     byte[] object = bytes(buffer);
 
     verify(ID, object);
+    assertThat(ObjectWriter.paritySize(payload.length)).isEqualTo(object.length);
     assertThat(ObjectHeader.isParity(ID, source(object))).isTrue();
     assertThat(SectionReader.ofObject(ID, null, 0, source(object), object.length).readAll())
         .isEqualTo(payload);
     assertDamaged(() -> reader(object, 0).readAll());
+  }
+
+  @Test
+  void framesAreSealedAsTheFormatSays() throws Exception {
+    byte[] content = noise(100);
+    byte[] frame = piece(ID, 1, content);
+    Mac mac = Mac.getInstance("HmacSHA256", "SunJCE");
+    mac.init(new SecretKeySpec(key, "HmacSHA256"));
+    byte[] objectKey = mac.doFinal(ByteBuffer.allocate(8).putLong(ID).array());
+    byte[] nonce = ByteBuffer.allocate(12).putInt(1).putLong(0).array();
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding", "SunJCE");
+    cipher.init(
+        Cipher.DECRYPT_MODE, new SecretKeySpec(objectKey, "AES"), new GCMParameterSpec(128, nonce));
+    cipher.updateAAD(frame, 0, 12);
+
+    assertThat(HexFormat.of().formatHex(frame, 0, 12)).isEqualTo("010000740000006400000001");
+    assertThat(cipher.doFinal(frame, 12, 116)).isEqualTo(content);
   }
 
   @Test

@@ -116,11 +116,15 @@ final class Holdings {
     if (size < 0 || size > allowance - used - promised) {
       throw new IOException("its disk allowance of " + allowance + " bytes is used up");
     }
-    if (toWrite > aboveReserve()) {
-      throw full();
-    }
+    requireRoom(toWrite);
     promised += size;
     unwritten += toWrite;
+  }
+
+  synchronized void requireRoom(long bytes) throws IOException {
+    if (bytes > aboveReserve()) {
+      throw full();
+    }
   }
 
   /** Called before each write, since the owner may have filled the disk in the meantime. */

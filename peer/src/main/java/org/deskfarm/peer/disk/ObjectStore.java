@@ -73,6 +73,11 @@ final class ObjectStore implements LocalStore {
   }
 
   @Override
+  public void requireRoom(long bytes) throws IOException {
+    holdings.requireRoom(bytes);
+  }
+
+  @Override
   public void adopt(ObjectRef object, Path file) throws IOException, InterruptedException {
     Path temporary = folder.newTemporary();
     try {

@@ -89,11 +89,12 @@ final class Office implements Requests, Closeable {
     return peers.get(number);
   }
 
-  void silenceAfter(int peer, long bytes) throws IOException {
+  Relay silenceAfter(int peer, long bytes) throws IOException {
     Contact contact = peer(peer).contact;
     var relay = new Relay(contact.getPort(), bytes);
     closeables.add(relay);
     peer(peer).contact = contact.toBuilder().setPort(relay.port()).build();
+    return relay;
   }
 
   /** Stores it through the client, and returns the names of its holders. */

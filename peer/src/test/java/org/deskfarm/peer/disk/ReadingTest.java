@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Extent;
@@ -72,6 +74,19 @@ class ReadingTest extends OfficeTest {
     office.put(sample);
     peer(0).close();
     office.silenceAfter(1, 1_000_000);
+
+    sample.assertInFiles(office.fetch(peer(3), List.of(sample.piece(0))), 0);
+  }
+
+  @Test
+  void aHolderThatPausesIsTriedAgainWhenTheOthersFail() throws Exception {
+    open("abba");
+    Sample sample = Sample.of(4_000_000);
+    office.put(sample);
+    peer(1).close();
+    peer(2).close();
+    Relay relay = office.silenceAfter(0, 1_000_000);
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(relay::wake);
 
     sample.assertInFiles(office.fetch(peer(3), List.of(sample.piece(0))), 0);
   }
@@ -146,6 +161,17 @@ class ReadingTest extends OfficeTest {
 
     sample.assertInMemory(fetched, 0);
     assertThat(office.peers.stream().flatMap(peer -> peer.callers.stream())).hasSize(1);
+  }
+
+  @Test
+  void aFetchStopsAtTheOwnersReserve() throws Exception {
+    open("aaaa");
+    Sample sample = Sample.of(1000);
+    office.put(sample);
+    peer(3).volume.free.set(TestPeer.RESERVE + 500);
+
+    assertThatThrownBy(() -> office.fetch(peer(3), List.of(sample.piece(0))))
+        .hasMessageContaining("disk is full");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands before a local port, and goes silent after some bytes, as a PC does when it sleeps. */
@@ -14,6 +15,7 @@ final class Relay implements Closeable {
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final AtomicLong budget;
+  private final CountDownLatch awake = new CountDownLatch(1);
 
   Relay(int port, long bytesBeforeSilence) throws IOException {
     budget = new AtomicLong(bytesBeforeSilence);
@@ -29,29 +31,38 @@ final class Relay implements Closeable {
         });
   }
 
+  /** Carries on where it stopped. */
+  void wake() {
+    awake.countDown();
+  }
+
   int port() {
     return server.getLocalPort();
   }
 
   @Override
   public void close() throws IOException {
+    wake();
     server.close();
     for (Socket socket : sockets) {
       socket.close();
     }
   }
 
-  private void pass(Socket from, Socket to) throws IOException {
+  private void pass(Socket from, Socket to) throws IOException, InterruptedException {
     byte[] buffer = new byte[16_384];
     int count = from.getInputStream().read(buffer);
-    while (count > 0 && budget.addAndGet(-count) > 0) {
+    while (count > 0) {
+      if (budget.addAndGet(-count) < 0) {
+        awake.await();
+      }
       to.getOutputStream().write(buffer, 0, count);
       count = from.getInputStream().read(buffer);
     }
   }
 
   private interface Work {
-    void run() throws IOException;
+    void run() throws IOException, InterruptedException;
   }
 
   private static void inBackground(Work work) {
@@ -59,7 +70,7 @@ final class Relay implements Closeable {
         () -> {
           try {
             work.run();
-          } catch (IOException _) {
+          } catch (IOException | InterruptedException _) {
             // The test has closed its sockets.
           }
         });

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,7 +46,9 @@ record Sample(ObjectRef ref, ByteBuffer bytes, List<byte[]> sections) {
   }
 
   byte[] array() {
-    return Arrays.copyOf(bytes.array(), bytes.remaining());
+    byte[] array = new byte[bytes.remaining()];
+    bytes.get(0, array);
+    return array;
   }
 
   Piece piece(int section) {

@@ -14,10 +14,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
@@ -84,6 +86,15 @@ class WritingTest extends OfficeTest {
     int asked = office.requests.get();
     assertThat(office.put(Sample.of(5_000_000))).containsExactlyInAnyOrder("1", "3", "4");
     assertThat(office.requests.get() - asked).as("the silent one is remembered").isLessThan(3);
+  }
+
+  @Test
+  void aTargetThatPausesIsWaitedForWhenThereIsNoOther() throws Exception {
+    open("aaa");
+    Relay relay = office.silenceAfter(1, 1_000_000);
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(relay::wake);
+
+    assertThat(office.put(Sample.of(3_000_000))).containsExactlyInAnyOrder("0", "1", "2");
   }
 
   @Test
