@@ -13,8 +13,6 @@ import java.util.PriorityQueue;
  * piece adds its rows below the bound, and the batch is radix sorted while it is in cache.
  */
 final class Merger {
-  private static final int[] BATCH_ORDER = java.util.stream.IntStream.range(0, 512).toArray();
-
   // What is taken as whole blocks. With many pieces, the rows below the bound are several times it.
   private static final int WHOLE_BLOCK_ROWS = 2048;
   private static final int WHOLE_BLOCK_TEXT_BYTES = 128 << 10;
@@ -30,7 +28,6 @@ final class Merger {
   private final PieceHeader header;
   private int[] order = {};
   private long merged;
-  private final Tournament tournament;
 
   Merger(Layout layout, List<PieceReader> pieces) throws IOException {
     batch = new Rows(layout);
@@ -41,11 +38,8 @@ final class Merger {
     for (PieceReader piece : pieces) {
       rows += piece.header.rows();
       largestText = Math.max(largestText, piece.header.largestText());
-      if (!Tournament.ON) {
-        advance(piece);
-      }
+      advance(piece);
     }
-    tournament = new Tournament(Tournament.ON ? pieces : List.of(), codec, bits);
     header = new PieceHeader(rows, largestText);
   }
 
@@ -67,12 +61,6 @@ final class Merger {
    */
   boolean nextBatch() throws IOException {
     batch.clear();
-    if (Tournament.ON) {
-      tournament.fill(batch, BATCH_ORDER.length);
-      order = BATCH_ORDER;
-      merged += batch.size;
-      return batch.size > 0;
-    }
     if (unfinished.isEmpty()) {
       if (merged != header.rows()) {
         throw new IllegalStateException("merged " + merged + " of " + header.rows() + " records");

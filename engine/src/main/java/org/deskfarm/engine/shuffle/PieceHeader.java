@@ -20,7 +20,7 @@ record PieceHeader(long rows, int largestText) {
 
   /** A reader holds one frame of each piece that it merges. Smaller frames compress worse. */
   static int frameBytes(Layout layout) {
-    return layout.hasText() || RowBlocks.ON ? 64 << 10 : 16 << 10;
+    return layout.hasText() ? 64 << 10 : 16 << 10;
   }
 
   static PieceHeader read(DataInput in) throws IOException {

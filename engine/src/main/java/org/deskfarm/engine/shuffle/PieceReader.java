@@ -16,7 +16,7 @@ final class PieceReader {
 
   private final DataInputStream in;
   private final int frameBytes;
-  int taken;
+  private int taken;
   private long rowsLeft;
 
   PieceReader(Layout layout, SectionReader section) throws IOException {
@@ -51,14 +51,10 @@ final class PieceReader {
     int count = in.readUnsignedShort();
     int length = in.readInt();
     in.readFully(bits.bytes(), 0, length);
+    bits.load(length);
     block.reserveRows(count);
-    if (RowBlocks.ON) {
-      RowBlocks.decode(bits.bytes(), count, block);
-    } else {
-      bits.load(length);
-      for (int field = 0; field < block.width; field++) {
-        codec.read(bits, count, block.cells, field, block.width);
-      }
+    for (int field = 0; field < block.width; field++) {
+      codec.read(bits, count, block.cells, field, block.width);
     }
     block.size = count;
     rowsLeft -= count;

@@ -33,7 +33,7 @@ final class PieceWriter implements AutoCloseable {
     out = new DataOutputStream(frames);
     file = FileChannel.open(path, CREATE_NEW, WRITE);
     // Packed numbers leave a compressor next to nothing to find.
-    object = new ObjectWriter(id, key, file).compress(layout.hasText() || RowBlocks.ON);
+    object = new ObjectWriter(id, key, file).compress(layout.hasText());
   }
 
   /** Writes a whole piece. */
@@ -90,13 +90,6 @@ final class PieceWriter implements AutoCloseable {
   }
 
   private void writeBlock(Rows rows, int[] order, int from, int count) throws IOException {
-    if (RowBlocks.ON) {
-      int length = RowBlocks.encode(rows, order, from, count, bits.bytes());
-      out.writeShort(count);
-      out.writeInt(length);
-      frames.write(bits.bytes(), 0, length);
-      return;
-    }
     for (int field = 0; field < rows.width; field++) {
       gather(rows, order, from, count, field);
       codecs[field].write(column, count, bits);
