@@ -31,6 +31,13 @@
                     <exclude>**/module-info.class</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <artifact>org.deskfarm:deskfarm-examples</artifact>
+                  <includes>
+                    <include>**/Claims*.class</include>
+                    <include>**/Policies*.class</include>
+                  </includes>
+                </filter>
               </filters>
               <transformers>
                 <transformer />

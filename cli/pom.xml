@@ -68,6 +68,14 @@
                     <exclude>**/module-info.class</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- Only the generator, for `gen claims`. Example jobs ship through the store. -->
+                  <artifact>org.deskfarm:deskfarm-examples</artifact>
+                  <includes>
+                    <include>**/Claims*.class</include>
+                    <include>**/Policies*.class</include>
+                  </includes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

@@ -67,7 +67,7 @@ class ArchitectureTest {
     "client,   api format core engine net transfer",
     "peer,     api format core engine net transfer",
     "lab,      api format core engine net transfer client peer",
-    "cli,      api format core engine net transfer client peer lab"
+    "cli,      api format core engine net transfer client peer lab examples"
   })
   void dependenciesPointOneWay(String module, String allowed) {
     List<String> usable = Arrays.asList((module + " " + allowed).split(" "));

@@ -280,6 +280,7 @@ public final class BulkStream implements Closeable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for " + remote().name());
     }
+    end("it is silent");
     if (patience.compareTo(PATIENCE) >= 0) {
       connection.fail("it is silent");
     }

@@ -182,6 +182,7 @@ class StreamsTest {
       cable.silent = true;
       assertThatThrownBy(hasty::receiveMessage).hasMessage("lost bob: it is silent");
       cable.silent = false;
+      assertThatThrownBy(() -> hasty.sendMessage(HELLO)).isInstanceOf(Broken.class);
       patient.sendMessage(HELLO);
       assertThat(patient.receiveMessage()).isEqualTo(HELLO);
     }

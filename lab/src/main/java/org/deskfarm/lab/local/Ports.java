@@ -16,7 +16,7 @@ final class Ports {
   private Ports() {}
 
   static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getByName(Tuning.LOOPBACK))) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(Tuning.LOOPBACK))) {
       return true;
     } catch (IOException _) {
       return false;
