@@ -88,14 +88,18 @@ public final class StreamingTasks {
     return TaskOutput.newBuilder().setInputRecords(records).setOutputRecords(lines.lines());
   }
 
-  /** The reducer runs even if its partition is empty: it may print a total of nothing. */
+  /**
+   * No reducer runs on an empty partition. Hadoop discards what one prints there, and scripts rely
+   * on it: many end by printing the last key, and would print "None".
+   */
   TaskOutput.Builder reduce(OutputStream out) throws IOException {
     LineWriter lines = new LineWriter(out, context);
     try (ShuffleReader reader = new ShuffleReader(shuffled.layout(), workload, context)) {
-      if (settings.reducer.isEmpty()) {
-        shuffled.from(reader.open(), settings.outputSeparator).writeTo(lines);
+      RecordCursor records = reader.open();
+      if (settings.reducer.isEmpty() || reader.records() == 0) {
+        shuffled.from(records, settings.outputSeparator).writeTo(lines);
       } else {
-        Scripts.Feed feed = shuffled.from(reader.open(), settings.reduceInputSeparator);
+        Scripts.Feed feed = shuffled.from(records, settings.reduceInputSeparator);
         scripts.run(
             "The reducer",
             settings.reducer,

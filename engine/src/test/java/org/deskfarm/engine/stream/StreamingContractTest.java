@@ -131,9 +131,8 @@ class StreamingContractTest {
   }
 
   @Test
-  void aReducerRunsOnAnEmptyPartition() throws IOException {
-    assertThat(job.input("a\t1\n").reducer("wc -l").run(2))
-        .containsExactlyInAnyOrder("0\t\n", "1\t\n");
+  void anEmptyPartitionGivesAnEmptyPart() throws IOException {
+    assertThat(job.input("a\t1\n").reducer("wc -l").run(2)).containsExactlyInAnyOrder("", "1\t\n");
   }
 
   @Test
