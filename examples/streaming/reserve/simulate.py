@@ -33,7 +33,8 @@ def one_path(triangle: list[list[float]], ratios: list[list[float]], rng: random
     reserve = 0.0
     for year in triangle:
         ultimate = year[-1]
-        for choices in ratios[len(year) - 1 :]:
+        age = len(year) - 1
+        for choices in ratios[age:]:
             # Of Random's methods, only random() is promised to be the same in every Python.
             ultimate *= choices[int(rng.random() * len(choices))]
         reserve += ultimate - year[-1]

@@ -9,7 +9,7 @@ final class OtherPlatform implements Platform {
   @Override
   public List<String> atLowPriority(List<String> command) {
     boolean windows = File.separatorChar == '\\';
-    // On Windows a child inherits a below-normal priority class, so the peer's own setting holds.
+    // Windows has no nice. A worker there has the priority that the peer was started with.
     return windows
         ? command
         : Stream.concat(Stream.of("nice", "-n", "10"), command.stream()).toList();

@@ -41,6 +41,9 @@ public final class Workers implements AutoCloseable {
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
   private static final long TICK_MILLIS = 250;
 
+  /** A JVM that is slow to start on a busy PC is not a silent task. */
+  private static final long START_MILLIS = 60_000;
+
   /** How long a cancelled task has to stop before its worker is given up. */
   private static final long STOP_MILLIS = 2000;
 
@@ -131,7 +134,7 @@ public final class Workers implements AutoCloseable {
     boolean ended = false;
     try {
       String log = "";
-      long silentNanos = 0;
+      long silentNanos = -MILLISECONDS.toNanos(START_MILLIS);
       while (limitNanos == 0 || silentNanos <= limitNanos + MILLISECONDS.toNanos(TICK_MILLIS)) {
         long before = System.nanoTime();
         News news = inbox.poll(TICK_MILLIS, MILLISECONDS);
