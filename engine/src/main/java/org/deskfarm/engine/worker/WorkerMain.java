@@ -52,7 +52,7 @@ public final class WorkerMain {
     try {
       duty.run();
     } catch (Exception | Error e) {
-      e.printStackTrace();
+      System.err.println("The worker is ending: " + e);
     } finally {
       try {
         ProcessTree.killDescendants();
