@@ -80,8 +80,9 @@ final class Checker {
       return true;
     }
     // An extra copy isn't awaited while every peer that is present has one.
-    return table.copies(id) < catalogue.holdings.wantedCopies(id)
-        && locator.present(id).size() < members.reconciledCount();
+    return members.confined(table.holders(id))
+        || (table.copies(id) < catalogue.holdings.wantedCopies(id)
+            && locator.present(id).size() < members.reconciledCount());
   }
 
   private static String where(String path, Chunk chunk) {

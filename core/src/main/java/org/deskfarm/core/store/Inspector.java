@@ -92,6 +92,9 @@ final class Inspector {
     }
     boolean rebuildable = present <= 1 && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
+    if ((kind == Kind.PUT || kind == Kind.OUTPUT) && members.confined(holders)) {
+      wanted = holders.size() + 1;
+    }
     return new RepairQueue.Health(kind, present, holders.size(), wanted, rebuildable).need();
   }
 }

@@ -70,6 +70,16 @@ final class Members {
     return roster.settled() && reconciledCount == roster.present().size();
   }
 
+  /** Whether these peers are all on one floor, although another floor has a peer present. */
+  boolean confined(List<Peer> peers) {
+    if (peers.isEmpty()) {
+      return false;
+    }
+    String floor = peers.getFirst().floor();
+    return peers.stream().allMatch(peer -> peer.floor().equals(floor))
+        && reconciledByFloor.getOrDefault(floor, List.of()).size() < reconciledCount;
+  }
+
   /** Every reconciled peer of a small floor, and a random few of a large one. */
   List<Member> sample() {
     var sample = new ArrayList<Member>();

@@ -76,6 +76,10 @@ final class RepairQueue {
     }
   }
 
+  boolean contains(long id, Need need) {
+    return line(need).contains(id);
+  }
+
   void remove(long id) {
     lines.values().forEach(line -> line.remove(id));
   }

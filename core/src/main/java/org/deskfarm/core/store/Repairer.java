@@ -166,6 +166,11 @@ final class Repairer {
         member -> !underway.failedAt(id, member) && reconcilers.apply(member).canAcquire(id);
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != Kind.PARITY) {
+      if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
+        // It has enough copies, so all that it lacks is a second floor.
+        String floor = table.holders(id).getFirst().floor();
+        eligible = eligible.and(member -> !member.floor().equals(floor));
+      }
       // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
       return targets.forCopy(id, rescue, eligible, need.protection() ? _ -> true : ready);
     }
@@ -185,7 +190,7 @@ final class Repairer {
       return Outcome.NOT_POSSIBLE;
     }
     long now = loop.now();
-    if (!budget(need).allows(target, reads, now)) {
+    if (awaitsNearerCopies(target, sources, need) || !budget(need).allows(target, reads, now)) {
       return Outcome.MUST_WAIT;
     }
     double share = need.lastCopy() ? LAST_COPY_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
@@ -204,6 +209,15 @@ final class Repairer {
     underway.started(id, target, need.protection(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
+  }
+
+  /** Parity doesn't read across floors what is about to be copied to its own floor anyway. */
+  private boolean awaitsNearerCopies(
+      Member target, List<Locator.Source> sources, RepairQueue.Need need) {
+    return need.protection()
+        && sources.stream()
+            .filter(source -> !source.holders().getFirst().floor().equals(target.floor()))
+            .anyMatch(source -> queue.contains(source.id(), need) || underway.busy(source.id()));
   }
 
   private Outcome trim(long id) {

@@ -96,6 +96,23 @@ class ParityTest {
     assertThat(rebuilt).isGreaterThan(chunks / 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 1, 5", "12, 16, 88", "80, 32, 160"})
+  void whatWasWrittenToOneFloorReachesTheOther(int peers, int chunks, int objectsOnDisk) {
+    var office = new FakeOffice(peers, 6);
+    List<FakePeer> high = office.peers.subList(peers / 2, peers);
+    high.forEach(FakePeer::leave);
+    office.run(10);
+    List<Long> ids = office.put("/claims", chunks);
+    high.forEach(FakePeer::join);
+    office.run(50);
+    assertThat(office.fsck().getUnprotected()).isEqualTo(chunks);
+    office.run(120_000);
+    assertThat(office.fsck().getUnprotected()).isZero();
+    assertThat(ids).allSatisfy(id -> assertThat(office.holders(id)).containsAnyElementsOf(high));
+    assertThat(office.copiesOnDisks()).isEqualTo(objectsOnDisk);
+  }
+
   @Test
   void aChunkWhoseEveryCopyWasDestroyedIsRebuilt() {
     var office = new FakeOffice(12, 3);
