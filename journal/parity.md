@@ -1,0 +1,115 @@
+# Parity: how wide, how much, and on top of how many copies
+
+## The problem
+
+The benchmark's storm has about half of 12 or 24 peers away at once, and a job needs every one of its
+360 or 720 chunks. The disks may hold six copies' worth. We wanted the chance that *any* chunk is
+unreadable to be near zero, and few bytes to rebuild, since rebuilding takes CPU and ports from a job
+that has just lost half its peers.
+
+## The model
+
+[parity-odds.py](parity-odds.py) plays the first 40 s of 300 storms (span 20 s; early, mid and late
+exodus in turn) against each layout, with no repair. Copies and parity go to the least loaded peers
+of alternating floors. "4 + 12 per 8" is four copies and 12 parity objects for 8 chunks. "Rebuild
+reads" is the mean number of blocks that a reader of the whole file would read to rebuild, for each
+chunk of the file; "across floors" is the part of that which one floor can't supply.
+
+| Peers | Chunks | Copies + parity | On disk | Storms with a stall | Mean stall, s | Rebuild reads | Across floors |
+|---|---|---|---|---|---|---|---|
+| 12 | 360 | 3 | 3.0 | 100.0% | 27.07 | - | - |
+| 12 | 360 | 6 | 6.0 | 88.3% | 8.60 | - | - |
+| 12 | 360 | 3 + 8 per 4 | 5.0 | 15.7% | 0.45 | 0.27 | 0.030 |
+| 12 | 360 | 3 + 12 per 6 | 5.0 | 0.0% | 0.00 | 0.39 | 0.042 |
+| 12 | 360 | 3 + 12 per 8 | 4.5 | 1.7% | 0.03 | 0.53 | 0.076 |
+| 12 | 360 | 3 + 12 per 12 | 4.0 | 23.7% | 0.57 | 0.79 | 0.161 |
+| 12 | 360 | 4 + 6 per 4 | 5.5 | 34.3% | 1.53 | 0.10 | 0.009 |
+| 12 | 360 | 4 + 9 per 6 | 5.5 | 8.3% | 0.23 | 0.15 | 0.014 |
+| 12 | 360 | 4 + 12 per 8 | 5.5 | 0.3% | 0.01 | 0.20 | 0.018 |
+| 12 | 360 | 4 + 12 per 12 | 5.0 | 2.0% | 0.05 | 0.30 | 0.037 |
+| 24 | 720 | 3 | 3.0 | 100.0% | 29.56 | - | - |
+| 24 | 720 | 6 | 6.0 | 99.7% | 19.93 | - | - |
+| 24 | 720 | 3 + 8 per 4 | 5.0 | 5.0% | 0.11 | 0.22 | 0.010 |
+| 24 | 720 | 3 + 12 per 6 | 5.0 | 0.3% | 0.00 | 0.33 | 0.012 |
+| 24 | 720 | 3 + 12 per 8 | 4.5 | 3.7% | 0.09 | 0.43 | 0.031 |
+| 24 | 720 | 3 + 12 per 12 | 4.0 | 9.0% | 0.16 | 0.65 | 0.080 |
+| 24 | 720 | 4 + 6 per 4 | 5.5 | 17.3% | 0.44 | 0.09 | 0.003 |
+| 24 | 720 | 4 + 9 per 6 | 5.5 | 8.0% | 0.21 | 0.13 | 0.006 |
+| 24 | 720 | 4 + 12 per 8 | 5.5 | 0.0% | 0.00 | 0.17 | 0.005 |
+| 24 | 720 | 4 + 12 per 12 | 5.0 | 2.0% | 0.04 | 0.26 | 0.016 |
+| 24 | 720 | 3 + 24 per 12 | 5.0 | 0.0% | 0.00 | 0.65 | 0.019 |
+| 24 | 720 | 3 + 16 per 16 | 4.0 | 3.3% | 0.05 | 0.87 | 0.105 |
+| 24 | 720 | 4 + 18 per 12 | 5.5 | 0.0% | 0.00 | 0.26 | 0.007 |
+| 24 | 720 | 4 + 16 per 16 | 5.0 | 0.3% | 0.01 | 0.35 | 0.019 |
+| 8 | 1 | 5 | 5.0 | 0.7% | 0.01 | - | - |
+| 8 | 2 | 5 | 5.0 | 1.0% | 0.01 | - | - |
+| 8 | 2 | 4 + 3 per 2 | 5.5 | 1.7% | 0.03 | 0.01 | 0.002 |
+| 8 | 2 | 3 + 5 per 2 | 5.5 | 0.0% | 0.00 | 0.06 | 0.004 |
+| 8 | 4 | 5 | 5.0 | 1.7% | 0.02 | - | - |
+| 8 | 4 | 4 + 6 per 4 | 5.5 | 0.0% | 0.00 | 0.02 | 0.002 |
+| 8 | 4 | 3 + 8 per 4 | 5.0 | 0.0% | 0.00 | 0.12 | 0.010 |
+| 12 | 1 | 5 | 5.0 | 5.0% | 0.30 | - | - |
+| 12 | 2 | 5 | 5.0 | 9.0% | 0.52 | - | - |
+| 12 | 2 | 4 + 3 per 2 | 5.5 | 0.7% | 0.03 | 0.05 | 0.007 |
+| 12 | 2 | 3 + 5 per 2 | 5.5 | 0.0% | 0.00 | 0.13 | 0.016 |
+| 12 | 4 | 5 | 5.0 | 19.7% | 1.25 | - | - |
+| 12 | 4 | 4 + 6 per 4 | 5.5 | 1.3% | 0.04 | 0.09 | 0.007 |
+| 12 | 4 | 3 + 8 per 4 | 5.0 | 0.7% | 0.04 | 0.28 | 0.027 |
+| 24 | 1 | 5 | 5.0 | 4.3% | 0.42 | - | - |
+| 24 | 2 | 5 | 5.0 | 8.7% | 0.76 | - | - |
+| 24 | 2 | 4 + 3 per 2 | 5.5 | 0.7% | 0.03 | 0.04 | 0.008 |
+| 24 | 2 | 3 + 5 per 2 | 5.5 | 1.0% | 0.02 | 0.10 | 0.014 |
+| 24 | 4 | 5 | 5.0 | 20.3% | 1.76 | - | - |
+| 24 | 4 | 4 + 6 per 4 | 5.5 | 0.3% | 0.00 | 0.08 | 0.003 |
+| 24 | 4 | 3 + 8 per 4 | 5.0 | 0.0% | 0.00 | 0.21 | 0.011 |
+| 8 | 240 | 5 | 5.0 | 15.3% | 0.32 | - | - |
+| 8 | 240 | 4 + 8 per 6 | 5.3 | 0.0% | 0.00 | 0.03 | 0.001 |
+| 8 | 240 | 3 + 8 per 4 | 5.0 | 0.0% | 0.00 | 0.10 | 0.009 |
+| 6 | 180 | 5 | 5.0 | 1.3% | 0.02 | - | - |
+| 6 | 180 | 4 + 6 per 4 | 5.5 | 1.3% | 0.02 | 0.03 | 0.004 |
+| 6 | 180 | 3 + 6 per 3 | 5.0 | 1.3% | 0.02 | 0.13 | 0.026 |
+
+## What we chose
+
+- **Copies alone don't work.** Six of them still stall 88% of storms on 12 peers.
+- **A fourth copy halves the rebuilding.** 3 + 12 per 6 and 4 + 12 per 8 both nearly never stall, but
+  the first reads 0.39 blocks for each chunk and the second 0.20. The fourth copy also puts two on each
+  floor and gives maps more local work. It costs half a copy more, which leaves half a copy for rescues.
+- **The number of parity objects matters more than their ratio.** At the same 5.5 on disk, 6 per 4
+  stalls 34% of storms and 12 per 8 stalls 0.3%: with one on every peer, luck can't take them all.
+- **Short files use the same rule.** Two chunks stall 9% of storms with five copies, and 0.7% with
+  4 + 3. One chunk can only have copies; five leave a 5% chance of a wait before any rescue.
+- **Up to six peers, five copies do as well as parity**, and cost no arithmetic.
+- **From 64 peers on, 3 + 32 per 32**, because an office pays for disk. This comes from the design's
+  rough office model and was not run here.
+
+## The product's own placement
+
+We then let the real planner protect a file among fake peers, with chunks of 6.7 to 7 MB, and drew
+1,000 random sets of absent peers for each figure (one placement each). The figure is the share of
+draws with any chunk unreadable.
+
+| Variant | 7 of 12 | 8 of 12 | 9 of 12 | 14 of 24 | 16 of 24 | 18 of 24 |
+|---|---|---|---|---|---|---|
+| Groups of 8, by size alone | 0.1% | 12.5% | 97.9% | 0.2% | 22.6% | 99.9% |
+| Groups of 8 that share few holders (376e186) | 0% | 3.9% | 91.9% | 0.5% | 32.8% | 99.9% |
+| The same, but 18 per 12 from 24 peers on (1261c7f) | 0% | 3.9% | 91.9% | 0% | 2.2% | 98.0% |
+
+## Wrong guesses
+
+- The model's 0 stalls in 300 made 12 per 8 look enough for 24 peers. A seeded test with 13 of 24 away
+  then found an unreadable chunk within 20 draws. Wider groups fixed it. Their price is building time,
+  since each parity object reads its whole group: 77 simulated seconds for 720 chunks, against 48.
+- We expected groups whose chunks share few holders to be plainly better. They help on 12 peers and
+  did worse on 24. With chunks of equal size, plain put order beat them on both (0% against 0.9% with
+  8 of 12 away), because consecutive chunks are already spread evenly. Real chunks differ in size and
+  sorting them loses that order, so the search stays.
+- Fourth copies first went to whichever peer was idle, and shared one load count with parity. On 12
+  real peers, disks then held from 249 to 329 MB. They now wait for the peer whose turn it is.
+
+## On real processes
+
+Twelve peers, 640 MB of random bytes in 161 chunks: `fsck` showed nothing unprotected 16 s after the
+put, with 5.50 times the file on disk. Seven peers were then killed, 1.5 s apart. `cat` was
+byte-identical, and rescues had moved 197 MB (5.81 on disk). Within about 8 s of their return, trimming
+had brought that back to 5.50.
