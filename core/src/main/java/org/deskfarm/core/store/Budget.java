@@ -46,7 +46,7 @@ final class Budget {
     double longest = 0;
     for (var use : fullSpeedMillis(target, reads).entrySet()) {
       double millis = use.getValue() / share;
-      double start = Math.max(now, bookedUntil.getOrDefault(use.getKey(), (double) now));
+      double start = Math.max((double) now, bookedUntil.getOrDefault(use.getKey(), (double) now));
       bookedUntil.put(use.getKey(), start + millis);
       longest = Math.max(longest, millis);
     }

@@ -53,8 +53,8 @@ class StoreModelTest {
     World(int seed) {
       random = new Random(seed);
       office = new FakeOffice(4 + seed % 13, seed);
-      office.commitMillis = 1 + random.nextInt(200);
-      office.peers.forEach(peer -> peer.delayMillis = 1 + random.nextInt(200));
+      office.commitMillis = 1L + random.nextInt(200);
+      office.peers.forEach(peer -> peer.delayMillis = 1L + random.nextInt(200));
       office.failOver();
     }
 
