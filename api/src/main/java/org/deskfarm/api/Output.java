@@ -59,7 +59,8 @@ public abstract class Output {
   /** The shortest decimal that reads back as the same number, with no exponent. */
   public final Output append(double number) {
     String text = Double.toString(number);
-    return append(text.contains("E") ? new BigDecimal(text).toPlainString() : text);
+    return append(
+        text.contains("E") ? new BigDecimal(text).stripTrailingZeros().toPlainString() : text);
   }
 
   /** As YYYY-MM-DD. */

@@ -50,8 +50,8 @@ class OutputTest {
   @Test
   void writesDecimalsWithoutExponents() {
     out.append(12345678.9).comma().append(1e10).comma().append(-0.000125).comma().append(2.0);
-    assertThat(out.comma().append(Double.NaN)).isSameAs(out);
-    assertThat(out.text()).isEqualTo("12345678.9,10000000000,-0.000125,2.0,NaN");
+    out.comma().append(1e-5).comma().append(Double.NaN);
+    assertThat(out.text()).isEqualTo("12345678.9,10000000000,-0.000125,2.0,0.00001,NaN");
   }
 
   @Test

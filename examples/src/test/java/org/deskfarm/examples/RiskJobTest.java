@@ -1,16 +1,19 @@
 package org.deskfarm.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,24 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RiskJobTest {
-  private static final String ORACLE =
-      """
-      WITH claims AS (
-        SELECT policy_id, year(loss_date) AS loss_year, count(*) AS transactions,
-               sum(paid_cents) AS paid, sum(txn_id) AS ids,
-               first(reserve_cents ORDER BY txn_date DESC, txn_id DESC) AS reserve
-        FROM read_csv('%s', header = true, auto_detect = false, quote = '"', escape = '"',
-          columns = {txn_id: 'BIGINT', policy_id: 'VARCHAR', claim_id: 'BIGINT', loss_date: 'DATE',
-            txn_date: 'DATE', line: 'VARCHAR', region: 'VARCHAR', peril: 'VARCHAR',
-            paid_cents: 'BIGINT', reserve_cents: 'BIGINT', note: 'VARCHAR'})
-        GROUP BY policy_id, loss_year, claim_id)
-      SELECT concat_ws(',', policy_id, loss_year, count(*), sum(transactions), sum(paid),
-        sum(reserve), max(paid + reserve),
-        sum(least(greatest(paid + reserve - 5000000, 0), 95000000)),
-        sum(ids) %% 18446744073709551616)
-      FROM claims GROUP BY policy_id, loss_year
-      """;
-
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -157,13 +142,17 @@ class RiskJobTest {
     assertThat(job.run().lines().stream().sorted().toList()).isEqualTo(expected);
   }
 
-  private List<String> duckDb() throws SQLException {
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(ORACLE.formatted(folder.resolve("*.csv")))) {
+  private List<String> duckDb() throws IOException, SQLException {
+    try (InputStream sql = RiskJobTest.class.getResourceAsStream("/risk.sql");
+        Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        PreparedStatement query =
+            connection.prepareStatement(new String(sql.readAllBytes(), UTF_8))) {
+      query.setString(1, folder.resolve("*.csv").toString());
       List<String> lines = new ArrayList<>();
-      while (rows.next()) {
-        lines.add(rows.getString(1));
+      try (ResultSet rows = query.executeQuery()) {
+        while (rows.next()) {
+          lines.add(rows.getString(1));
+        }
       }
       return lines;
     }

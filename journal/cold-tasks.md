@@ -1,0 +1,34 @@
+# Cold tasks
+
+## Problem
+
+On 12 peers, each worker JVM runs only 30 maps and 2 reduces of the 8 GB job. In a fresh JVM that share cost nearly twice its warm CPU. The compiler's log showed why: C2 inlined the engine into each of the job's methods, and compiled the result several times. A reduce was mostly over before its compiled code arrived.
+
+## Options
+
+In the units of [shuffle-sorting.md](shuffle-sorting.md), with an ahead-of-time cache; medians of four, on two cores.
+
+| | Cold map | Cold reduce | Sum | Warm sum |
+|---|---|---|---|---|
+| As it was | 7.37 | 3.32 | 10.7 | 6.2 |
+| `-XX:InlineSmallCode=600` | 7.33 | 2.72 | 10.1 | 5.9 |
+| That, and `PretenureSizeThreshold=1m` | 6.87 | 2.66 | 9.5 | 5.9 |
+| Those, and `FreqInlineSize=80` | 6.90 | 2.70 | 9.6 | 5.8 |
+| A warm-up job, and pretenuring | 5.91 | 2.76 | 8.7 | 6.4 |
+| A warm-up job, pretenuring and `InlineSmallCode=600` | 5.05 | 2.30 | 7.4 | 5.8 |
+
+`WarmUp` runs a made-up CSV job in a spare worker until the first real task comes. Alone it disappointed, because the compiler threw much of its work away and inlined the engine again into the real job. A lower `InlineSmallCode` makes it call the engine's compiled methods instead, and costs nothing warm. The two belong together. Pretenuring's gain is within the noise, and was measured with a 32 MB nursery; it was left out. Without it, the warm-up took the cold job from 11.4 to 7.8 CPU-s/GB (medians of three).
+
+The warm-up takes 2.2 to 4.1 CPU-seconds. It is not free: it moves work to before the submit, and helps only a worker that has been idle that long.
+
+## What did not help
+
+CPU-s/GB for a cold map and reduce, medians of four, against 9.65 and 4.87:
+
+| Tried | Map | Reduce | |
+|---|---|---|---|
+| Never inlining the object codec | 8.84 | 5.11 | It had the longest single compile, but no clear gain |
+| That, and compiling in the foreground (`-Xbatch`) | 9.88 | 4.13 | Maps took 4.6 s in place of 3.5, as cores stood idle |
+| That first one, with no loop unrolling or predication | 10.46 | 5.41 | |
+
+Training the ahead-of-time cache on a whole peer's share was no better than training it on 4 MB.
