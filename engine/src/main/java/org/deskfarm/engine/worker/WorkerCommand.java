@@ -37,6 +37,8 @@ final class WorkerCommand {
             "-Xmn" + nurseryBytes / 1024 + "k",
             "-XX:+UseSerialGC",
             "-XX:+UseCompactObjectHeaders",
+            // Keeps the JIT from compiling the engine again inside each of a job's methods.
+            "-XX:InlineSmallCode=600",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-XX:-CreateCoredumpOnCrash",

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.job.WarmUp;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.WorkerOrder;
@@ -30,6 +32,9 @@ public final class WorkerMain {
   private final TaskRunner runner = new TaskRunner(Path.of("").toAbsolutePath());
   private final HeapCap heapCap = new HeapCap();
 
+  /** Until its first task comes, a worker has the JIT compile the engine. */
+  private final TaskContext warmUp = new TaskContext(64 << 20);
+
   private WorkerMain() {}
 
   public static void main(String[] arguments) {
@@ -39,7 +44,7 @@ public final class WorkerMain {
     Runtime.getRuntime().addShutdownHook(new Thread(worker::beforeExit));
     worker.send(WorkerReport.getDefaultInstance());
     worker.threads.execute(() -> worker.orDie(worker::watch));
-    worker.threads.execute(Preloader::run);
+    worker.threads.execute(worker::warmUp);
     worker.orDie(worker::obey);
   }
 
@@ -62,6 +67,14 @@ public final class WorkerMain {
     }
   }
 
+  private void warmUp() {
+    try {
+      WarmUp.run(warmUp);
+    } catch (IOException e) {
+      System.err.println("The worker could not warm up, and will start slowly: " + e);
+    }
+  }
+
   private void obey() throws IOException {
     Frames orders = new Frames(new FileInputStream(FileDescriptor.in), System.err);
     for (byte[] frame = orders.next(); frame != null; frame = orders.next()) {
@@ -76,6 +89,7 @@ public final class WorkerMain {
   }
 
   private void start(Workload workload) {
+    warmUp.cancel();
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
     running.put(attempt, task);

@@ -162,11 +162,13 @@ class StreamingContractTest {
   @Test
   void standardErrorCarriesCountersAndStatus() throws IOException {
     job.input(
-            "reporter:counter:g,rows,2\n"
-                + "plain\n"
-                + "reporter:counter:g,rows,3\n"
-                + "reporter:counter:bad\n"
-                + "reporter:status:half way\n")
+            """
+            reporter:counter:g,rows,2
+            plain
+            reporter:counter:g,rows,3
+            reporter:counter:bad
+            reporter:status:half way
+            """)
         .mapper("sh -c 'cat >&2'")
         .run(0);
 
@@ -202,11 +204,14 @@ class StreamingContractTest {
   @ValueSource(
       strings = {
         "id,note,n\n1,\"a\nb\",5\n2,\"say \"\"x\"\", ok\",6\n3,,7\n",
-        "\uFEFF\"id\",\"note\",\"n\"\r\n"
-            + "\"1\",\"a\r\n"
-            + "b\",\"5\"\r\n\r\n"
-            + "\"2\",\"say \"\"x\"\", ok\",\"6\"\r\n"
-            + "\"3\",\"\",\"7\"",
+        """
+        \uFEFF"id","note","n"\r
+        "1","a\r
+        b","5"\r
+        \r
+        "2","say ""x"", ok","6"\r
+        "3","","7"\
+        """,
         "N,Note,ID\n5,\"a\nb\",1\n6,\"say \"\"x\"\", ok\",2\n7,,3\n"
       })
   void csvRowsArriveWholeAndInOneSpellingAtAnyChunkSize(String file) throws IOException {

@@ -87,7 +87,8 @@ public final class Antics extends GeneratorJob {
 
   private static boolean sees(String name) {
     try {
-      return Class.forName(name) != null;
+      Class.forName(name);
+      return true;
     } catch (ClassNotFoundException e) {
       return false;
     }

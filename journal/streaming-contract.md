@@ -1,0 +1,57 @@
+# Streaming: being Hadoop where scripts can tell
+
+Scripts must run unchanged, and none may give a short answer that commits.
+
+## Comparing with the real thing
+
+Twelve jobs were run on Hadoop Streaming 3.4.2 in local mode, and their part files are now test data.
+We use Hadoop's two partition hashes, so whole files can be compared and not only sorted lines. Five
+of the twelve differed at first, in three ways:
+
+- **An empty partition.** I had read that Hadoop runs the reducer there, and had a test that `wc -l`
+  prints 0. Hadoop's part file was empty. This matters: a reducer that ends by printing its last key
+  prints `None` on empty input. We now run no reducer there.
+- **The order of one key's values** (three jobs). Hadoop does not keep the mapper's order, and promises
+  none. The test input now has no repeated key.
+- **Text under `-n`.** Hadoop put `x` after `y` and the empty field, where `sort -n` calls all three
+  zero. We follow `sort`, the page says so, and the case now leaves such words out.
+
+The shuffle could partition on leading fields only. Splitting a key into a prefix and the rest would
+have changed the order (`a.x` against `a b.x`), and could not serve `-k2,2`. So the map passes the
+shuffle a hash of its own. A comparator needs nothing from the shuffle: the key is rewritten so that
+byte order is the order asked for.
+
+## When has a script finished?
+
+- **Unread input.** A broken pipe shows it, but whether a small write breaks depends on how soon the
+  script exits. A mapper that ignores its one line would fail now and then. So a broken pipe counts only
+  once more than the pipe's 64 KiB has been offered. The price is that so much can go unread unnoticed.
+- **Output after the exit.** The JDK closes a process's pipes when it exits, which would cut short what
+  `tee >(sort)` has yet to write. It does so under the stream's lock, so the reader holds that lock to
+  the end. Waiting for ever would hang on a daemon that only holds the pipe; leftovers are killed after
+  2 s in which they neither wrote nor computed.
+- **Finding leftovers.** Scripts must stay in the peer's process group, so a group of their own is out.
+  The worker adopts orphans, and knows each script's by a variable that they inherit.
+
+## The memory cap
+
+An address-space limit would count what runtimes reserve and never touch, and applies to each process
+alone. The worker instead adds up the family's anonymous memory ten times a second. No alternative was
+built.
+
+## Line breaks in CSV fields
+
+A row must reach a script on one line. A backslash escape would make every script unescape every field,
+and a space would lose the break. `␊` changes only the fields that had one.
+
+## On a cluster
+
+Four peers of two slots, on a 32-core machine with a load of about 35 from other work; 300 MB of new
+claims; one run each. These show that the examples work, and are not benchmarks.
+
+| Job | Seconds | Checked against |
+|---|---|---|
+| Risk in Python | 9.4 | the Java job (3.7 s, cold): the same lines |
+| Word count in Python | 7.5 | `awk`: the same total of words |
+| Severity in R | 3.3 | a small case worked out in its test |
+| Reserve, 24 million paths | 46.9 | its counter of paths |

@@ -1,0 +1,73 @@
+# One worker for all slots, and what its flags are worth
+
+The 8 GB job gives each of 12 peers about 30 maps and two cores, so starting a JVM and compiling the
+job are a large share of its time. The question was how many JVMs to pay for, and how to set them up.
+
+## Method
+
+A throw-away driver gave `Workers` one peer's share of the risk job: 660 MB of generated claims as 30
+maps and then 2 reduces, two at a time, pinned to two cores. "Cold" is the first job in a new worker
+and "warm" a repeat. The machine (32 AMD EPYC cores, a VM) had a load of 25 to 35 from other work,
+which starves a process at `nice` 10. So wall times are nearly useless, CPU times vary by about 20%,
+and only large differences count. Every run's output had the same size; its content was not compared.
+
+## A JVM for each slot, or one for all
+
+Medians of five runs, with their ranges. A JVM for each slot needed no code of its own: it is two
+`Workers` of one slot.
+
+| | Cold CPU s | Warm CPU s | PSS, MB |
+|---|---|---|---|
+| One JVM, a class loader for each slot (chosen) | 10.8 (9.7 to 12.7) | 6.5 (5.7 to 9.0) | 340 |
+| One JVM, one class loader | 11.9 (9.7 to 13.4) | 6.0 (5.5 to 6.8) | 340 |
+| A JVM for each slot | 14.8 (13.2 to 16.6) | 6.7 (5.2 to 7.9) | 420 |
+
+A second JVM compiles everything again, for 4 CPU seconds. A loader for each slot keeps a job's static
+fields from being shared by two threads, which could give a wrong answer silently. I expected it to
+cost a second compilation of the job, and could not measure one.
+
+A fresh loader for every task would be safer still. In an earlier series of three runs it took 11.8
+warm CPU seconds against 7.1. So a loader is dropped only after a task that failed or was cancelled,
+and only if its classes have a static field that is not a constant.
+
+Sharing makes blame harder: when the JVM dies, either task may have killed it. Reporting both as
+nobody's fault would let one poisonous task go from peer to peer, killing a neighbour each time. Both
+instead run again at once, each in its own JVM, and the coordinator hears only the true verdicts.
+
+## The nursery: a wrong guess
+
+I began with 32 MB, thinking that tasks hardly allocate. They allocate little for each record, but
+each map grows buffers of tens of megabytes. These were promoted, and the serial collector grew the old
+generation to its limit before it collected. One run each, of three jobs:
+
+| | Cold CPU s | Warm CPU s | PSS, MB |
+|---|---|---|---|
+| Serial, 32 MB nursery | 14.4 | 6.3 | 2,043 |
+| Serial, 256 MB nursery (chosen; commit 1bf2edd) | 9.9 | 5.2 | 380 |
+| Parallel | 9.9 | 4.8 | 845 |
+| G1 | 10.8 | 4.9 | 453 |
+
+## The compiler
+
+Nearly all of the gap between cold and warm is C2. In one logged run it was busy for 6.2 s, of which
+2.5 s went on four compilations of the job's `reduce`.
+
+These were all within the noise, in five or seven runs each: less inlining, less unrolling, no tiers,
+no background compilation, no huge pages, no replay of the start-up cache's profiles, and training that
+cache on 90 MB rather than 0.2 MB. `-XX:InlineSmallCode=600` gave 9.3 cold CPU seconds against 9.3, and
+4.9 warm against 6.1. It is on, and a new worker warms the engine up: the engine's own
+measurements of cold tasks showed a gain from the two together. All of these deserve a second look on a quiet machine.
+
+## Starting
+
+From the call to the result of a one-line map, as the median of five, before there was a warm-up:
+
+| | ms |
+|---|---|
+| No start-up cache | 844 |
+| With the cache | 535 |
+| A spare, started 1.2 s earlier | 61 |
+| A warm worker (300 tasks): Java; `cat` as a script | 3.9; 9.0 |
+
+The last row includes the engine's own work of opening a chunk and sealing an output. A spare held
+100 MB, more than a whole idle peer should, so it is started on a hint and let go after two minutes.
