@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Who should vote, stand by and be invited, given how the members are doing now. It only decides.
  */
 final class SeatPlan {
-  static final int STANDBYS = 2;
+  private static final int STANDBYS = 2;
+
+  /** With five voters, a commit is still on three disks, as a file is. */
+  private static final int FEWEST_IN_A_SHORTAGE = 5;
 
   private final Member leader;
   private final List<Member> voters;
@@ -48,7 +52,7 @@ final class SeatPlan {
     source = candidates;
   }
 
-  static int votersFor(int peers) {
+  private static int votersFor(int peers) {
     return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : 7;
   }
 
@@ -74,11 +78,7 @@ final class SeatPlan {
           Collections.min(
               ready, Comparator.comparingInt(standby -> crowding(standby.getName(), working)));
     } else if (!vacant.isEmpty()) {
-      // With no standby to be had, a restarted peer is its own: it leaves and joins again.
-      only(vacant, Health.LAPSED).stream()
-          .filter(voter -> voters.size() == wanted && candidates().containsKey(voter.getName()))
-          .findFirst()
-          .ifPresent(nextVoters::remove);
+      vacateWithoutStandby(vacant).ifPresent(nextVoters::remove);
     } else if (live() > wanted + STANDBYS) {
       nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
     } else if (tidy && voters.size() > 1 && !ready.isEmpty()) {
@@ -132,6 +132,24 @@ final class SeatPlan {
       invitees.add(requireNonNull(candidates().get(best)).getContact());
     }
     return invitees;
+  }
+
+  /** A seat normally stays vacant until a standby is ready. These are the two exceptions. */
+  private Optional<Member> vacateWithoutStandby(List<Member> vacant) {
+    int fewest = Math.min(wanted, FEWEST_IN_A_SHORTAGE);
+    // A restarted peer is its own standby: it leaves and joins again.
+    Optional<Member> restarted =
+        only(vacant, Health.LAPSED).stream()
+            .filter(voter -> candidates().containsKey(voter.getName()))
+            .findFirst();
+    if (restarted.isPresent() && voters.size() >= fewest) {
+      return restarted;
+    }
+    // With nobody left to invite, seven seats would need four of the few peers that remain.
+    boolean shortage = only(standbys, Health.BEHIND).isEmpty() && outsiders().findAny().isEmpty();
+    return shortage && voters.size() > fewest
+        ? Optional.of(leastHopeful(vacant))
+        : Optional.empty();
   }
 
   private int live() {

@@ -86,6 +86,20 @@ class SeatsTest {
   }
 
   @Test
+  void sevenSeatsBecomeFiveWhilePeersAreScarceAndSevenAgainAfterwards() {
+    var office = new Office(1, 12);
+    for (Pc pc : office.pcs.subList(0, 9)) {
+      pc.crash();
+      office.timeline.runFor(1_000);
+    }
+    assertThat(office.client().change()).isEqualTo(1);
+    assertThat(office.seats()).hasSize(5);
+    office.pcs.forEach(Pc::start);
+    office.awaitFullSeats();
+    assertThat(office.seats()).hasSize(7);
+  }
+
+  @Test
   void aSeatWithAStuckDiskIsReplaced() {
     var office = new Office(1, 12);
     Pc stuck = office.leader();
