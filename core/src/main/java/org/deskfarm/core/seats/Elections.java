@@ -55,7 +55,7 @@ final class Elections {
 
   void heard(Link link, Member from) {
     long gap = from.equals(leader) ? loop.now() - heardAt : 0;
-    longestGap = Math.max(Math.min(gap, MOST_PATIENCE_MILLIS), longestGap * GAP_DECAY);
+    longestGap = Math.max((double) Math.min(gap, MOST_PATIENCE_MILLIS), longestGap * GAP_DECAY);
     heardAt = loop.now();
     leaderLink = link;
     leader = from;

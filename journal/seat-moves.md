@@ -1,0 +1,41 @@
+# Keeping a majority through the storm
+
+In the storm about half of the peers go within seconds, seats among them. The starting rule was seven
+seats, two standbys, and a seat vacated only when a standby can take it. `SeatsBenchmark` plays
+storm-like schedules against the real seat code and a toy state machine in simulated time. A storm
+counts as lost if a client waits more than 3 s for a commit. 400 seeds per cell.
+
+| Design | 12 calm | 12 saturated | 24 calm | 24 saturated | Worst wait |
+|---|---|---|---|---|---|
+| Seven seats, first version | 20 | 27 | 0 | 4 | 13 s |
+| Seven seats, after the fixes below (commit 769fcc5) | 16 | 19 | 0 | 1 | 9.6 s |
+| The same, no standbys | 14 | 20 | 0 | 2 | 54 s |
+| Five seats | 0 | 5 | 0 | 4 | 54 s |
+| Seven, shrinking to five when nobody is left to invite (chosen) | 0 | 0 | 0 | 1 | 3.1 s |
+
+The rows for five seats and for no standbys are that commit with one constant changed.
+
+## What the losses were
+
+I expected them to come from moves being too slow. Counting the running peers in each lost storm
+showed otherwise. In 15 of the first 20, only three of the twelve peers were running, and no speed
+gets four votes from three peers.
+
+The other five were a bug. A restarted seat is removed and then joins again. The leader invited it
+before the removal had committed, the peer still held its log and declined, and the next invitation
+came a second later. For that second the group was a vote short. The peer now accepts the moment that
+it erases its log, and is promoted on the acknowledgement that catches it up, not on the next beat.
+
+## Why shrink
+
+Five seats survive with three peers, but three quick departures take them, and then the wait is for a
+sleeper: 54 s. Seven ride out the burst and fail in the shortage. Shrinking gets both, and departs
+from the starting rule. Its price: while peers are scarce a commit is on three disks, not four, which
+is what a file has; and if the office then goes dark, three particular PCs of five must return, not
+four of seven. It stops at five for that reason.
+
+## What this does not show
+
+Standbys look nearly useless here, because a simulated peer loads a toy state in no time. They are
+kept for what the simulation leaves out: class loading in a cold process, and a snapshot of up to
+150 MB, which takes over a second on a 1 Gb/s port. That case was not measured.
