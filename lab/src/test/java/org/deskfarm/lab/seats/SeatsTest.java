@@ -88,11 +88,13 @@ class SeatsTest {
   @Test
   void sevenSeatsBecomeFiveWhilePeersAreScarceAndSevenAgainAfterwards() {
     var office = new Office(1, 12);
+    Client client = office.client();
+    client.change();
     for (Pc pc : office.pcs.subList(0, 9)) {
       pc.crash();
       office.timeline.runFor(1_000);
     }
-    assertThat(office.client().change()).isEqualTo(1);
+    assertThat(client.change()).isEqualTo(2);
     assertThat(office.seats()).hasSize(5);
     office.pcs.forEach(Pc::start);
     office.awaitFullSeats();

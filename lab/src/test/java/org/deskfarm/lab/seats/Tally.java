@@ -84,7 +84,7 @@ final class Tally implements Replica {
   public Leadership lead(Log log) {
     office.leads(log);
     return new Leadership() {
-      /** Those who have said hello, in place of a roster. */
+      // Those who have said hello, in place of a roster.
       private final Map<Link, PeerInfo> present = new LinkedHashMap<>();
 
       private final Map<Link, Long> heardAt = new HashMap<>();
