@@ -23,7 +23,8 @@ since an election needs more than half. It is not across a change. With voters A
 appends the removal of D and reaches nobody. B is elected by B, C and D, and commits with D. A, for
 whom the group is A, B and C, is elected by C, and overwrites that commit. So a leader of an even
 group holds back the acknowledgements of its first entry until a true majority has it, after which A
-can't win. This came from reading the source; `ConsensusTest` plays the sequence.
+can't win. This came from reading the source; `ConsensusTest` plays the sequence, and fails
+without the guard.
 
 ## Snapshots
 
