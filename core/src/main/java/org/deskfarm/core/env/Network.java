@@ -12,7 +12,7 @@ public interface Network {
   interface Receiver {
     void receive(Link from, Message message);
 
-    /** The link closed or could not connect. A silent peer never causes this. */
+    /** The link closed or could not connect. Silence causes this only after many seconds. */
     void broken(Link link);
   }
 }

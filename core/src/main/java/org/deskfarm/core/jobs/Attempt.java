@@ -40,7 +40,9 @@ final class Attempt {
     if (progress.getStage() != stage) {
       stageSince = now;
     }
-    if (progress.getStage() != stage || progress.getFraction() != fraction || progress.getFetchedBytes() != fetchedBytes) {
+    if (progress.getStage() != stage
+        || progress.getFraction() != fraction
+        || progress.getFetchedBytes() != fetchedBytes) {
       advancedAt = now;
     }
     stage = progress.getStage();

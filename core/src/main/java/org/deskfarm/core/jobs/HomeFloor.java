@@ -53,7 +53,7 @@ final class HomeFloor {
       floor =
           slots.keySet().stream()
               .filter(each -> slots.getOrDefault(each, 0) > slotsToFillTrunk)
-              .max(Comparator.comparing(homes::partitionsOn).thenComparing(slots::get))
+              .max(Comparator.comparingInt(homes::partitionsOn).thenComparing(slots::get))
               .orElse(null);
     }
   }

@@ -30,7 +30,8 @@ final class Pace {
     if (!known()) {
       return false;
     }
-    double usual = Math.max(meanMillis(), (double) millis * taskBytes / Math.max(1, bytes));
+    double usual =
+        Math.max((double) meanMillis(), (double) millis * taskBytes / Math.max(1, bytes));
     long inStage = now - attempt.stageSince;
     if (attempt.stage == Stage.QUEUED) {
       return inStage > usual + SLACK_MILLIS;

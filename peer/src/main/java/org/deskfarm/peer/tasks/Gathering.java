@@ -83,7 +83,7 @@ final class Gathering implements AutoCloseable {
    * @param progress hears now and then of all the bytes that have been gathered
    * @throws IOException if this peer's own disk fails
    */
-  List<Extent> await(Integer partition, LongConsumer progress)
+  List<Extent> await(int partition, LongConsumer progress)
       throws IOException, InterruptedException {
     lock.lock();
     try {
@@ -99,7 +99,7 @@ final class Gathering implements AutoCloseable {
       }
       return pieces.extents(partition);
     } finally {
-      awaited.remove(partition);
+      awaited.remove(Integer.valueOf(partition));
       lock.unlock();
     }
   }

@@ -44,7 +44,8 @@ final class JobSpace {
 
   synchronized Gathering gathering() {
     if (gathering == null) {
-      gathering = new Gathering(job, tools.requests(), tools.transfers(), tools.newFolder("pieces"));
+      gathering =
+          new Gathering(job, tools.requests(), tools.transfers(), tools.newFolder("pieces"));
       if (closed) {
         gathering.close();
       }
