@@ -175,7 +175,22 @@ final class Backlog {
     return found;
   }
 
-  private @Nullable TaskName map(IntList candidates, int slots) {
+  /** Maps that write the output take neighbouring splits, so its parts keep the input's order. */
+  private IntList runFrom(int first) {
+    IntList run = IntArrayList.of(first);
+    for (int next = first + 1; run.size() < CHOICE && pending.get(next); next++) {
+      boolean worthFetching = job.spec.getMaps() > 0 || weight(next) < USUAL_MAP_BYTES / 8;
+      if (!worthFetching || !readable(next)) {
+        break;
+      }
+      run.add(next);
+    }
+    return run;
+  }
+
+  private @Nullable TaskName map(IntList found, int slots) {
+    boolean inOrder = job.spec.getReducers() == 0 && !found.isEmpty();
+    IntList candidates = inOrder ? runFrom(found.getInt(0)) : found;
     long room = mapWeight(slots);
     IntList splits = new IntArrayList();
     for (int i = 0; i < candidates.size(); i++) {
