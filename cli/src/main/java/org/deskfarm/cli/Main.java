@@ -7,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import org.deskfarm.cli.command.EarlyConnection;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Root;
 import org.deskfarm.cli.command.Size;
@@ -33,6 +35,7 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.net.IoThreads;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -61,15 +64,32 @@ public final class Main {
           LocalCommand.class,
           DemoCommand.class);
 
+  /** The commands that nearly always need the cluster. */
+  private static final Set<String> USE_CLUSTER =
+      Set.of(
+          "ls", "put", "get", "cat", "mv", "rm", "trash", "fsck", "run", "stream", "job", "status");
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(run(Terminal.standard(), arguments));
+    int status = run(Terminal.standard(), arguments);
+    IoThreads.stop();
+    System.exit(status);
   }
 
   static int run(Terminal terminal, String... arguments) {
-    var parser = new CommandLine(new Root(terminal));
-    commandsFor(arguments).forEach(parser::addSubcommand);
+    String name = commandName(arguments);
+    try (var connection = new EarlyConnection()) {
+      if (USE_CLUSTER.contains(name) && !List.of(arguments).contains("--local")) {
+        connection.start(List.of(arguments));
+      }
+      var parser = new CommandLine(new Root(terminal, connection));
+      commandsFor(name).forEach(parser::addSubcommand);
+      return execute(parser, terminal, arguments);
+    }
+  }
+
+  private static int execute(CommandLine parser, Terminal terminal, String[] arguments) {
     var help = new StringWriter();
     int status =
         parser
@@ -85,16 +105,19 @@ public final class Main {
     return status;
   }
 
-  /** Reflecting on every command's options is slow, so only the one that is named is loaded. */
-  private static List<Class<?>> commandsFor(String[] arguments) {
+  private static String commandName(String[] arguments) {
     int first = 0;
     while (first < arguments.length
         && Root.VALUE_OPTIONS.contains(arguments[first].split("=", 2)[0])) {
       first += arguments[first].contains("=") ? 1 : 2;
     }
+    return first < arguments.length ? arguments[first] : "";
+  }
+
+  /** Reflecting on every command's options is slow, so only the one that is named is loaded. */
+  private static List<Class<?>> commandsFor(String name) {
     for (Class<?> command : COMMANDS) {
-      String name = command.getAnnotation(Command.class).name();
-      if (first < arguments.length && name.equals(arguments[first])) {
+      if (command.getAnnotation(Command.class).name().equals(name)) {
         return List.of(command);
       }
     }

@@ -99,6 +99,18 @@ final class StreamIT {
     assertThat(farm.ok(submit).out().strip()).isEqualTo(id);
     assertThat(farm.ok("job", "list").out())
         .containsPattern("(?m)^ *" + id + " +running .*/never$");
+    assertThat(
+            farm.refused(
+                "stream",
+                "--mapper",
+                "cat",
+                "--input",
+                "/words",
+                "--output",
+                "/other",
+                "--token",
+                "monday"))
+        .contains("job " + id);
     Deskfarm waiter = farm.begin("job", "wait", id);
     farm.ok("job", "cancel", id);
 

@@ -3,50 +3,30 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.deskfarm.core.env.Link;
-import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.net.BlockingRequests;
-import org.deskfarm.net.DirectoryFile;
-import org.deskfarm.net.EventLoop;
-import org.deskfarm.net.Profile;
-import org.deskfarm.net.Transport;
 import org.deskfarm.transfer.Transfers;
 
-/**
- * A user's connection to a cluster, for any number of threads. It follows the leader by itself, and
- * remembers seats and peers in a file beside the profile, so that it finds them after they move.
- */
+/** What a user can do with a cluster, from any number of threads. */
 public final class Cluster implements AutoCloseable {
-  private final EventLoop loop = new EventLoop();
-  private final String user;
-  private final Transport transport;
-  private final DirectoryFile memory;
+  private final Connection connection;
   private final BlockingRequests requests;
   private final Transfers transfers;
 
-  private Cluster(Path profileFile, Duration patience) throws IOException {
-    Profile profile = Profile.read(profileFile);
-    user = profile.credentials().identity().name();
-    transport = new Transport(profile.credentials(), loop);
-    memory = memoryOf(profileFile);
-    var directory = new Directory(loop, transport, memory, profile.peers());
-    var caller = new Caller(loop, transport, directory);
-    transport.receiveWith(new InTurn(directory, caller));
-    requests = new BlockingRequests(loop, caller, directory, patience);
-    transfers = new Transfers(transport.streams(), requests, "");
+  /** Takes the connection over. Each request waits up to {@code patience} for a leader's answer. */
+  public Cluster(Connection connection, Duration patience) {
+    this.connection = connection;
+    requests = connection.requests(patience);
+    transfers = new Transfers(connection.transport.streams(), requests, "");
   }
 
-  /** Sends nothing yet. Each request then waits up to {@code patience} for a leader's answer. */
   public static Cluster connect(Path profile, Duration patience) throws IOException {
-    return new Cluster(profile, patience);
+    return new Cluster(new Connection(profile), patience);
   }
 
   public Names names() {
@@ -58,7 +38,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public Jobs jobs() {
-    return new Jobs(requests, store(), user);
+    return new Jobs(requests, store(), connection.user);
   }
 
   /** For requests that have no method here. */
@@ -67,6 +47,10 @@ public final class Cluster implements AutoCloseable {
   }
 
   public ClusterStatus status() throws Unreachable, InterruptedException {
+    return status(requests);
+  }
+
+  static ClusterStatus status(Requests requests) throws Unreachable, InterruptedException {
     var status = Request.newBuilder().setStatus(StatusRequest.getDefaultInstance());
     return requests.ask(status).getStatus();
   }
@@ -78,26 +62,6 @@ public final class Cluster implements AutoCloseable {
 
   @Override
   public void close() {
-    loop.close();
-    transport.close();
-    memory.close();
-  }
-
-  static DirectoryFile memoryOf(Path profileFile) {
-    return new DirectoryFile(profileFile.resolveSibling(profileFile.getFileName() + ".peers"));
-  }
-
-  record InTurn(Network.Receiver first, Network.Receiver second) implements Network.Receiver {
-    @Override
-    public void receive(Link from, Message message) {
-      first.receive(from, message);
-      second.receive(from, message);
-    }
-
-    @Override
-    public void broken(Link link) {
-      first.broken(link);
-      second.broken(link);
-    }
+    connection.close();
   }
 }

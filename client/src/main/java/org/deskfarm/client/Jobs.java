@@ -62,12 +62,23 @@ public final class Jobs {
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);
     }
+    JobStatus submitted;
     try {
-      return ask(JobRequest.newBuilder().setSubmit(submit)).getStatus();
+      submitted = ask(JobRequest.newBuilder().setSubmit(submit)).getStatus();
     } catch (Unreachable e) {
       throw new Unreachable(
           e.getMessage() + "\nThe job may have been submitted: see `deskfarm job list`.");
     }
+    // Joining another job would report success for an output that nobody wrote.
+    if (!Names.split(submitted.getOutput()).equals(Names.split(job.getOutput()))) {
+      throw new Refused(
+          Refusal.Reason.EXISTS,
+          "that token belongs to job "
+              + submitted.getJob()
+              + ", whose output is "
+              + submitted.getOutput());
+    }
+    return submitted;
   }
 
   /** Code is named by its digest, so it is sent once however many jobs use it. */

@@ -34,10 +34,10 @@ public final class Rescue implements AutoCloseable {
       throw new Refused(Refusal.Reason.FORBIDDEN, "only an administrator may recover a cluster");
     }
     transport = new Transport(profile.credentials(), loop);
-    memory = Cluster.memoryOf(profileFile);
+    memory = Connection.memoryOf(profileFile);
     var directory = new Directory(loop, transport, memory, profile.peers());
     recovery = new Recovery(loop, transport, directory);
-    transport.receiveWith(new Cluster.InTurn(directory, recovery));
+    transport.receiveWith(new Connection.InTurn(directory, recovery));
   }
 
   /** Asks the peers what they hold, which takes four seconds and changes nothing. */

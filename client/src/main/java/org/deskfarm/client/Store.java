@@ -14,8 +14,10 @@ import org.deskfarm.client.put.Source;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Presence;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.CopyCheck.DamagedCopy;
 import org.deskfarm.transfer.Transfers;
@@ -59,13 +61,15 @@ public final class Store {
         paths.put(chunk.getObject().getId(), file.getPath());
       }
     }
-    CopyCheck check = transfers.checkCopies(paths.keySet());
+    boolean wholeStore = Names.split(remote).isEmpty();
+    CopyCheck check =
+        wholeStore ? transfers.checkPeers(presentPeers()) : transfers.checkCopies(paths.keySet());
     FsckReport.Builder report = names.fsck(remote).toBuilder();
     long damaged = check.damaged().stream().map(DamagedCopy::object).distinct().count();
     report.setCorrupt(Math.max(report.getCorrupt(), damaged));
     for (DamagedCopy copy : check.damaged()) {
       report.addProblems(
-          paths.get(copy.object())
+          paths.getOrDefault(copy.object(), "parity, trash or a job's data")
               + ": PC "
               + copy.peer()
               + " had a damaged copy of a chunk, and has dropped it");
@@ -76,6 +80,13 @@ public final class Store {
               + String.join(", ", check.unreached()));
     }
     return report.build();
+  }
+
+  private List<Contact> presentPeers() throws IOException, InterruptedException {
+    return Cluster.status(requests).getPeersList().stream()
+        .filter(peer -> peer.getPresence() == Presence.PRESENT)
+        .map(peer -> peer.getInfo().getContact())
+        .toList();
   }
 
   /** Writes nothing unless every name exists. */

@@ -1,5 +1,7 @@
 package org.deskfarm.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -15,6 +17,11 @@ public final class IoThreads {
           NioIoHandler.newFactory());
 
   private IoThreads() {}
+
+  /** For a process about to exit: the JVM would wait 300 ms for threads that sit in native code. */
+  public static void stop() {
+    GROUP.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly(100);
+  }
 
   /**
    * Acts as a pulled network cable until {@code end} completes: the process runs on, but no byte

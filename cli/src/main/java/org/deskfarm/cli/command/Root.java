@@ -25,6 +25,7 @@ public final class Root {
   public static final List<String> VALUE_OPTIONS = List.of("--profile", "--timeout");
 
   final Terminal terminal;
+  final EarlyConnection connection;
 
   @Option(
       names = "--profile",
@@ -47,7 +48,13 @@ public final class Root {
       description = "Show this help.")
   boolean help;
 
-  public Root(Terminal terminal) {
+  public Root(Terminal terminal, EarlyConnection connection) {
     this.terminal = terminal;
+    this.connection = connection;
+  }
+
+  /** Empty if there is none. */
+  static String defaultProfile() {
+    return System.getenv().getOrDefault("DESKFARM_PROFILE", "");
   }
 }

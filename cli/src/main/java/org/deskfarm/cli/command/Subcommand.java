@@ -28,7 +28,8 @@ public abstract class Subcommand {
 
   /** Connects with this patience, unless the user gave {@code --timeout}. */
   protected final Cluster connect(Duration patience) throws IOException {
-    return Cluster.connect(profile(), Objects.requireNonNullElse(root().timeout, patience));
+    return new Cluster(
+        root().connection.take(profile()), Objects.requireNonNullElse(root().timeout, patience));
   }
 
   protected final Path profile() {
@@ -36,7 +37,7 @@ public abstract class Subcommand {
     if (profile != null) {
       return profile;
     }
-    String named = Objects.requireNonNullElse(System.getenv("DESKFARM_PROFILE"), "");
+    String named = Root.defaultProfile();
     require(!named.isEmpty(), "no cluster is named: set DESKFARM_PROFILE or pass --profile PATH");
     return Path.of(named);
   }

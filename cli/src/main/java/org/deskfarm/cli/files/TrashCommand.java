@@ -49,6 +49,7 @@ public final class TrashCommand extends Subcommand {
               description = "Only what was removed from here.")
           String remote)
       throws IOException, InterruptedException {
+    require(!remote.isEmpty(), "REMOTE is empty");
     try (Cluster cluster = connect()) {
       cluster.names().emptyTrash(remote);
     }

@@ -49,6 +49,7 @@ public final class Upload {
   private final AtomicInteger nextFile = new AtomicInteger();
   private final AtomicLong doneBytes = new AtomicLong();
   private final AtomicLong resumedBytes = new AtomicLong();
+  private final Queue<byte[]> spareCuts = new ConcurrentLinkedQueue<>();
   private final Queue<ObjectBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
 
   private Upload(
@@ -122,7 +123,8 @@ public final class Upload {
 
   private PutFile read(int number, Crew senders) throws IOException {
     SourceFile file = source.files.get(number);
-    var cutter = new ChunkCutter(options.chunkSize(), cut -> dispatch(number, cut, senders));
+    var cutter =
+        new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(number, cut, senders));
     try (InputStream in = file.open()) {
       cutter.readFrom(in);
     }

@@ -29,6 +29,7 @@ public final class ChunkCutter extends OutputStream {
 
   private static final int FIRST_BUFFER_BYTES = 16 << 10;
   private static final int GROWTH = 8;
+  private static final int SMALL_FILE_BYTES = 4 << 20;
   private static final byte[] NO_HEAD = {};
 
   /** Takes each cut, in order, on the thread that writes. */
@@ -40,7 +41,7 @@ public final class ChunkCutter extends OutputStream {
   private final int capacity;
   private final Sink sink;
   private final RecordScanner scanner = new RecordScanner();
-  private final Queue<byte[]> spareBuffers = new ConcurrentLinkedQueue<>();
+  private final Queue<byte[]> spareBuffers;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private int filled;
   private byte @Nullable [] head;
@@ -48,12 +49,18 @@ public final class ChunkCutter extends OutputStream {
   private boolean closed;
 
   public ChunkCutter(int chunkSize, Sink sink) {
+    this(chunkSize, new ConcurrentLinkedQueue<>(), sink);
+  }
+
+  /** Cutters of one chunk size may share a thread-safe queue, to reuse released cuts' memory. */
+  public ChunkCutter(int chunkSize, Queue<byte[]> spareBuffers, Sink sink) {
     if (chunkSize < 1 || chunkSize > MAX_CHUNK_SIZE) {
       throw new IllegalArgumentException("A chunk size must be from 1 byte to 1 GB.");
     }
     this.chunkSize = chunkSize;
     // One byte past the chunk tells a lone CR from half a CRLF.
     this.capacity = Math.max(chunkSize + 1, Head.LOOKAHEAD);
+    this.spareBuffers = spareBuffers;
     this.sink = sink;
   }
 
@@ -93,7 +100,6 @@ public final class ChunkCutter extends OutputStream {
     if (!closed) {
       closed = true;
       cut();
-      spareBuffers.clear();
     }
   }
 
@@ -114,7 +120,12 @@ public final class ChunkCutter extends OutputStream {
     if (filled == capacity) {
       cut();
     } else if (filled == buffer.length) {
-      buffer = Arrays.copyOf(buffer, (int) Math.min(capacity, (long) GROWTH * filled));
+      byte[] larger =
+          filled < SMALL_FILE_BYTES
+              ? new byte[Math.min(capacity, GROWTH * filled)]
+              : fullSizeBuffer();
+      System.arraycopy(buffer, 0, larger, 0, filled);
+      buffer = larger;
     }
     return buffer.length - filled;
   }
@@ -144,10 +155,15 @@ public final class ChunkCutter extends OutputStream {
   private Cut handOverBuffer(Chunk chunk, byte[] repeated) {
     byte[] full = buffer;
     filled -= chunk.getLength();
-    byte[] spare = spareBuffers.poll();
-    buffer = spare != null ? spare : new byte[closed ? filled : capacity];
+    buffer = closed ? new byte[filled] : fullSizeBuffer();
     System.arraycopy(full, chunk.getLength(), buffer, 0, filled);
-    return new Cut(chunk, repeated, full, () -> spareBuffers.add(full));
+    return new Cut(
+        chunk, repeated, full, full.length == capacity ? () -> spareBuffers.add(full) : () -> {});
+  }
+
+  private byte[] fullSizeBuffer() {
+    byte[] spare = spareBuffers.poll();
+    return spare != null ? spare : new byte[capacity];
   }
 
   /** Consumes the chunk that begins at {@code start}, and describes it. */
