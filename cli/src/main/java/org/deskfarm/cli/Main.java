@@ -1,5 +1,7 @@
 package org.deskfarm.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -90,19 +92,15 @@ public final class Main {
   }
 
   private static int execute(CommandLine parser, Terminal terminal, String[] arguments) {
-    var help = new StringWriter();
-    int status =
-        parser
-            .setExpandAtFiles(false)
-            .setOut(new PrintWriter(help))
-            .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
-            .registerConverter(Duration.class, converter(Units::parseDuration))
-            .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))))
-            .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))
-            .setExecutionExceptionHandler((error, _, _) -> explainFailure(terminal, error))
-            .execute(arguments);
-    terminal.result(help);
-    return status;
+    return parser
+        .setExpandAtFiles(false)
+        .setOut(new PrintWriter(terminal.bytes(), true, UTF_8))
+        .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
+        .registerConverter(Duration.class, converter(Units::parseDuration))
+        .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))))
+        .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))
+        .setExecutionExceptionHandler((error, _, _) -> explainFailure(terminal, error))
+        .execute(arguments);
   }
 
   private static String commandName(String[] arguments) {

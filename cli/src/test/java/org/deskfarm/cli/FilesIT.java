@@ -112,6 +112,11 @@ final class FilesIT {
   }
 
   @Test
+  void aResultThatCannotBeWrittenIsAFailure() throws Exception {
+    assertThat(shell("\"$0\" status >/dev/full; echo $?")).startsWith("deskfarm: ").endsWith("1\n");
+  }
+
+  @Test
   void whatIsRemovedCanBeRestoredUntilTheTrashIsEmptied() throws Exception {
     farm.ok("put", Samples.text(folder.resolve("kept"), "kept"), "/old/kept");
     farm.ok("mv", "/old", "/archive/2026");

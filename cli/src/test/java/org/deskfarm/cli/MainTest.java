@@ -46,7 +46,7 @@ final class MainTest {
           stream --mapper cat --input a --output b --memory 1MB       | at least 32MB
           stream --mapper cat --input a --output b -D nameless        | NAME=VALUE
           stream --mapper cat --input a --output b --priority top     | low, normal, high
-          stream --mapper cat --input a --output b --encoding runes   | runes
+          stream --mapper cat --input a --output b --encoding runes   | character set
           stream --mapper cat --input a --output b --detach --report r| job wait
           gen claims d --size 5                                       | --size must be
           local up d --peers 0                                        | number of peers

@@ -14,6 +14,7 @@ import org.deskfarm.client.put.Source;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
@@ -70,7 +71,7 @@ public final class Jobs {
           e.getMessage() + "\nThe job may have been submitted: see `deskfarm job list`.");
     }
     // Joining another job would report success for an output that nobody wrote.
-    if (!Names.split(submitted.getOutput()).equals(Names.split(job.getOutput()))) {
+    if (!Paths.names(submitted.getOutput()).equals(Paths.names(job.getOutput()))) {
       throw new Refused(
           Refusal.Reason.EXISTS,
           "that token belongs to job "

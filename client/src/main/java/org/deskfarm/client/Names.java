@@ -1,6 +1,5 @@
 package org.deskfarm.client;
 
-import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -24,11 +23,6 @@ public final class Names {
 
   Names(Requests requests) {
     this.requests = requests;
-  }
-
-  /** The names along a path. Slashes at either end, or doubled, make no difference. */
-  public static List<String> split(String path) {
-    return Arrays.stream(path.split("/", -1)).filter(name -> !name.isEmpty()).toList();
   }
 
   public List<Entry> list(String path) throws Unreachable, InterruptedException {

@@ -13,6 +13,7 @@ import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.Source;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
@@ -61,7 +62,7 @@ public final class Store {
         paths.put(chunk.getObject().getId(), file.getPath());
       }
     }
-    boolean wholeStore = Names.split(remote).isEmpty();
+    boolean wholeStore = Paths.names(remote).isEmpty();
     CopyCheck check =
         wholeStore ? transfers.checkPeers(presentPeers()) : transfers.checkCopies(paths.keySet());
     FsckReport.Builder report = names.fsck(remote).toBuilder();

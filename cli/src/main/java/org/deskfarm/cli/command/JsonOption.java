@@ -3,6 +3,7 @@ package org.deskfarm.cli.command;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,7 +15,8 @@ public final class JsonOption {
   @Option(names = "--json", description = "Print one JSON document.")
   private boolean json;
 
-  public void print(Terminal terminal, Supplier<JsonElement> document, Supplier<?> text) {
+  public void print(Terminal terminal, Supplier<JsonElement> document, Supplier<?> text)
+      throws IOException {
     if (json) {
       terminal.json(document.get());
     } else {

@@ -37,6 +37,7 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    require(!local.toString().isEmpty(), "LOCAL is empty");
     require(merge || header == null, "--header needs --merge");
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "get")) {

@@ -11,6 +11,7 @@ import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.SubmitJob;
@@ -182,7 +183,9 @@ abstract class SubmitCommand extends Subcommand {
         waiting.printId(terminal(), submitted);
         return ExitStatus.DONE;
       }
-      terminal().message("job " + submitted.getJob() + " submitted; it goes on if you leave");
+      if (submitted.getState() == JobState.RUNNING) {
+        terminal().message("job " + submitted.getJob() + " submitted; it goes on if you leave");
+      }
       return waiting.await(terminal(), cluster.jobs(), submitted);
     }
   }

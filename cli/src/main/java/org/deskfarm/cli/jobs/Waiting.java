@@ -42,7 +42,7 @@ public final class Waiting {
     }
   }
 
-  void printId(Terminal terminal, JobStatus job) {
+  void printId(Terminal terminal, JobStatus job) throws IOException {
     format.print(terminal, () -> JobJson.of(job), job::getJob);
   }
 

@@ -7,6 +7,7 @@ import com.google.gson.JsonElement;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.stream.Collectors;
@@ -19,16 +20,14 @@ public final class Terminal {
   private static final String ERASE_LINE = "\r\033[K";
   private static final int LIVE_LINE_WIDTH = 79;
 
-  private final OutputStream raw;
-  private final PrintStream out;
+  private final OutputStream out;
   private final PrintStream err;
   private final boolean live;
   private boolean liveLineShown;
 
   /** With {@code live}, a person is watching {@code err}, so a line on it can be redrawn. */
   public Terminal(OutputStream out, OutputStream err, boolean live) {
-    this.raw = out;
-    this.out = new PrintStream(new BufferedOutputStream(out), false, UTF_8);
+    this.out = out;
     this.err = new PrintStream(new BufferedOutputStream(err), false, UTF_8);
     this.live = live;
   }
@@ -43,19 +42,29 @@ public final class Terminal {
 
   /** Standard output, for a file's own bytes. */
   public OutputStream bytes() {
-    return raw;
+    return out;
   }
 
-  public void result(Object text) {
-    write(out, text.toString());
+  /** A result that can't be written is a failure, unless its reader just didn't want the rest. */
+  public void result(Object text) throws IOException {
+    eraseLiveLine();
+    try {
+      out.write(printable(text.toString()).getBytes(UTF_8));
+    } catch (IOException e) {
+      if (!Causes.isClosedPipe(e)) {
+        throw e;
+      }
+    }
   }
 
-  public void json(JsonElement document) {
+  public void json(JsonElement document) throws IOException {
     result(toJson(document));
   }
 
-  public void message(String text) {
-    write(err, text);
+  public synchronized void message(String text) {
+    eraseLiveLine();
+    err.print(printable(text));
+    err.flush();
   }
 
   /** The escapes that make text safe for a terminal are also JSON's. */
@@ -88,11 +97,7 @@ public final class Terminal {
     }
   }
 
-  private synchronized void write(PrintStream stream, String text) {
-    eraseLiveLine();
-    if (!text.isEmpty()) {
-      stream.println(Escapes.lines(text));
-      stream.flush();
-    }
+  private static String printable(String text) {
+    return text.isEmpty() ? "" : Escapes.lines(text) + "\n";
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +38,7 @@ final class TextTest {
   }
 
   @Test
-  void jsonKeepsAnyTextAndPrintsNoControlCharacter() {
+  void jsonKeepsAnyTextAndPrintsNoControlCharacter() throws IOException {
     var text = new JsonPrimitive("ü\t\033\r\n" + (char) 0x9b + (char) 0x202e + (char) 0x7f + "<");
 
     new Terminal(out, err, false).json(text);

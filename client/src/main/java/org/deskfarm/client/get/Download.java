@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
-import org.deskfarm.client.Names;
 import org.deskfarm.client.Progress;
+import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.transfer.Transfers;
@@ -40,7 +40,7 @@ public final class Download {
    */
   public void toTree(OpenedFiles opened, String remote, Path local, Progress progress)
       throws IOException, InterruptedException {
-    int depth = Names.split(remote).size();
+    int depth = Paths.names(remote).size();
     try (var draft = new Draft(local)) {
       if (opened.getFolder()) {
         Files.createDirectory(draft.path());
@@ -133,7 +133,7 @@ public final class Download {
   /** The local path of a stored one, whose first {@code depth} names the root stands for. */
   private static Path below(Path root, String stored, int depth) throws IOException {
     Path path = root;
-    List<String> names = Names.split(stored);
+    List<String> names = Paths.names(stored);
     for (String name : names.subList(depth, names.size())) {
       // Windows reads a backslash or a colon as a way to somewhere else.
       Path child = path.resolve(name).normalize();

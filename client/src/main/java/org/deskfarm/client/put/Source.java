@@ -20,6 +20,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.deskfarm.client.Secrets;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.Paths;
+import org.deskfarm.format.wire.Refusal;
 
 /** What a put will send: a file, all that is under a folder, or a stream. */
 public final class Source {
@@ -49,6 +52,16 @@ public final class Source {
   /** Whether it can be read a second time, as resuming needs. */
   public boolean isRepeatable() {
     return files.stream().allMatch(SourceFile.Regular.class::isInstance);
+  }
+
+  /** Refuses now what the coordinator would refuse at commit, after all was sent. */
+  void requireStorableAt(String path) {
+    if (files.size() + emptyFolders.size() > Paths.FILES_PER_PUT) {
+      throw new Refused(
+          Refusal.Reason.INVALID, "one put takes at most " + Paths.FILES_PER_PUT + " files");
+    }
+    files.forEach(file -> Paths.tidy(path + "/" + file.name()));
+    emptyFolders.forEach(folder -> Paths.tidy(path + "/" + folder));
   }
 
   long bytes() {

@@ -72,6 +72,7 @@ public final class Upload {
       PutOptions options,
       Progress progress)
       throws IOException, InterruptedException {
+    source.requireStorableAt(path);
     BeginPut begin =
         BeginPut.newBuilder()
             .setPath(path)

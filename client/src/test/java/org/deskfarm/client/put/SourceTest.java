@@ -34,6 +34,14 @@ final class SourceTest {
   }
 
   @Test
+  void refusesANameThatTheStoreWouldBeforeAnythingIsSent() throws IOException {
+    Files.createFile(folder.resolve("two\nlines"));
+
+    assertThatThrownBy(() -> Source.of(folder).requireStorableAt("/in"))
+        .hasMessageContaining("line break");
+  }
+
+  @Test
   void noticesAnEditThatKeptTheSizeAndTheTime() throws Exception {
     Path file = Files.writeString(folder.resolve("file"), "old");
     FileTime time = Files.getLastModifiedTime(file);

@@ -8,18 +8,21 @@ import java.util.List;
 import org.deskfarm.core.env.Refused;
 
 /** The rules for names. A tidy path is "/", or names that each follow one "/". */
-final class Paths {
+public final class Paths {
   static final String ROOT = "/";
   static final int NAME_BYTES = 255;
   static final int PATH_BYTES = 4096;
   static final int DEPTH = 64;
+
+  /** The most files that one put may name. */
+  public static final int FILES_PER_PUT = 1_000_000;
 
   private static final int SHOWN_CHARACTERS = 120;
 
   private Paths() {}
 
   /** Checks a path as a user typed it. Slashes at either end, or doubled, make no difference. */
-  static String tidy(String path) {
+  public static String tidy(String path) {
     if (path.codePoints().anyMatch(Character::isISOControl)) {
       throw invalid(path, "a name can't hold a line break or another control character");
     }
@@ -42,7 +45,7 @@ final class Paths {
     return tidy;
   }
 
-  static List<String> names(String path) {
+  public static List<String> names(String path) {
     return Arrays.stream(path.split("/")).filter(name -> !name.isEmpty()).toList();
   }
 

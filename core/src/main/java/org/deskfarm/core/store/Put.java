@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A put that isn't committed yet, and the chunks that have arrived. */
 final class Put {
-  static final int FILE_LIMIT = 1_000_000;
-
   private static final Comparator<PutChunk> BY_POSITION =
       Comparator.comparingInt(PutChunk::getFile)
           .thenComparingLong(chunk -> chunk.getChunk().getOffset());
@@ -56,8 +54,8 @@ final class Put {
   /** The file or folder that the put makes. Refuses bad names, and chunks that don't tile. */
   Node assemble(CommitPut commit, long date) {
     List<PutFile> files = commit.getFilesList();
-    if (files.size() + commit.getEmptyFoldersCount() > FILE_LIMIT) {
-      throw new Refused(INVALID, "one put can't hold more than " + FILE_LIMIT + " files");
+    if (files.size() + commit.getEmptyFoldersCount() > Paths.FILES_PER_PUT) {
+      throw new Refused(INVALID, "one put can't hold more than " + Paths.FILES_PER_PUT + " files");
     }
     if (!chunks.isEmpty() && chunks.last().getFile() >= files.size()) {
       throw new Refused(INVALID, "the put of " + path() + " has chunks that belong to no file");
