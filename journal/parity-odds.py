@@ -7,14 +7,15 @@ Usage: parity-odds.py STORM_SCRIPT. Repair is left out, so the figures are pessi
 import random
 import runpy
 import sys
+from collections.abc import Iterator
 
 SPAN, HORIZON, RUNS = 20, 40, 300
 storm = runpy.run_path(sys.argv[1])["storm"]
 
 
-def spells(peers, seed):
+def spells(peers: int, seed: int) -> Iterator[tuple[float, int]]:
     """Yields (seconds, mask of present peers) over the first HORIZON seconds of a storm."""
-    present, since = (1 << peers) - 1, 0
+    present, since = (1 << peers) - 1, 0.0
     for at, peer, _ in storm(peers, SPAN, seed, ("early", "mid", "late")[seed % 3]):
         yield min(at, HORIZON) - since, present
         if at >= HORIZON:
@@ -22,7 +23,7 @@ def spells(peers, seed):
         present, since = present ^ 1 << peer, at
 
 
-def place(rng, peers, load, count):
+def place(rng: random.Random, peers: int, load: list[int], count: int) -> int:
     """The least loaded peers, alternating between the two floors."""
     chosen, floor = [], rng.randrange(2)
     for _ in range(count):
@@ -33,8 +34,8 @@ def place(rng, peers, load, count):
     return sum(1 << p for p in chosen)
 
 
-def run(peers, chunks, copies, width, parity):
-    stalls = stalled = reads = crossing = 0
+def run(peers: int, chunks: int, copies: int, width: int, parity: int) -> None:
+    stalls = stalled = reads = crossing = 0.0
     first_floor = (1 << peers // 2) - 1
     for seed in range(RUNS):
         rng, groups = random.Random(seed), []
@@ -42,7 +43,7 @@ def run(peers, chunks, copies, width, parity):
             load = [0] * peers
             data = [place(rng, peers, load, copies) for _ in range(width)]
             groups.append((data, place(rng, peers, load, parity)))
-        waited = 0
+        waited = 0.0
         for seconds, present in spells(peers, seed):
             stuck = False
             for data, blocks in groups:
