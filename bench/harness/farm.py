@@ -8,16 +8,17 @@ from pathlib import Path
 from typing import Any
 
 from . import oracle
-from .tools import deskfarm
+from .tools import cpu_seconds, deskfarm
 
 LONGEST_WAIT_FOR_PARITY = 600
 
 
 class Farm:
-    def __init__(self, folder: Path, peers: int, slots: int) -> None:
+    def __init__(self, folder: Path, peers: int, slots: int, tuning: dict[str, object] | None = None) -> None:
         self.folder = folder
         self.peers = peers
         self.slots = slots
+        self.tuning = tuning or {}
 
     def __enter__(self) -> "Farm":
         cores = sorted(os.sched_getaffinity(0))
@@ -25,10 +26,19 @@ class Farm:
         for peer in range(self.peers):
             own = (cores[(peer * self.slots + slot) % len(cores)] for slot in range(self.slots))
             lines.append(f"{peer}.prefix=taskset -c {','.join(map(str, own))}\n")
-        self.folder.mkdir()
+        lines += [f"{key}={value}\n" for key, value in self.tuning.items()]
+        self.folder.mkdir(exist_ok=True)
         (self.folder / "tuning.properties").write_text("".join(lines))
-        deskfarm("local", "up", self.folder, "--peers", self.peers, "--slots", self.slots)
+        self.up()
         return self
+
+    def up(self) -> None:
+        deskfarm("local", "up", self.folder, "--peers", self.peers, "--slots", self.slots)
+
+    def restart(self, **tuning: object) -> None:
+        self.__exit__()
+        self.tuning |= tuning
+        self.__enter__()
 
     def __exit__(self, *_: object) -> None:
         deskfarm("local", "down", self.folder)
@@ -41,11 +51,20 @@ class Farm:
         start = time.monotonic()
         self("put", local, remote)
         acknowledged = time.monotonic()
+        return acknowledged - start, self.protect(remote)
+
+    def protect(self, remote: str) -> float:
+        """Waits for parity and extra copies, and returns how long they took."""
+        start = time.monotonic()
         while json.loads(self("fsck", remote, "--json"))["unprotected"] > 0:
-            if time.monotonic() - acknowledged > LONGEST_WAIT_FOR_PARITY:
+            if time.monotonic() - start > LONGEST_WAIT_FOR_PARITY:
                 break
             time.sleep(2)
-        return acknowledged - start, time.monotonic() - acknowledged
+        return time.monotonic() - start
+
+    def remove(self, remote: str) -> None:
+        self("rm", "-r", remote)
+        self("trash", "empty")
 
     def job(self, *words: object) -> dict[str, Any]:
         """Runs a job, and returns its report with the CPU seconds of all peers and their tasks."""
@@ -63,13 +82,4 @@ class Farm:
             shutil.rmtree(local)
 
     def cpu_seconds(self) -> float:
-        groups = {file.read_text().strip() for file in (self.folder / "pids").iterdir()}
-        ticks = 0
-        for stat in Path("/proc").glob("[0-9]*/stat"):
-            try:
-                fields = stat.read_text().rpartition(")")[2].split()
-            except OSError:
-                continue
-            if fields[2] in groups:
-                ticks += sum(map(int, fields[11:15]))
-        return ticks / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds({file.read_text().strip() for file in (self.folder / "pids").iterdir()})

@@ -1,5 +1,6 @@
 """Checks answers with DuckDB, which shares no code with deskfarm."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from .tools import CACHE, ROOT, java, output_of
@@ -7,12 +8,17 @@ from .tools import CACHE, ROOT, java, output_of
 DUCKDB = "2.0.0.1"
 
 
-def query(sql: str) -> str:
+def install() -> Path:
     jar = CACHE / f"duckdb_jdbc-{DUCKDB}.jar"
     if not jar.exists():
         artifact = f"-Dartifact=org.duckdb:duckdb_jdbc:{DUCKDB}"
         output_of("mvn", "-q", "-N", "-f", ROOT, "dependency:copy", artifact, f"-DoutputDirectory={CACHE}")
-    return output_of(java(), "--enable-native-access=ALL-UNNAMED", "-cp", jar, ROOT / "bench/Duck.java", sql).strip()
+    return jar
+
+
+def query(sql: str, prefix: Sequence[str] = ()) -> str:
+    duck = (java(), "--enable-native-access=ALL-UNNAMED", "-cp", install(), ROOT / "bench/Duck.java")
+    return output_of(*prefix, *duck, sql).strip()
 
 
 def fingerprint(lines_sql: str) -> str:
@@ -20,10 +26,26 @@ def fingerprint(lines_sql: str) -> str:
     return query(f"SELECT count(*) || ' lines, ' || coalesce(sum(hash(line)), 0) FROM ({lines_sql}\n)")
 
 
+def risk_sql(claims: Path) -> str:
+    return (ROOT / "bench/risk.sql").read_text().replace("{claims}", f"{claims}/*.csv")
+
+
 def expected_risk(claims: Path) -> str:
-    return fingerprint((ROOT / "bench/risk.sql").read_text().replace("{claims}", f"{claims}/*.csv"))
+    return fingerprint(risk_sql(claims))
+
+
+def write(lines_sql: str, folder: Path, prefix: Sequence[str] = ()) -> float:
+    """Writes lines to part files, and returns the seconds that DuckDB itself took."""
+    options = "header false, delim E'\\x01', quote '', per_thread_output, filename_pattern 'part-{i}'"
+    timed = f"""SET preserve_insertion_order = false; SET VARIABLE began = now();
+        COPY ({lines_sql}\n) TO '{folder}' ({options}); SELECT epoch(now()) - epoch(getvariable('began'))"""
+    return float(query(timed, prefix))
+
+
+def lines_of(pattern: Path) -> str:
+    options = "header = false, auto_detect = false, delim = E'\\x01', quote = '', columns = {line: 'VARCHAR'}"
+    return f"SELECT line FROM read_csv('{pattern}', {options})"
 
 
 def of_files(pattern: Path) -> str:
-    options = "header = false, auto_detect = false, delim = E'\\x01', quote = '', columns = {line: 'VARCHAR'}"
-    return fingerprint(f"SELECT line FROM read_csv('{pattern}', {options})")
+    return fingerprint(lines_of(pattern))

@@ -1,7 +1,10 @@
 """The programs that the benchmarks drive."""
 
 import functools
+import os
 import subprocess
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -24,3 +27,24 @@ def deskfarm(*words: object) -> str:
 def java() -> Path:
     home = output_of("bash", "-c", 'source "$0" && printf %s "$JAVA_HOME"', ROOT / "tools" / "find-java.sh")
     return Path(home) / "bin" / "java"
+
+
+def wait_until(ready: Callable[[], bool], seconds: float, trouble: Callable[[], str]) -> None:
+    deadline = time.monotonic() + seconds
+    while not ready():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"Gave up after {seconds} s: {trouble()}")
+        time.sleep(0.2)
+
+
+def cpu_seconds(groups: set[str] | None = None) -> float:
+    """What these process groups, or else all processes, have used, with the children that they reaped."""
+    ticks = 0
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            fields = stat.read_text().rpartition(")")[2].split()
+        except OSError:
+            continue
+        if groups is None or fields[2] in groups:
+            ticks += sum(map(int, fields[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,150 @@
+"""HDFS and MapReduce on an office's PCs. The masters have the spare cores, and are never harmed."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+from xml.sax.saxutils import escape
+
+from . import oracle
+from .office import Office, pinned
+from .tools import CACHE, ROOT, output_of, wait_until
+
+RIVALS = ROOT / "bench" / "rivals"
+JAVA = ["java", "-Djava.net.preferIPv4Stack=true", "-XX:-UsePerfData", "--add-opens=java.base/java.lang=ALL-UNNAMED"]
+SERVER = "org.apache.hadoop.{}.server.{}"
+
+
+def install(rival: str) -> None:
+    """Fetches a rival's jars, and compiles its job in among them. This needs the real network."""
+    home = CACHE / rival
+    if not (home / "RELEASE").exists():
+        copy = ("dependency:copy-dependencies", "-DincludeScope=runtime", f"-DoutputDirectory={home}/jars")
+        output_of("mvn", "-q", "-B", "-f", RIVALS / rival, *copy)
+        (home / "RELEASE").touch()
+    sources = [RIVALS / "Transaction.java", *(RIVALS / rival).glob("*.java")]
+    output_of("javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", home / "classes", *sources)
+    output_of("jar", "cf", home / "jars/risk.jar", "-C", home / "classes", ".")
+
+
+def settings(name: str, **values: object) -> dict[str, str]:
+    """Reads a file of `name = value` lines from bench/rivals, and fills in its {blanks}."""
+    lines = (RIVALS / name).read_text().format(**values).splitlines()
+    return dict(line.split(" = ", 1) for line in lines if line and not line.startswith("#"))
+
+
+class Daemons:
+    """One system's processes, with a log each."""
+
+    def __init__(self, office: Office, folder: Path) -> None:
+        self.office = office
+        self.folder = folder
+        self._started: list[subprocess.Popen[bytes]] = []
+        folder.mkdir()
+
+    def start(self, name: str, pc: int | None, *command: object) -> None:
+        where = pinned(self.office.spare_cores) if pc is None else self.office.on(pc)
+        with (self.folder / f"{name}.log").open("ab") as log:
+            words = [*where, *map(str, command)]
+            self._started.append(subprocess.Popen(words, stdout=log, stderr=log, start_new_session=True))
+
+    def wait_for(self, name: str, text: str, times: int) -> None:
+        log = self.folder / f"{name}.log"
+        wait_until(lambda: log.read_text().count(text) >= times, 120, lambda: log.read_text()[-3000:])
+
+    def close(self) -> None:
+        for process in self._started:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+
+class Hdfs(Daemons):
+    def __init__(self, office: Office) -> None:
+        super().__init__(office, office.scratch / "hdfs")
+        self.conf = self.folder / "conf"
+        for page in ("hdfs", "datanode", "static"):
+            (self.conf / "webapps" / page).mkdir(parents=True)
+        shutil.copy(RIVALS / "hadoop/log4j.properties", self.conf)
+        floors = (f"{name} /floor{office.floor(pc)}\n" for pc in office.pcs for name in (office.address(pc), f"pc{pc}"))
+        (self.conf / "floors").write_text("".join(floors))
+        self.jars = ":".join(map(str, sorted((CACHE / "hadoop/jars").iterdir())))
+        self.configure("core", settings("hadoop/hdfs.properties", folder=self.folder))
+        self.configure("hdfs", settings("hadoop/hdfs.properties", folder=self.folder))
+        name_node = SERVER.format("hdfs", "namenode.NameNode")
+        output_of(*self.java("master", name_node, "-format"))
+        self.start("namenode", None, *self.java("master", name_node))
+        for pc in office.pcs:
+            self.start_on(pc)
+        self.wait_for("namenode", "Adding a new node", len(office.pcs))
+
+    def configure(self, site: str, values: dict[str, str]) -> None:
+        body = "".join(f"<property><name>{k}</name><value>{escape(v)}</value></property>" for k, v in values.items())
+        (self.conf / f"{site}-site.xml").write_text(f"<configuration>{body}</configuration>")
+
+    def java(self, host: str, *words: object) -> list[object]:
+        return [*JAVA, "-Xmx1g", "-XX:+UseSerialGC", f"-Dhost={host}", "-cp", f"{self.conf}:{self.jars}", *words]
+
+    def client(self, *words: object) -> str:
+        return output_of(*pinned(self.office.spare_cores), *self.java("master", *words))
+
+    def start_on(self, pc: int) -> None:
+        self.start(f"datanode{pc}", pc, *self.java(f"pc{pc}", SERVER.format("hdfs", "datanode.DataNode")))
+
+    def shell(self, *words: object) -> None:
+        self.client("org.apache.hadoop.fs.FsShell", *words)
+
+    def put(self, local: Path, remote: str) -> None:
+        self.shell("-put", "-t", 8, local, remote)
+
+    def take_fingerprint(self, remote: str) -> str:
+        """Also deletes the output."""
+        local = self.office.local / "answer"
+        self.shell("-get", "-t", 8, remote, local)
+        self.shell("-rm", "-r", remote)
+        try:
+            return oracle.of_files(local / "part-*")
+        finally:
+            shutil.rmtree(local)
+
+    def holders(self, remote: str) -> list[set[int]]:
+        """The PCs that hold each block."""
+        report = self.client("org.apache.hadoop.hdfs.tools.DFSck", remote, "-files", "-blocks", "-locations")
+        blocks = [line for line in report.splitlines() if " len=" in line]
+        return [{pc for pc in self.office.pcs if f"[{self.office.address(pc)}:" in block} for block in blocks]
+
+
+class MapReduce(Daemons):
+    def __init__(self, hdfs: Hdfs) -> None:
+        super().__init__(hdfs.office, hdfs.office.scratch / "yarn")
+        self.hdfs = hdfs
+        office = hdfs.office
+        archive = self.folder / "classes.jsa"
+        java = " ".join([*JAVA[1:], "-XX:+UseSerialGC", "-cp", f"{hdfs.jars}:{hdfs.conf}:."])
+        values = settings("hadoop/mapreduce.properties", folder=self.folder, java=java, reducers=len(office.cores))
+        hdfs.configure("yarn", values)
+        hdfs.configure("mapred", values)
+        home = Path(os.path.realpath(shutil.which("java") or "")).parents[1]
+        self.start("manager", None, *hdfs.java("master", SERVER.format("yarn", "resourcemanager.ResourceManager")))
+        self.wait_for("manager", "Transitioned to active state", 1)
+        # A task needs one core and 1 MB, and a job's master 100 MB, so each fits only where it should.
+        for pc, cores, memory in [(None, 1, 100), *((pc, office.slots, office.slots) for pc in office.pcs)]:
+            host = "master" if pc is None else f"pc{pc}"
+            node = (f"-Dcores={cores}", f"-Dmemory={memory}", SERVER.format("yarn", "nodemanager.NodeManager"))
+            self.start(host, pc, "env", f"JAVA_HOME={home}", *hdfs.java(host, *node))
+        self.wait_for("manager", "registered with capability", 1 + len(office.pcs))
+        # One tiny job records the classes that tasks load, so that each later JVM starts faster.
+        hdfs.put(RIVALS / "hadoop/pom.xml", "/training")
+        record = f"-Dmapreduce.map.java.opts={java} -Xmx512m -XX:ArchiveClassesAtExit={archive}"
+        self.risk("/training", "/trained", record, "-Dmapreduce.job.reduces=1")
+        hdfs.shell("-rm", "-r", "/training", "/trained")
+        wait_until(archive.exists, 30, lambda: "Hadoop's tasks left no class archive")
+
+    def risk(self, source: str, output: str, *options: str) -> None:
+        self.hdfs.client("HadoopRisk", *options, source, output)
+
+    def stream(self, *words: object) -> None:
+        self.hdfs.client("org.apache.hadoop.streaming.HadoopStreaming", *words)

@@ -1,0 +1,88 @@
+"""Standalone Spark on an office's PCs, reading and writing HDFS."""
+
+import select
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+from .hadoop import JAVA, RIVALS, Daemons, Hdfs, settings
+from .office import pinned
+from .storm import Storm
+from .tools import CACHE
+
+HOME = CACHE / "spark"
+HEAP_MB_PER_SLOT = 1500
+OPENED = ("java.lang.invoke", "java.nio", "java.net", "java.util", "sun.nio.ch", "jdk.internal.ref")
+
+
+class Spark(Daemons):
+    def __init__(self, hdfs: Hdfs, pcs: list[int]) -> None:
+        super().__init__(hdfs.office, hdfs.office.scratch / "spark")
+        self.hdfs = hdfs
+        self.pcs = pcs
+        self.driver: subprocess.Popen[str] | None = None
+        self.conf = self.folder / "conf"
+        self.conf.mkdir()
+        for file in (RIVALS / "spark/log4j2.properties", hdfs.conf / "core-site.xml", hdfs.conf / "hdfs-site.xml"):
+            shutil.copy(file, self.conf)
+        slots = self.office.slots
+        values = settings("spark/spark.properties", heap=HEAP_MB_PER_SLOT * slots, reducers=2 * slots * len(pcs))
+        values |= settings("spark/two-floors.properties") if self.office.capped else {}
+        (self.conf / "spark-defaults.conf").write_text("".join(f"{k} {v}\n" for k, v in values.items()))
+        self.start("master", None, *self.java("-Xmx1g", "org.apache.spark.deploy.master.Master"))
+        self.wait_for("master", "elected leader", 1)
+        for pc in pcs:
+            self.start_on(pc)
+        self.wait_for("master", "Registering worker", len(pcs))
+
+    def java(self, *words: object) -> list[object]:
+        environment = ["env", f"SPARK_HOME={HOME}", f"SPARK_CONF_DIR={self.conf}", "SPARK_SCALA_VERSION=2.13"]
+        opens = [f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in OPENED]
+        scratch = f"-Djava.io.tmpdir={self.folder}"
+        return [*environment, *JAVA, *opens, scratch, "-cp", f"{self.conf}:{HOME}/jars/*", *words]
+
+    def start_on(self, pc: int) -> None:
+        worker = ["-Xmx256m", "-XX:+UseSerialGC", "org.apache.spark.deploy.worker.Worker", "-p", 7078]
+        options = ["-c", self.office.slots, "-m", "8g", "-d", self.folder / f"pc{pc}", "spark://master:7077"]
+        self.start(f"worker{pc}", pc, *self.java(*worker, *options))
+
+    def risk(self, output: str, patience: float = 900) -> None:
+        """The first job starts the application, and later ones reuse it."""
+        if self.driver is None:
+            submit = self.java("-Xmx4g", "org.apache.spark.deploy.SparkSubmit", "--class", "SparkRisk")
+            job = [HOME / "jars/risk.jar", "/claims", "gzip" if self.office.capped else "none"]
+            with (self.folder / "driver.log").open("w") as log:
+                words = [*pinned(self.office.spare_cores), *map(str, submit + job)]
+                pipe = subprocess.PIPE
+                self.driver = subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=log, text=True, cwd=self.folder)
+        assert self.driver.stdin and self.driver.stdout
+        print(output, file=self.driver.stdin, flush=True)
+        if not select.select([self.driver.stdout], [], [], max(0, patience))[0]:
+            raise TimeoutError
+        if self.driver.stdout.readline().strip() != output:
+            raise ChildProcessError((self.folder / "driver.log").read_text()[-3000:])
+
+    def end_application(self) -> None:
+        if self.driver:
+            self.driver.kill()
+            self.driver.wait()
+            self.driver = None
+
+    def play(self, storm: Storm, over: threading.Event) -> None:
+        """Plays the storm on workers and data nodes. Spark makes no use of notice, so gets none."""
+        start = time.monotonic()
+        for at, pc, event in storm.events():
+            if over.wait(start + at - time.monotonic()):
+                return
+            if event == "join":
+                self.hdfs.start_on(pc)
+                if pc in self.pcs:
+                    self.start_on(pc)
+            else:
+                self.office.signal(pc, {"sleep": signal.SIGSTOP, "wake": signal.SIGCONT}.get(event, signal.SIGKILL))
+
+    def close(self) -> None:
+        self.end_application()
+        super().close()
