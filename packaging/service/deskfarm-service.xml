@@ -1,0 +1,17 @@
+<!-- Runs this PC's peer as a Windows service, under WinSW. See docs/running-an-office.md. -->
+<service>
+  <id>deskfarm</id>
+  <name>deskfarm peer</name>
+  <description>Stores data and runs tasks while this PC is idle.</description>
+  <executable>%BASE%\..\bin\deskfarm.cmd</executable>
+  <arguments>peer run --folder "%ProgramData%\deskfarm"</arguments>
+  <serviceaccount>
+    <domain>NT AUTHORITY</domain>
+    <user>LocalService</user>
+  </serviceaccount>
+  <priority>BelowNormal</priority>
+  <stoptimeout>5 sec</stoptimeout>
+  <onfailure action="restart" delay="10 sec"/>
+  <logpath>%ProgramData%\deskfarm\logs</logpath>
+  <log mode="roll"/>
+</service>
