@@ -26,6 +26,7 @@ import org.deskfarm.cli.files.TrashCommand;
 import org.deskfarm.cli.jobs.JobCommand;
 import org.deskfarm.cli.jobs.RunCommand;
 import org.deskfarm.cli.jobs.StreamCommand;
+import org.deskfarm.cli.lab.AuditCommand;
 import org.deskfarm.cli.lab.DemoCommand;
 import org.deskfarm.cli.lab.GenerateCommand;
 import org.deskfarm.cli.lab.LocalCommand;
@@ -64,6 +65,7 @@ public final class Main {
           AdminCommand.class,
           GenerateCommand.class,
           LocalCommand.class,
+          AuditCommand.class,
           DemoCommand.class);
 
   /** The commands that nearly always need the cluster. */

@@ -19,8 +19,14 @@ final class DemoCluster implements Closeable {
   private final Thread owner = Thread.currentThread();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Cleanup onExit = new Cleanup(this::stopOwner);
+  private volatile boolean kept;
 
   DemoCluster() throws IOException {}
+
+  /** Leaves the folder, as evidence. The peers are stopped all the same. */
+  void keepFolder() {
+    kept = true;
+  }
 
   /** The owner may be starting peers just now, so on Ctrl-C it is left to clear up by itself. */
   private void stopOwner() throws IOException {
@@ -50,7 +56,9 @@ final class DemoCluster implements Closeable {
       if (Files.exists(cluster.profile())) {
         cluster.down();
       }
-      Folders.delete(folder);
+      if (!kept) {
+        Folders.delete(folder);
+      }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("the cluster in " + folder + " could not be stopped", e);
     }

@@ -75,7 +75,12 @@ public final class LocalCluster {
         });
     List<Integer> stopped = stopped(everyone());
     report("Starting " + stopped.size() + " of " + shape.peers() + " peers in " + layout.root());
-    launchAndWait(stopped, () -> readiness().awaitEveryone());
+    launchAndWait(stopped, this::awaitEveryone);
+  }
+
+  /** Returns when every peer is present and the seats are filled. Throws if a peer has stopped. */
+  public void awaitEveryone() throws IOException, InterruptedException {
+    readiness().awaitEveryone();
   }
 
   /** Starts a stopped peer. If the cluster has a leader, returns when the peer is present. */
@@ -102,7 +107,7 @@ public final class LocalCluster {
   }
 
   /** Starts those of the peers that aren't running, and doesn't wait for them. */
-  void launch(List<Integer> numbers) throws IOException, InterruptedException {
+  public void launch(List<Integer> numbers) throws IOException, InterruptedException {
     List<Integer> stopped = stopped(numbers);
     // A dead peer's frozen tasks may still be there.
     Together.forEach(stopped, number -> peer(number).crash());

@@ -1,6 +1,8 @@
 package org.deskfarm.lab.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.lab.local.ProcessGroup.Signal;
 
 /** One peer of a local cluster, and what an office can do to it and its tasks. */
@@ -55,6 +58,28 @@ public final class LocalPeer {
     }
   }
 
+  /** Copies a stopped peer's disk to a folder, in place of whatever was there. */
+  public void backUp(Path backup) throws IOException {
+    Folders.delete(backup);
+    copy(layout.disk(number), backup);
+  }
+
+  /** Crashes it and puts a backup in its disk's place. */
+  public void restore(Path backup) throws IOException, InterruptedException {
+    wipe();
+    copy(backup, layout.disk(number));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    if (Files.exists(from)) {
+      try (Stream<Path> files = Files.walk(from)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, to.resolve(from.relativize(file)), COPY_ATTRIBUTES, NOFOLLOW_LINKS);
+        }
+      }
+    }
+  }
+
   public void sleep() throws IOException, InterruptedException {
     processes.signal(Signal.STOP);
   }
@@ -83,7 +108,7 @@ public final class LocalPeer {
   }
 
   /** Throws the end of its log if it has stopped. */
-  void verifyRunning() throws IOException {
+  public void verifyRunning() throws IOException {
     if (isRunning()) {
       return;
     }
