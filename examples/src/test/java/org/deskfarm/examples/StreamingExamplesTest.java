@@ -71,8 +71,13 @@ class StreamingExamplesTest {
     Path first =
         file(
             "a",
-            "line,peril,paid_cents,note\nhome,fire,100,\"two\nlines, quoted\"\nhome,fire,-5,\n"
-                + "motor,theft,9000000000,it's #1\n");
+            """
+            line,peril,paid_cents,note
+            home,fire,100,"two
+            lines, quoted"
+            home,fire,-5,
+            motor,theft,9000000000,it's #1
+            """);
     Path second = file("b", "Paid_Cents,Line,Peril\r\n301,home,fire\r\n");
 
     assertThat(run("severity", "sum_by_peril.R", "severity.R", first, second, file("empty", "")))
