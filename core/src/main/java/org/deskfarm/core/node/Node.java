@@ -1,6 +1,7 @@
 package org.deskfarm.core.node;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -8,6 +9,7 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.CopyShelf;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.Seats;
 import org.deskfarm.format.wire.Message;
@@ -30,6 +32,16 @@ public final class Node implements Network.Receiver {
   private final List<Network.Receiver> receivers;
 
   public Node(PeerInfo self, Directory directory, Caller caller, Ports ports) {
+    this(self, directory, caller, ports, UnaryOperator.identity());
+  }
+
+  /** {@code observer} wraps each coordinator that this peer runs, so that it can be watched. */
+  public Node(
+      PeerInfo self,
+      Directory directory,
+      Caller caller,
+      Ports ports,
+      UnaryOperator<Replica> observer) {
     Loop loop = ports.loop;
     seats =
         new Seats(
@@ -38,7 +50,7 @@ public final class Node implements Network.Receiver {
             self,
             ports.seatDisk,
             ports.copyShelf,
-            () -> new Coordinator(loop),
+            () -> observer.apply(new Coordinator(loop)),
             directory);
     attendance = new Attendance(loop, ports.network, directory, self, ports.storage, ports.work);
     receivers = List.of(directory, seats, caller, attendance);

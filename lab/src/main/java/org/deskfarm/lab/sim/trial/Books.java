@@ -1,0 +1,80 @@
+package org.deskfarm.lab.sim.trial;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.SnapshotHead;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.StorePart;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Winner;
+
+/**
+ * What the coordinator believes, read from a snapshot, for the checks to hold against the truth.
+ */
+final class Books {
+  /** The chunks of each file at or under each name at the top, in the files' order. */
+  final Map<String, List<List<Long>>> files = new TreeMap<>();
+
+  final Map<Long, JobImage> jobs = new TreeMap<>();
+
+  Books(List<ByteString> snapshot) {
+    try {
+      int rest = 1 + SnapshotHead.parseFrom(snapshot.getFirst()).getStoreParts();
+      List<StoreFact> facts = new ArrayList<>();
+      for (ByteString part : snapshot.subList(1, rest)) {
+        facts.addAll(StorePart.parseFrom(part).getFactsList());
+      }
+      readTree(facts.stream().filter(StoreFact::hasNode).map(StoreFact::getNode).iterator());
+      CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())))
+          .getJobsList()
+          .forEach(job -> jobs.put(job.getStatus().getJob(), job));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static List<Long> objects(Stream<Chunk> chunks) {
+    return chunks.map(chunk -> chunk.getObject().getId()).toList();
+  }
+
+  static List<Long> objects(Winner winner) {
+    TaskOutput output = winner.getOutput();
+    return output.hasMap()
+        ? List.of(output.getMap().getObject().getId())
+        : objects(output.getChunksList().stream());
+  }
+
+  /** None once the job has ended. */
+  List<Winner> winners(long job) {
+    return jobs.getOrDefault(job, JobImage.getDefaultInstance()).getWinnersList();
+  }
+
+  private void readTree(Iterator<NodeFact> preorder) {
+    for (int left = preorder.next().getChildren(); left > 0; left--) {
+      NodeFact top = preorder.next();
+      files.put("/" + top.getName(), filesOf(top, preorder));
+    }
+  }
+
+  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder) {
+    List<List<Long>> files = new ArrayList<>();
+    if (node.hasManifest()) {
+      files.add(objects(node.getManifest().getChunksList().stream()));
+    }
+    for (int left = node.getChildren(); left > 0; left--) {
+      files.addAll(filesOf(preorder.next(), preorder));
+    }
+    return files;
+  }
+}

@@ -1,0 +1,190 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.core.node.Agenda;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.WinningMap;
+import org.deskfarm.lab.sim.VirtualLoop;
+
+/** One attempt, after {@code AttemptRun}: fetch the input, compute in a slot, store the output. */
+final class ModelAttempt {
+  private static final int FETCH_TRIES = 3;
+  private static final long RETRY_MILLIS = 250;
+  private static final int STEPS = 4;
+
+  final Pc pc;
+  final Task task;
+  final TaskName name;
+  final long startedAt;
+  Stage stage = Stage.FETCHING;
+
+  private final ModelWork work;
+  private final Office office;
+  private final VirtualLoop loop;
+  private final Agenda.Ticket ticket;
+  private final Code code;
+  private final Purpose outputPlacement;
+  private final AttemptDone.Builder done = AttemptDone.newBuilder();
+  private List<WinningMap> pieces = List.of();
+  private Runnable stopGathering = () -> {};
+  private long fetchedBytes;
+  private boolean over;
+
+  ModelAttempt(ModelWork work, StartAttempt order, Agenda.Ticket ticket) {
+    this.work = work;
+    this.ticket = ticket;
+    pc = work.pc;
+    office = work.station.office;
+    loop = work.station.loop;
+    task = order.getTask();
+    name = order.getName();
+    code = Code.of(task.getProgram());
+    outputPlacement = order.getOutputStaysOnFloor() ? Purpose.MAP_OUTPUT : Purpose.FILE;
+    startedAt = office.now();
+  }
+
+  boolean running() {
+    return !over && !loop.dead();
+  }
+
+  void start() {
+    note("starts");
+    Stream<Chunk> chunks =
+        Stream.concat(
+            task.getShippedList().stream().flatMap(f -> f.getManifest().getChunksList().stream()),
+            task.getMap().getSplitsList().stream().flatMap(s -> s.getChunksList().stream()));
+    fetch(Books.objects(chunks), FETCH_TRIES);
+  }
+
+  /** With no result, the attempt counts against nobody. */
+  void giveUp() {
+    close("gives up", AttemptDone.newBuilder());
+  }
+
+  private void fetch(Collection<Long> objects, int tries) {
+    new Reader(work.station, work.storage)
+        .reportingTo(bytes -> tellFetched(fetchedBytes + bytes))
+        .fetch(
+            objects,
+            Locations.getDefaultInstance(),
+            missing -> {
+              if (missing.isEmpty()) {
+                after(0, task.hasReduce() ? this::gather : this::queue);
+              } else {
+                after(RETRY_MILLIS, tries > 1 ? () -> fetch(missing, tries - 1) : this::giveUp);
+              }
+            });
+  }
+
+  private void gather() {
+    ModelGathering gathering = work.gathering(task.getJob());
+    stopGathering =
+        gathering.await(
+            task.getReduce().getPartition(),
+            whole -> {
+              pieces = whole;
+              queue();
+            });
+    watch(gathering);
+  }
+
+  private void watch(ModelGathering gathering) {
+    if (stage == Stage.FETCHING) {
+      tellFetched(gathering.fetchedBytes());
+      after(RETRY_MILLIS, () -> watch(gathering));
+    }
+  }
+
+  private void tellFetched(long total) {
+    fetchedBytes = total;
+    ticket.fetched(total);
+  }
+
+  private void queue() {
+    stage = Stage.QUEUED;
+    ticket.ready(
+        () -> {
+          stage = Stage.COMPUTING;
+          long millis =
+              pc.slowness * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()));
+          done.getTimesBuilder().setRunMillis(millis);
+          after(millis / STEPS, () -> compute(1));
+        });
+  }
+
+  private void compute(int step) {
+    ticket.progress((double) step / STEPS, "");
+    if (pc.defect != null) {
+      fail(pc.defect, "this PC is broken");
+    } else if (code.kind() == Code.Kind.BROKEN && name.getSplitsList().contains(0)) {
+      fail(TaskFailure.Blame.PROGRAM, "the code is broken");
+    } else if (step < STEPS) {
+      after(done.getTimes().getRunMillis() / STEPS, () -> compute(step + 1));
+    } else {
+      var engine = new ModelEngine(task, office.contents, loop.random());
+      TaskOutput output = task.hasReduce() ? engine.reduce(pieces) : engine.map();
+      done.getResultBuilder().setOutput(output);
+      stage = Stage.STORING;
+      ticket.computed();
+      if (output.hasMap()) {
+        store(List.of(output.getMap().getObject()), Purpose.MAP_OUTPUT);
+      } else {
+        store(output.getChunksList().stream().map(Chunk::getObject).toList(), outputPlacement);
+      }
+    }
+  }
+
+  private void store(List<ObjectRef> objects, Purpose purpose) {
+    if (done.getStoredCount() == objects.size()) {
+      close("finishes", done);
+      return;
+    }
+    new Writer(work.station, work.storage, objects.get(done.getStoredCount()), purpose)
+        .store(
+            stored -> {
+              done.addStored(stored);
+              after(0, () -> store(objects, purpose));
+            },
+            () -> after(RETRY_MILLIS, () -> store(objects, purpose)));
+  }
+
+  private void fail(TaskFailure.Blame blame, String message) {
+    done.getResultBuilder().getFailureBuilder().setBlame(blame).setMessage(message);
+    close("fails", done);
+  }
+
+  private void close(String how, AttemptDone.Builder result) {
+    if (!over) {
+      over = true;
+      note(how);
+      stopGathering.run();
+      ticket.close(result);
+    }
+  }
+
+  private void after(long millis, Runnable step) {
+    loop.after(
+        millis,
+        () -> {
+          if (!over) {
+            step.run();
+          }
+        });
+  }
+
+  private void note(String verb) {
+    office.trace.note(pc, verb, Trace.object(task.getAttempt()), "of job", task.getJob(), name);
+  }
+}

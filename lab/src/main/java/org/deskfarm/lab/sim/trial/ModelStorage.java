@@ -1,0 +1,145 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.deskfarm.core.node.Storage;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Inventory;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreOrder;
+
+/** A peer's object store, after {@code PeerStorage}. */
+final class ModelStorage implements Storage {
+  private static final long SCRUB_MILLIS = 10_000;
+
+  private final Station station;
+  private final Copy identity;
+  private final ObjectDisk disk;
+  private final Consumer<StoreEvent> events;
+  private final List<Acquisition> acquisitions = new ArrayList<>();
+
+  ModelStorage(Station station, String name, ObjectDisk disk, Consumer<StoreEvent> events) {
+    this.station = station;
+    this.disk = disk;
+    this.events = events;
+    identity = Copy.newBuilder().setPeer(name).setDisk(disk.id).build();
+    station.loop.after(SCRUB_MILLIS, this::scrub);
+  }
+
+  @Override
+  public DiskState state() {
+    return disk.state();
+  }
+
+  @Override
+  public void execute(StoreOrder order) {
+    switch (order.getKindCase()) {
+      case LIST_INVENTORY -> {
+        var inventory = Inventory.newBuilder().addAllObjects(disk.objects());
+        events.accept(StoreEvent.newBuilder().setInventory(inventory).build());
+      }
+      case DELETE -> order.getDelete().getObjectsList().forEach(this::delete);
+      case ACQUIRE -> new Acquisition(order.getAcquire()).start();
+      case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
+    }
+  }
+
+  @Override
+  public void avoid(String peer) {
+    station.avoid(peer);
+  }
+
+  /** Every acquisition has begun, and those still arrive. */
+  @Override
+  public void sessionEnded() {}
+
+  /** A rotten copy is found out when it is read, and taken out of service. */
+  Optional<Long> read(long object) {
+    ObjectDisk.Held copy = disk.find(object);
+    if (copy != null && copy.rotten()) {
+      disk.remove(object);
+      events.accept(StoreEvent.newBuilder().setDamaged(object).build());
+      return Optional.empty();
+    }
+    return Optional.ofNullable(copy).map(ObjectDisk.Held::bytes);
+  }
+
+  Optional<Copy> write(ObjectRef object, long bytes) {
+    if (read(object.getId()).isEmpty()) {
+      if (disk.full) {
+        return Optional.empty();
+      }
+      disk.add(new ObjectDisk.Held(object, bytes, false));
+    }
+    return Optional.of(identity);
+  }
+
+  /** Tells the leader that a copy is here, or that it isn't. */
+  void announce(long object) {
+    ObjectDisk.Held copy = disk.find(object);
+    var event = StoreEvent.newBuilder();
+    events.accept(
+        (copy == null ? event.setAcquireFailed(object) : event.setAcquired(copy.object())).build());
+  }
+
+  private void delete(long object) {
+    acquisitions.forEach(each -> each.wanted &= each.order.getObject().getId() != object);
+    if (disk.find(object) != null) {
+      station.office.trace.note(station.name(), "deletes", Trace.object(object));
+      disk.delete(object, station.office.now());
+      station.office.ledger.deleted(object, station.name());
+    }
+  }
+
+  private void scrub() {
+    disk.objects().forEach(this::read);
+    station.loop.after(SCRUB_MILLIS, this::scrub);
+  }
+
+  private final class Acquisition {
+    final Acquire order;
+    boolean wanted = true;
+
+    Acquisition(Acquire order) {
+      this.order = order;
+    }
+
+    void start() {
+      acquisitions.add(this);
+      var reader = new Reader(station, ModelStorage.this);
+      reader.readAny(
+          order.getObject(),
+          order.getSourcesList(),
+          copied -> {
+            if (copied.isEmpty() && order.hasRecipe()) {
+              reader.sum(order.getObject(), order.getRecipe(), this::pace);
+            } else {
+              pace(copied);
+            }
+          });
+    }
+
+    private void pace(Optional<Long> bytes) {
+      long millis = 1_000 * order.getObject().getSize() / order.getBytesPerSecond();
+      station.loop.after(bytes.isPresent() ? millis : 0, () -> finish(bytes));
+    }
+
+    private void finish(Optional<Long> bytes) {
+      acquisitions.remove(this);
+      var object = order.getObject().toBuilder();
+      if (order.getParity()) {
+        object.setSize(ObjectWriter.paritySize(object.getSize()));
+      }
+      if (wanted && bytes.isPresent()) {
+        write(object.build(), bytes.get());
+      }
+      announce(object.getId());
+    }
+  }
+}

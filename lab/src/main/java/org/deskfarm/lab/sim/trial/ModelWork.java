@@ -1,0 +1,56 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.Work;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.StartAttempt;
+
+/** A peer's tasks, after {@code TaskHost}. */
+final class ModelWork implements Work {
+  final Pc pc;
+  final Station station;
+  final ModelStorage storage;
+  private final Map<Long, ModelAttempt> attempts = new HashMap<>();
+  private final Map<Long, ModelGathering> gatherings = new HashMap<>();
+
+  ModelWork(Pc pc, Station station, ModelStorage storage) {
+    this.pc = pc;
+    this.station = station;
+    this.storage = storage;
+  }
+
+  @Override
+  public void start(StartAttempt order, Agenda.Ticket ticket) {
+    var attempt = new ModelAttempt(this, order, ticket);
+    attempts.put(order.getTask().getAttempt(), attempt);
+    station.office.attempts.add(attempt);
+    station.loop.execute(attempt::start);
+  }
+
+  @Override
+  public void stop(long id) {
+    ModelAttempt attempt = attempts.remove(id);
+    if (attempt != null) {
+      station.loop.execute(attempt::giveUp);
+    }
+  }
+
+  @Override
+  public void gather(Gather order) {
+    gathering(order.getJob()).order(order.getPartitionsList());
+  }
+
+  @Override
+  public void forget(long job) {
+    ModelGathering gathering = gatherings.remove(job);
+    if (gathering != null) {
+      gathering.close();
+    }
+  }
+
+  ModelGathering gathering(long job) {
+    return gatherings.computeIfAbsent(job, _ -> new ModelGathering(job, station, storage));
+  }
+}

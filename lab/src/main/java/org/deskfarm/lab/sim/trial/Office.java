@@ -1,0 +1,120 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.lab.sim.Timeline;
+import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated office: its PCs, the network between them, and the truth about what they hold. */
+final class Office {
+  final Timeline timeline;
+  final VirtualNetwork network;
+  final Trace trace;
+  final Wiring wiring;
+  final Contents contents = new Contents(this);
+  final Ledger ledger;
+  final History history;
+  final List<Pc> pcs = new ArrayList<>();
+
+  /** The peers that every process is configured with. */
+  final List<Contact> seeds = new ArrayList<>();
+
+  /** Every attempt that a peer has begun, oldest first. */
+  final List<ModelAttempt> attempts = new ArrayList<>();
+
+  /** Starts the PCs, four to a switch. */
+  Office(long seed, Plan plan, @Nullable Consumer<String> reader) {
+    timeline = new Timeline(seed);
+    network = new VirtualNetwork(timeline);
+    trace = new Trace(timeline, reader);
+    wiring = new Wiring(this);
+    history = new History(this);
+    ledger = new Ledger(this);
+    for (int number = 0; number < plan.pcs; number++) {
+      var contact =
+          Contact.newBuilder()
+              .setName("pc" + number)
+              .setHost("host" + number)
+              .setPort(1)
+              .setFloor("floor" + number * plan.floors / plan.pcs);
+      var info =
+          PeerInfo.newBuilder()
+              .setContact(contact)
+              .setMachine(contact.getName())
+              .setSwitchName("switch" + number / 4)
+              .setSlots(plan.slots)
+              .setTrunkBitsPerSecond(plan.trunkBitsPerSecond)
+              .setMayHoldSeat(true);
+      var disk = new ObjectDisk(timeline.random().nextLong());
+      pcs.add(new Pc(this, info.build(), new VirtualSeatDisk(timeline, number == 0), disk));
+      seeds.add(contact.build());
+    }
+    pcs.forEach(Pc::start);
+  }
+
+  /** The size and shape of an office. A trunk of 0 is one whose speed is not stated. */
+  record Plan(int pcs, int floors, int slots, long trunkBitsPerSecond) {}
+
+  long now() {
+    return timeline.millis();
+  }
+
+  /** The running process at this address, if it is the peer that the contact names. */
+  @Nullable Pc at(Contact contact) {
+    for (Pc pc : pcs) {
+      if (pc.up() && pc.host().equals(contact.getHost()) && pc.name().equals(contact.getName())) {
+        return pc;
+      }
+    }
+    return null;
+  }
+
+  Pc named(String name) {
+    return pcs.stream().filter(pc -> pc.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  /** Whoever last began to lead, running or not. */
+  Pc leader() {
+    return named(history.seating().getLeader().getName());
+  }
+
+  void runFor(long millis) {
+    runUntil(() -> false, millis);
+  }
+
+  /** Runs until the condition holds, which it must within {@code millis}. */
+  void await(String what, long millis, BooleanSupplier condition) {
+    trace.require(runUntil(condition, millis), "waited", millis / 1_000, "s in vain until", what);
+    stopIfViolated();
+  }
+
+  /** The same for a costly condition, which says what is still wrong, or nothing. */
+  void awaitNo(long millis, Supplier<Optional<String>> complaint) {
+    long end = now() + millis;
+    for (var left = complaint.get(); left.isPresent(); left = complaint.get()) {
+      trace.require(now() < end, "after", millis / 1_000, "s without faults,", left.get());
+      runFor(500);
+    }
+  }
+
+  private boolean runUntil(BooleanSupplier condition, long millis) {
+    boolean reached =
+        timeline.runUntil(() -> trace.violation() != null || condition.getAsBoolean(), millis);
+    stopIfViolated();
+    return reached;
+  }
+
+  private void stopIfViolated() {
+    if (trace.violation() != null) {
+      throw new AssertionError(trace.violation());
+    }
+  }
+}

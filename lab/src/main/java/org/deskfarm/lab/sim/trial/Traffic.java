@@ -1,0 +1,121 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.EmptyTrash;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.SubmitJob;
+
+/** Users who do one random thing after another, to a few names that they all share. */
+final class Traffic {
+  private static final int NAMES = 8;
+  private static final int MOST_JOBS = 4;
+
+  /** Outputs are read again as input, so without a bound the data would double and double. */
+  private static final int MOST_INPUT_CHUNKS = 30;
+
+  private final Office office;
+  private final RandomGenerator random;
+  private int busy;
+  private boolean stopped;
+
+  Traffic(Office office, int users) {
+    this.office = office;
+    random = office.timeline.random().split();
+    for (busy = 0; busy < users; busy++) {
+      pause(new User(office));
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  boolean finished() {
+    return busy == 0;
+  }
+
+  private void pause(User user) {
+    user.station.loop.after(random.nextLong(1_500), () -> act(user));
+  }
+
+  private void act(User user) {
+    if (stopped) {
+      busy--;
+      return;
+    }
+    Consumer<Reply> done = _ -> pause(user);
+    var request = StoreRequest.newBuilder();
+    List<Long> jobs = office.ledger.runningJobs();
+    switch (random.nextInt(20)) {
+      case 0, 1, 2, 3 -> user.put(name(), random.nextInt(12), done);
+      case 4, 5, 6 -> user.read(usedName(), done);
+      case 7 ->
+          user.change(request.setMove(Move.newBuilder().setFrom(usedName()).setTo(name())), done);
+      case 8, 9 -> {
+        var remove = Remove.newBuilder().setPath(usedName()).setRecursive(true);
+        user.change(request.setRemove(remove.setPurge(random.nextBoolean())), done);
+      }
+      case 10 -> user.change(request.setRestore(Restore.newBuilder().setPath(name())), done);
+      case 11 -> user.change(request.setEmptyTrash(EmptyTrash.newBuilder().setPath("/")), done);
+      case 12 -> user.cancel(jobs.isEmpty() || random.nextBoolean() ? 1 : pick(jobs), done);
+      case 13, 14 -> {
+        if (jobs.isEmpty()) {
+          pause(user);
+        } else {
+          user.watch(pick(jobs), status -> user.read(status.getOutput(), done));
+        }
+      }
+      default -> {
+        if (jobs.size() < MOST_JOBS) {
+          user.submit(job(), done);
+        } else {
+          pause(user);
+        }
+      }
+    }
+  }
+
+  private SubmitJob.Builder job() {
+    Code.Kind kind =
+        random.nextInt(15) == 0
+            ? Code.Kind.BROKEN
+            : pick(List.of(Code.Kind.STEADY, Code.Kind.RANDOM));
+    var job =
+        SubmitJob.newBuilder()
+            .setProgram(new Code(kind, pick(List.of(40, 300, 300, 1_500, 4_000))).toProgram())
+            .setOutput(name())
+            .setReplace(random.nextInt(4) > 0)
+            .setPriority(random.nextInt(4) == 0 ? 1 : 0);
+    if (random.nextInt(8) > 0) {
+      job.setReducers(pick(List.of(0, 1, 2, 3, 7, 12)));
+    }
+    Stream.generate(this::usedName)
+        .limit(pick(List.of(0, 1, 1, 1, 2, 2)))
+        .filter(name -> office.ledger.names.chunks(name).size() <= MOST_INPUT_CHUNKS)
+        .forEach(job::addInputs);
+    if (job.getInputsCount() == 0 || random.nextInt(3) == 0) {
+      job.setMaps(1 + random.nextInt(16));
+    }
+    return job;
+  }
+
+  private String name() {
+    return "/file" + random.nextInt(NAMES);
+  }
+
+  private String usedName() {
+    List<String> used = office.ledger.names.all();
+    return used.isEmpty() || random.nextInt(10) == 0 ? name() : pick(used);
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

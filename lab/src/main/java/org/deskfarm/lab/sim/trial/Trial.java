@@ -1,0 +1,56 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: an office, its users and its faults, then calm. */
+public final class Trial {
+  /** {@code failure} is null if the seed passed. Equal fingerprints mean equal runs. */
+  public record Outcome(
+      long seed, long fingerprint, long simulatedMillis, @Nullable String failure) {}
+
+  private static final int[] SIZES = {3, 4, 5, 6, 8, 8, 10, 12, 16};
+  private static final long STORM_MILLIS = 45_000;
+
+  private Trial() {}
+
+  /** {@code reader} gets the trace, line by line. It makes no difference to the run. */
+  public static Outcome run(long seed, @Nullable Consumer<String> reader) {
+    var random = new SplittableRandom(~seed);
+    var plan =
+        new Office.Plan(
+            SIZES[random.nextInt(SIZES.length)],
+            1 + random.nextInt(2),
+            1 + random.nextInt(3),
+            random.nextInt(3) == 0 ? 200_000_000 : 0);
+    var office = new Office(seed, plan, reader);
+    office.trace.note(plan);
+    String failure = null;
+    try {
+      play(office);
+    } catch (AssertionError violation) {
+      failure = violation.getMessage();
+    } catch (RuntimeException fault) {
+      var stack = new StringWriter();
+      fault.printStackTrace(new PrintWriter(stack));
+      failure = "at " + office.now() + " ms, a process threw " + stack;
+    }
+    return new Outcome(seed, office.history.fingerprint(), office.now(), failure);
+  }
+
+  private static void play(Office office) {
+    var first = new User(office);
+    first.await("the code was put", first::putCode);
+    var traffic = new Traffic(office, 3);
+    var faults = new Faults(office);
+    faults.runFor(STORM_MILLIS);
+    office.trace.note("the faults stop");
+    traffic.stop();
+    faults.mend();
+    office.await("every user has an answer", 120_000, traffic::finished);
+    new Convergence(office).require();
+  }
+}

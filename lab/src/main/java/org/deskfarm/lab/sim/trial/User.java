@@ -1,0 +1,214 @@
+package org.deskfarm.lab.sim.trial;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.PutBegun;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.WatchJob;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+
+/** A simulated client. Each operation ends by calling back, whether or not it was refused. */
+final class User {
+  static final String NAME = "analyst";
+  private static final String CODE_PATH = "/.code/" + NAME + "/job.jar";
+  private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+  private static final long RETRY_MILLIS = 500;
+
+  final Station station;
+  private final Office office;
+
+  User(Office office) {
+    this.office = office;
+    station =
+        new Station(
+            office,
+            new Identity(Identity.Role.USER, NAME),
+            new VirtualSeatDisk(office.timeline, false));
+    station.port.receiveWith(station.directory, station.caller);
+  }
+
+  /** Runs the office until an operation has ended, and returns its result. */
+  <T> T await(String what, Consumer<Consumer<T>> operation) {
+    List<T> result = new ArrayList<>();
+    station.loop.execute(() -> operation.accept(result::add));
+    office.await(what, 120_000, () -> !result.isEmpty());
+    return result.getFirst();
+  }
+
+  /** Puts the code that every job ships. */
+  void putCode(Consumer<Reply> done) {
+    put(BeginPut.newBuilder().setPath(CODE_PATH).setCode(true), 1, done);
+  }
+
+  void put(String name, int chunks, Consumer<Reply> done) {
+    put(BeginPut.newBuilder().setPath(name), chunks, done);
+  }
+
+  /** Reads everything at a name, waiting for absent holders for as long as the data is promised. */
+  void read(String name, Consumer<Reply> done) {
+    int askedAt = office.history.length();
+    ask(
+        StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(name)),
+        reply -> {
+          List<Long> chunks =
+              Books.objects(
+                  reply.getStore().getOpened().getFilesList().stream()
+                      .flatMap(file -> file.getManifest().getChunksList().stream()));
+          Optional<List<Long>> seen = reply.hasRefusal() ? Optional.empty() : Optional.of(chunks);
+          office.trace.require(
+              office.ledger.names.heldSince(askedAt, name, seen),
+              "promises 1 and 3: at no moment of a read did",
+              name,
+              "hold",
+              reply);
+          fetch(chunks, () -> done.accept(reply));
+        });
+  }
+
+  void submit(SubmitJob.Builder job, Consumer<Reply> done) {
+    job.setKey(KEY).addShippedBuilder().setName("job.jar").setPath(CODE_PATH);
+    change(Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job)), done);
+  }
+
+  void cancel(long job, Consumer<Reply> done) {
+    change(Request.newBuilder().setJob(JobRequest.newBuilder().setCancel(job)), done);
+  }
+
+  void watch(long job, Consumer<JobStatus> done) {
+    var watch = WatchJob.newBuilder().setJob(job).setWaitMillis(1_000);
+    JobStatus before = office.ledger.outcome(job);
+    ask(
+        Request.newBuilder().setJob(JobRequest.newBuilder().setWatch(watch)),
+        reply -> {
+          JobStatus status = reply.getJob().getStatus();
+          office.trace.require(
+              status.getState() == JobState.RUNNING
+                  ? before == null && status.getJob() == job
+                  : status.equals(office.ledger.outcome(job)),
+              "the log contradicts",
+              reply);
+          done.accept(status);
+        });
+  }
+
+  void change(StoreRequest.Builder request, Consumer<Reply> done) {
+    change(Request.newBuilder().setStore(request), done);
+  }
+
+  void ask(StoreRequest.Builder request, Consumer<Reply> done) {
+    ask(Request.newBuilder().setStore(request), done);
+  }
+
+  private void change(Request.Builder request, Consumer<Reply> done) {
+    ask(
+        request,
+        reply -> {
+          office.ledger.acknowledged(reply);
+          done.accept(reply);
+        });
+  }
+
+  private void ask(Request.Builder request, Consumer<Reply> done) {
+    station.caller.ask(request, Long.MAX_VALUE, done, () -> {});
+  }
+
+  private void fetch(Collection<Long> chunks, Runnable done) {
+    new Reader(station, null)
+        .fetch(
+            chunks,
+            Locations.getDefaultInstance(),
+            missing -> {
+              if (office.ledger.promised().noneMatch(missing::contains)) {
+                done.run();
+              } else {
+                station.loop.after(RETRY_MILLIS, () -> fetch(missing, done));
+              }
+            });
+  }
+
+  private void put(BeginPut.Builder begin, int chunks, Consumer<Reply> done) {
+    change(
+        StoreRequest.newBuilder().setBeginPut(begin.setKey(KEY)),
+        unlessRefused(
+            done, begun -> new Upload(begun.getStore().getPutBegun(), chunks, done).next()));
+  }
+
+  private static Consumer<Reply> unlessRefused(Consumer<Reply> refused, Consumer<Reply> granted) {
+    return reply -> (reply.hasRefusal() ? refused : granted).accept(reply);
+  }
+
+  /** A put's chunks, one after another. One that fails is left open, as by a client that died. */
+  private final class Upload {
+    private static final int MOST_RECORDS = 20;
+
+    private final RandomGenerator random = station.loop.random();
+    private final int lease;
+    private final int chunks;
+    private final Consumer<Reply> done;
+    private int written;
+    private long size;
+
+    Upload(PutBegun begun, int chunks, Consumer<Reply> done) {
+      lease = begun.getLease();
+      this.chunks = chunks;
+      this.done = done;
+    }
+
+    void next() {
+      if (written == chunks) {
+        var commit = CommitPut.newBuilder().setLease(lease);
+        commit.addFilesBuilder().setSize(size).setIndivisible(chunks < 4 && random.nextBoolean());
+        change(StoreRequest.newBuilder().setCommitPut(commit), done);
+        return;
+      }
+      long id = ObjectIds.first(lease) + written;
+      List<Contents.Row> rows =
+          LongStream.rangeClosed(0, random.nextInt(MOST_RECORDS))
+              .mapToObj(row -> new Contents.Row(0, 10_000L * lease + 100L * written + row))
+              .toList();
+      var chunk =
+          Chunk.newBuilder()
+              .setObject(office.contents.create(id, 0, Purpose.FILE, rows))
+              .setOffset(size)
+              .setLength(rows.size() * Contents.RECORD_BYTES)
+              // Now and then the last record of one chunk runs on into the next.
+              .setLineStart(written > 0 && random.nextInt(4) == 0 ? 1 : 0);
+      written++;
+      size += chunk.getLength();
+      store(chunk.build());
+    }
+
+    private void store(Chunk chunk) {
+      new Writer(station, null, chunk.getObject(), Purpose.FILE)
+          .store(
+              stored -> {
+                var add = AddChunks.newBuilder().setLease(lease);
+                add.addChunksBuilder().setChunk(chunk).addAllCopies(stored.getCopiesList());
+                change(
+                    StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
+              },
+              () -> station.loop.after(RETRY_MILLIS, () -> store(chunk)));
+    }
+  }
+}
