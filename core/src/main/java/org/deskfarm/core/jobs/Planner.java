@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
@@ -129,7 +130,8 @@ final class Planner {
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
   void failed(Attempt attempt, Blame blame) {
     suspects.failed(Tasks.key(attempt.task), attempt.hand.name(), blame, office.now());
-    if (attempt.replaces == 0 && !retries.contains(attempt.task)) {
+    // If a rival is at work, a retry could start after that one has won.
+    if (attempt.replaces == 0 && !contested(attempt.task)) {
       claim(attempt.task);
       retries.add(attempt.task);
     }
@@ -160,7 +162,8 @@ final class Planner {
       boolean late =
           attempt.hand.session.quiet(now)
               || (!excused && pace(attempt.task).straggles(attempt, bytes(attempt.task), now));
-      if (late && !attempt.reported && !contested(attempt.task)) {
+      boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
+      if (late && wanted && !attempt.reported && !contested(attempt.task)) {
         stragglers.add(attempt);
       }
     }
@@ -178,14 +181,15 @@ final class Planner {
   }
 
   private @Nullable TaskName urgent(Hand hand, long now) {
-    for (Collection<TaskName> tasks : List.of(reruns, retries)) {
-      for (TaskName task : tasks) {
-        if (runnable(task) && leastDoubted(hand, task, now)) {
-          return task;
-        }
-      }
-    }
-    return null;
+    return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
+        .filter(task -> runnable(task) && leastDoubted(hand, task, now))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Lists that were drawn up at the last review may name tasks that have been won since. */
+  private boolean needsAttempt(TaskName task) {
+    return job.winners.open(task) && !contested(task);
   }
 
   private boolean runnable(TaskName task) {
@@ -251,7 +255,8 @@ final class Planner {
   private @Nullable TaskName backup(Hand hand) {
     for (Attempt late : stragglers) {
       if (!late.hand.equals(hand)
-          && !contested(late.task)
+          && !late.reported
+          && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
           && (late.task.hasPartition()
               || smallInput
