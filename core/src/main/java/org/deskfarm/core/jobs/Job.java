@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
@@ -30,8 +28,6 @@ import org.deskfarm.format.wire.WinningMap;
 
 /** What the log knows of a running job, and how each of its records changes that. */
 final class Job {
-  /** A task fails its job when its failures add up to this; see {@link #strikes}. */
-  private static final int STRIKE_LIMIT = 100;
 
   private static final int COPIES = 3;
 
@@ -44,7 +40,7 @@ final class Job {
   private final List<Integer> leases;
   private final List<WinningMap> feed;
   private final long[] partitionBytes;
-  private final Map<Integer, Integer> strikes;
+  private final Strikes strikes;
   private long leaseHolder;
 
   Job(JobImage image, Story story, JobStorage storage) {
@@ -65,7 +61,7 @@ final class Job {
     partitionBytes = new long[spec.getReducers()];
     Arrays.setAll(
         partitionBytes, p -> p < image.getPartitionBytesCount() ? image.getPartitionBytes(p) : 0);
-    strikes = new TreeMap<>(image.getStrikesMap());
+    strikes = new Strikes(image.getStrikesList());
   }
 
   JobImage.Builder image() {
@@ -80,7 +76,7 @@ final class Job {
         .addAllWinners(winners.reduces())
         .addAllFeed(feed)
         .addAllPartitionBytes(Arrays.stream(partitionBytes).boxed().toList())
-        .putAllStrikes(strikes);
+        .addAllStrikes(strikes.image());
   }
 
   long id() {
@@ -162,9 +158,9 @@ final class Job {
 
   void fail(Setback setback, long time) {
     TaskFailure failure = setback.getResult().getFailure();
-    int total = strikes.merge(Tasks.key(setback.getTask()), strikes(failure), Integer::sum);
+
     story.failed(setback, input(setback.getTask()));
-    if (total >= STRIKE_LIMIT) {
+    if (strikes.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on " + setback.getPeer();
       end(JobState.FAILED, failure.getMessage() + " (" + where + ")", time);
     }
@@ -204,18 +200,6 @@ final class Job {
         .forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);
     story.ended(state, failure, time);
-  }
-
-  /**
-   * Four failures of the code, 20 of hosts or 50 accidents end a job; bad input ends it at once.
-   */
-  private static int strikes(TaskFailure failure) {
-    return switch (failure.getBlame()) {
-      case INPUT -> STRIKE_LIMIT;
-      case PROGRAM, UNRECOGNIZED -> STRIKE_LIMIT / 4;
-      case HOST -> STRIKE_LIMIT / 20;
-      case NOBODY -> STRIKE_LIMIT / 50;
-    };
   }
 
   /** Whether the output has its task's shape, and lies in three copies under this job's leases. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all jobs share under one leader: the peers that can work, the store, the log, the clock. */
 final class Office {
+  /** Long enough for a restarted peer to be back. */
+  private static final long RETURN_MILLIS = 10_000;
+
   final Loop loop;
   final Roster roster;
   final Whereabouts store;
@@ -26,6 +29,7 @@ final class Office {
   private final Replica.Log log;
   private final Map<Session, Hand> hands = new LinkedHashMap<>();
   private int slots;
+  private long changedAt;
 
   Office(Loop loop, Roster roster, Whereabouts store, Replica.Log log) {
     this.loop = loop;
@@ -33,6 +37,7 @@ final class Office {
     this.store = store;
     this.log = log;
     mark = loop.random().nextLong();
+    changedAt = loop.now();
   }
 
   long now() {
@@ -51,6 +56,11 @@ final class Office {
     return hands.get(session);
   }
 
+  /** Whether only one peer can work, and no other has left lately. */
+  boolean hasOneHand() {
+    return hands.size() == 1 && now() - changedAt >= RETURN_MILLIS;
+  }
+
   void join(Session session) {
     if (session.info().getSlots() > 0) {
       hands.put(session, new Hand(session));
@@ -60,6 +70,7 @@ final class Office {
 
   @Nullable Hand leave(Session session) {
     Hand hand = hands.remove(session);
+    changedAt = hand == null ? changedAt : now();
     slots -= hand == null ? 0 : hand.slots();
     return hand;
   }

@@ -119,6 +119,7 @@ final class Run {
           Setback.newBuilder()
               .setTask(attempt.task)
               .setPeer(hand.name())
+              .setAlone(office.hasOneHand())
               .setResult(done.getResult());
       append(JobRecord.newBuilder().setFailed(setback), () -> {});
     } else {

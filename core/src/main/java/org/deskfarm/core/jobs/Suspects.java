@@ -1,9 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** The peers that one job should keep away from: those that can't run it, or fail all of it. */
@@ -15,14 +13,14 @@ final class Suspects {
 
   private final Map<String, Integer> failuresInARow = new HashMap<>();
   private final Map<String, Long> bannedAt = new HashMap<>();
-  private final Map<Integer, Set<String>> failedAt = new HashMap<>();
+  private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
 
   void succeeded(String peer) {
     failuresInARow.remove(peer);
   }
 
   void failed(int task, String peer, Blame blame, long now) {
-    failedAt.computeIfAbsent(task, _ -> new HashSet<>()).add(peer);
+    failedAt.computeIfAbsent(task, _ -> new HashMap<>()).merge(peer, 1, Integer::sum);
     if (failuresInARow.merge(peer, 1, Integer::sum) >= FAILURES_IN_A_ROW || blame == Blame.HOST) {
       bannedAt.put(peer, now);
     }
@@ -35,7 +33,7 @@ final class Suspects {
 
   /** 0 for a peer that nothing is held against; higher the worse it is for this task. */
   int doubt(int task, String peer, long now) {
-    return (failedAt.getOrDefault(task, Set.of()).contains(peer) ? 2 : 0)
+    return 2 * failedAt.getOrDefault(task, Map.of()).getOrDefault(peer, 0)
         + (banned(peer, now) ? 1 : 0);
   }
 }
