@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Line;
 import org.deskfarm.api.LineJob;
+import org.deskfarm.api.TextField;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.examples.Claims;
@@ -134,14 +136,28 @@ final class JobsIT {
     }
   }
 
-  @Test
-  void aMissingClassOrAMapperThatThrowsLeavesNoOutput() throws Exception {
-    String entry = Fussy.class.getName().replace('.', '/') + ".class";
-    try (var jar = new JarOutputStream(Files.newOutputStream(folder.resolve("fussy.jar")));
-        var code = Fussy.class.getClassLoader().getResourceAsStream(entry)) {
+  /** Sorts lines, in partitions that may not be split. */
+  public static final class WholeSort extends LineJob {
+    private final TextField text = groupBy().textField();
+
+    @Override
+    public void map(Line line, Emitter out) {
+      out.set(text, line.text()).emit();
+    }
+  }
+
+  private static void pack(Class<?> job, String name) throws IOException {
+    String entry = job.getName().replace('.', '/') + ".class";
+    try (var jar = new JarOutputStream(Files.newOutputStream(folder.resolve(name)));
+        var code = job.getClassLoader().getResourceAsStream(entry)) {
       jar.putNextEntry(new JarEntry(entry));
       code.transferTo(jar);
     }
+  }
+
+  @Test
+  void aMissingClassOrAMapperThatThrowsLeavesNoOutput() throws Exception {
+    pack(Fussy.class, "fussy.jar");
     farm.ok("put", Samples.text(folder.resolve("menu"), "soup\nfish\nx=\"y\"\n"), "/menu");
 
     String missing =
@@ -178,15 +194,15 @@ final class JobsIT {
   void oneReducerTakesFourTimesItsMemory() throws Exception {
     farm.ok("gen", "claims", "wide", "--size", "200MB");
     farm.ok("put", "wide", "/wide");
-    Path jar = Deskfarm.LAUNCHER.resolveSibling("examples/target/deskfarm-examples-0.1.0.jar");
+    pack(WholeSort.class, "sort.jar");
 
     Deskfarm.Result job =
         farm.ok(
             "run",
             "--jar",
-            jar,
+            "sort.jar",
             "--class",
-            "org.deskfarm.examples.SortLines",
+            WholeSort.class.getName(),
             "--input",
             "/wide",
             "--output",

@@ -21,6 +21,7 @@ public record JavaJob(Path jar, String className, Map<String, String> parameters
   public SubmitJob.Builder toSubmit() {
     SubmitJob.Builder submit = Jobs.newSubmit(className.substring(className.lastIndexOf('.') + 1));
     submit.addShipped(ShippedFile.newBuilder().setName("job.jar").setPath(jar.toString()));
+    submit.setIndependentKeys(shape.independentKeys());
     submit
         .getProgramBuilder()
         .setJava(JavaProgram.newBuilder().setClassName(className))

@@ -14,7 +14,7 @@ import org.deskfarm.format.wire.TaskTimes;
 
 /** Says where a job's time went. */
 final class Explanation {
-  /** A task or partition counts as an outlier at this multiple of the mean. */
+  /** A task or key range counts as an outlier at this multiple of the mean. */
   private static final int SKEW = 3;
 
   /** Outliers shorter than this are start-up noise. */
@@ -54,7 +54,7 @@ final class Explanation {
     table.row("TASKS", "DONE", "FETCHING", "COMPUTING", "STORING", "LONGEST");
     addTasks(table, "maps", job.getMapsDone(), figures.getMapTimes());
     if (job.getReducers() > 0) {
-      addTasks(table, "reducers", job.getReducersDone(), figures.getReduceTimes());
+      addTasks(table, "reducers", job.getRangesDone(), figures.getReduceTimes());
     }
     return table.toString();
   }
@@ -78,14 +78,14 @@ final class Explanation {
       findings.add("Absent PCs: waited " + duration(figures.getStalledMillis()) + " for data.");
     }
     addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
-    addSlowTask(findings, "reducer", job.getReducersDone(), figures.getReduceTimes());
-    long meanPartition = figures.getShuffleBytes() / Math.max(1, job.getReducers());
-    if (figures.getLargestPartitionBytes() > SKEW * meanPartition) {
+    addSlowTask(findings, "reducer", job.getRangesDone(), figures.getReduceTimes());
+    long meanRange = figures.getShuffleBytes() / Math.max(1, job.getRanges());
+    if (figures.getLargestRangeBytes() > SKEW * meanRange) {
       findings.add(
           "Skew: one reducer gets "
-              + bytes(figures.getLargestPartitionBytes())
+              + bytes(figures.getLargestRangeBytes())
               + " and the mean is "
-              + bytes(meanPartition)
+              + bytes(meanRange)
               + ". A finer key or a combiner would spread it.");
     }
     addCount(findings, "Departures", figures.getDepartedAttempts(), "attempt", "lost with a PC");

@@ -31,12 +31,14 @@ final class JobJson {
     json.addProperty("maps", job.getMapsDone());
     json.addProperty("reducers", job.getReducers());
     json.addProperty("reducers_done", job.getReducersDone());
+    json.addProperty("ranges", job.getRanges());
+    json.addProperty("ranges_done", job.getRangesDone());
     json.addProperty("input_bytes", job.getInputBytes());
     json.addProperty("input_records", figures.getInputRecords());
     json.addProperty("output_bytes", figures.getOutputBytes());
     json.addProperty("output_records", figures.getOutputRecords());
     json.addProperty("shuffle_bytes", figures.getShuffleBytes());
-    json.addProperty("largest_partition_bytes", figures.getLargestPartitionBytes());
+    json.addProperty("largest_range_bytes", figures.getLargestRangeBytes());
     json.addProperty("attempts", figures.getAttempts());
     json.addProperty("running_attempts", job.getRunningAttempts());
     json.addProperty("backup_attempts", figures.getBackupAttempts());

@@ -31,7 +31,9 @@ final class JobText {
     var text = new StringBuilder("job " + job.getJob() + ": " + percent(job.getProgress()));
     text.append(job.hasStall() ? ", waiting" : ProgressLine.remaining(job.getProgress(), working));
     text.append(", ").append(count(job.getMapsDone(), "map")).append(" done");
-    if (job.getReducers() > 0) {
+    if (job.getRanges() > job.getReducers()) {
+      text.append(", " + job.getRangesDone() + "/" + job.getRanges() + " key ranges");
+    } else if (job.getReducers() > 0) {
       text.append(", " + job.getReducersDone() + "/" + job.getReducers() + " reducers");
     }
     text.append(", ").append(job.getRunningAttempts()).append(" running");

@@ -22,7 +22,9 @@ final class JobReportsTest {
           .setElapsedMillis(50_500)
           .setMapsDone(90)
           .setReducers(10)
+          .setRanges(10)
           .setReducersDone(10)
+          .setRangesDone(10)
           .setFigures(
               JobFigures.newBuilder()
                   .setInputRecords(1_000)
@@ -34,7 +36,7 @@ final class JobReportsTest {
                   .setFirstMapDoneMillis(1_000)
                   .setMapsDoneMillis(20_000)
                   .setShuffleBytes(100_000_000)
-                  .setLargestPartitionBytes(70_000_000)
+                  .setLargestRangeBytes(70_000_000)
                   .setReduceTimes(
                       TaskTimes.newBuilder().setRunMillis(40_000).setLongestRunMillis(30_000)))
           .build();

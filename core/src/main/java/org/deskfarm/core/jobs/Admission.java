@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 
@@ -16,12 +17,15 @@ import org.deskfarm.format.wire.SubmitJob;
 final class Admission {
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
-  private static final int MAX_DEFAULT_REDUCERS = 2_000;
 
-  /** Several waves of reducers even out skew, and make a departure cheap. */
-  private static final int REDUCERS_PER_SLOT = 3;
+  /** Unless the job asks for more reducers. */
+  private static final int MAX_REDUCES = 2_000;
+
+  /** Several waves of reduces even out skew, and make a departure cheap. */
+  private static final int REDUCES_PER_SLOT = 3;
 
   private static final long LEAST_INPUT_PER_REDUCER = 16_000_000;
+  private static final long LEAST_INPUT_PER_RANGE = 4_000_000;
 
   /** Unless the job asks for more maps, input is not spread more thinly than this. */
   private static final long LEAST_SLICE_BYTES = 4_000_000;
@@ -44,10 +48,15 @@ final class Admission {
 
     long bytes = inputs.stream().mapToLong(file -> file.getManifest().getSize()).sum();
     int slots = Math.max(1, submission.getSlots());
+    int reduces = Math.min(REDUCES_PER_SLOT * slots, MAX_REDUCES);
     if (!spec.hasReducers()) {
-      int most = Math.min(REDUCERS_PER_SLOT * slots, MAX_DEFAULT_REDUCERS);
-      spec.setReducers(Math.clamp(bytes / LEAST_INPUT_PER_REDUCER, 1, most));
+      spec.setReducers(Math.clamp(bytes / LEAST_INPUT_PER_REDUCER, 1, reduces));
     }
+    int ranges =
+        spec.getInputsCount() == 0
+            ? reduces
+            : (int) Math.min(reduces, bytes / LEAST_INPUT_PER_RANGE);
+    boolean splittable = spec.getIndependentKeys() && spec.getReducers() > 0 && ranges > 1;
     long sliceBytes =
         spec.getMaps() > 0
             ? Math.max(1, bytes / spec.getMaps())
@@ -61,13 +70,15 @@ final class Admission {
             .setPriority(spec.getPriority())
             .setSubmittedMillis(time)
             .setInputBytes(bytes)
-            .setReducers(spec.getReducers());
+            .setReducers(spec.getReducers())
+            .setRanges(spec.getReducers());
     return JobImage.newBuilder()
         .setStatus(status)
         .setToken(spec.getToken())
         .setSpec(spec)
         .addAllInputs(inputs)
         .setSliceBytes(sliceBytes)
+        .setShuffle(ShuffleImage.newBuilder().setWantedRanges(splittable ? ranges : 0))
         .build();
   }
 

@@ -60,7 +60,7 @@ final class Attempt {
   }
 
   boolean overlaps(TaskName other) {
-    return (task.hasPartition() || other.hasPartition())
+    return (task.hasRange() || other.hasRange())
         ? task.equals(other)
         : task.getSplitsList().stream().anyMatch(other.getSplitsList()::contains);
   }

@@ -33,6 +33,9 @@ final class Backlog {
 
   private static final int MOST_USUAL_MAPS = 9_000;
 
+  /** An early map logs boundaries for each range. This bounds the product of the two. */
+  private static final int MOST_EARLY_MAPS_TIMES_RANGES = 128_000;
+
   private final Job job;
   private final Whereabouts store;
   private final BitSet pending = new BitSet();
@@ -122,6 +125,10 @@ final class Backlog {
         found.add(split);
       }
     }
+    if (job.shuffle.sampling()) {
+      // In bit-reversed order, so that the sample is spread over input that is sorted.
+      found.sort(Comparator.comparingInt(Integer::reverse));
+    }
     found.sort(Comparator.comparingInt(split -> holders(split).size()));
     if (!found.isEmpty() && job.spec.getMaps() > 0 && weight(found) < mapWeight(slots)) {
       IntList own = new IntArrayList(found);
@@ -191,7 +198,13 @@ final class Backlog {
   private @Nullable TaskName map(IntList found, int slots) {
     boolean inOrder = job.spec.getReducers() == 0 && !found.isEmpty();
     IntList candidates = inOrder ? runFrom(found.getInt(0)) : found;
-    long room = mapWeight(slots);
+    // A large office can't all run early maps. A few do, of one split each, while the rest wait.
+    int mostEarly = MOST_EARLY_MAPS_TIMES_RANGES / Math.max(1, job.shuffle.wantedRanges());
+    boolean rationed = job.shuffle.sampling() && Math.min(slots, claims.length) > mostEarly;
+    if (rationed && claims.length - pending.cardinality() >= mostEarly) {
+      return null;
+    }
+    long room = rationed ? 0 : mapWeight(slots);
     IntList splits = new IntArrayList();
     for (int i = 0; i < candidates.size(); i++) {
       int split = candidates.getInt(i);

@@ -34,17 +34,17 @@ final class Bulletin {
   private static double progress(Run run) {
     Job job = run.job;
     double splits = job.winners.splitsWon();
-    double partitions = job.winners.reduces().size();
+    double ranges = job.winners.reduces().size();
     for (Attempt attempt : run.attempts()) {
       double part = run.planner.contested(attempt.task) ? 0.5 : 1;
       double done = attempt.replaces == 0 ? part * attempt.computed() : 0;
       splits += done * attempt.task.getSplitsCount();
-      partitions += attempt.task.hasPartition() ? done : 0;
+      ranges += attempt.task.hasRange() ? done : 0;
     }
     double mapped = job.splits.count() == 0 ? 1 : splits / job.splits.count();
-    int reducers = job.spec.getReducers();
+    int reduces = job.shuffle.ranges().count();
     double progress =
-        reducers == 0 ? mapped : MAP_SHARE * mapped + (1 - MAP_SHARE) * partitions / reducers;
+        reduces == 0 ? mapped : MAP_SHARE * mapped + (1 - MAP_SHARE) * ranges / reduces;
     return Math.min(progress, 0.999);
   }
 

@@ -53,7 +53,7 @@ final class HomeFloor {
       floor =
           slots.keySet().stream()
               .filter(each -> slots.getOrDefault(each, 0) > slotsToFillTrunk)
-              .max(Comparator.comparingInt(homes::partitionsOn).thenComparing(slots::get))
+              .max(Comparator.comparingInt(homes::rangesOn).thenComparing(slots::get))
               .orElse(null);
     }
   }
@@ -61,6 +61,6 @@ final class HomeFloor {
   /** Late in a job, what has been gathered on another floor is worth more than the trunk saved. */
   private boolean worthMoving(Homes homes, Set<String> floors) {
     return 2 * job.winners.splitsWon() < job.splits.count()
-        || floors.stream().filter(each -> homes.partitionsOn(each) > 0).count() < 2;
+        || floors.stream().filter(each -> homes.rangesOn(each) > 0).count() < 2;
   }
 }

@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,27 +17,27 @@ import org.deskfarm.format.wire.Stage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which peer gathers each unfinished partition while the maps run, and so is the best place to
- * reduce it. A peer's partitions are consecutive where they can be, so that one read fetches them.
+ * Which peer gathers each unfinished range while the maps run, and so is the best place to reduce
+ * it. A peer's ranges are consecutive where they can be, so that one read fetches them.
  */
 final class Homes {
   private final Job job;
-  private final int[] claims;
+  private final Map<Integer, Integer> claims = new HashMap<>();
   private final NavigableSet<Integer> homeless = new TreeSet<>();
   private final Map<Hand, NavigableSet<Integer>> homes = new LinkedHashMap<>();
 
   Homes(Job job) {
     this.job = job;
-    claims = new int[job.spec.getReducers()];
+
     review();
   }
 
-  /** Drops the partitions that have been won, and takes back those whose winner was put out. */
+  /** Drops the ranges that have been won, and takes back those whose winner was put out. */
   void review() {
     var unfinished = new TreeSet<Integer>();
-    for (int partition = 0; partition < claims.length; partition++) {
-      if (job.winners.open(Tasks.reduce(partition))) {
-        unfinished.add(partition);
+    for (int range = 0; range < job.shuffle.ranges().count(); range++) {
+      if (job.winners.open(Tasks.reduce(range))) {
+        unfinished.add(range);
       }
     }
     for (var home : homes.entrySet()) {
@@ -44,19 +45,19 @@ final class Homes {
         tell(home.getKey());
       }
     }
-    homes.values().forEach(partitions -> partitions.forEach(unfinished::remove));
+    homes.values().forEach(ranges -> ranges.forEach(unfinished::remove));
     homeless.clear();
     homeless.addAll(unfinished);
   }
 
-  int partitionsOn(String floor) {
+  int rangesOn(String floor) {
     return homes.keySet().stream()
         .filter(hand -> hand.session.floor().equals(floor))
         .mapToInt(hand -> at(hand).size())
         .sum();
   }
 
-  /** Shares the partitions that have no home among these peers out between them, by slots. */
+  /** Shares the ranges that have no home among these peers out between them, by slots. */
   void settle(Set<Hand> hands) {
     homes.keySet().stream().filter(hand -> !hands.contains(hand)).toList().forEach(this::evict);
     if (homeless.isEmpty() || hands.isEmpty()) {
@@ -83,10 +84,10 @@ final class Homes {
   }
 
   /** Keeps what a joining peer has gathered, where no other peer has been given it since. */
-  void adopt(Hand hand, List<Integer> partitions) {
-    for (int partition : partitions) {
-      if (homeless.remove(partition)) {
-        homes.computeIfAbsent(hand, _ -> new TreeSet<>()).add(partition);
+  void adopt(Hand hand, List<Integer> ranges) {
+    for (int range : ranges) {
+      if (homeless.remove(range)) {
+        homes.computeIfAbsent(hand, _ -> new TreeSet<>()).add(range);
       }
     }
     tell(hand);
@@ -100,28 +101,28 @@ final class Homes {
     }
   }
 
-  void claim(int partition) {
-    claims[partition]++;
+  void claim(int range) {
+    claims.merge(range, 1, Integer::sum);
   }
 
-  void release(int partition) {
-    claims[partition]--;
+  void release(int range) {
+    claims.merge(range, -1, Integer::sum);
   }
 
-  boolean contested(int partition) {
-    return claims[partition] > 1;
+  boolean contested(int range) {
+    return claims.getOrDefault(range, 0) > 1;
   }
 
-  /** The largest partition that waits for this peer. */
+  /** The largest range that waits for this peer. */
   @Nullable Integer own(Hand hand) {
     return waiting(at(hand)).stream()
-        .max(Comparator.comparingLong(job::partitionBytes))
+        .max(Comparator.comparingLong(job.shuffle::bytes))
         .orElse(null);
   }
 
   /**
-   * A partition that is worth fetching all over again to an idle peer: one with no home, or whose
-   * home is short of slots rather than of bandwidth.
+   * A range that is worth fetching all over again to an idle peer: one with no home, or whose home
+   * is short of slots rather than of bandwidth.
    *
    * @param slow whether a reduce takes so long that even one wave is worth saving
    */
@@ -144,19 +145,20 @@ final class Homes {
         .anyMatch(attempt -> attempt.job == job.id() && attempt.stage == Stage.FETCHING);
   }
 
-  private List<Integer> waiting(Collection<Integer> partitions) {
-    List<Integer> waiting = new ArrayList<>(partitions);
-    waiting.removeIf(p -> claims[p] > 0 || !job.winners.open(Tasks.reduce(p)));
+  private List<Integer> waiting(Collection<Integer> ranges) {
+    List<Integer> waiting = new ArrayList<>(ranges);
+    waiting.removeIf(
+        range -> claims.getOrDefault(range, 0) > 0 || !job.winners.open(Tasks.reduce(range)));
     return waiting;
   }
 
   private Collection<Integer> at(Hand hand) {
-    Collection<Integer> partitions = homes.get(hand);
-    return partitions == null ? List.of() : partitions;
+    Collection<Integer> ranges = homes.get(hand);
+    return ranges == null ? List.of() : ranges;
   }
 
   private void tell(Hand hand) {
-    var gather = Gather.newBuilder().setJob(job.id()).addAllPartitions(at(hand));
+    var gather = Gather.newBuilder().setJob(job.id()).addAllRanges(at(hand));
     hand.order(JobOrder.newBuilder().setGather(gather));
   }
 }

@@ -1,18 +1,16 @@
 package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.JoinedFile;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.Manifest;
-import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Setback;
@@ -24,7 +22,6 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Victory;
 import org.deskfarm.format.wire.Winner;
-import org.deskfarm.format.wire.WinningMap;
 
 /** What the log knows of a running job, and how each of its records changes that. */
 final class Job {
@@ -33,13 +30,12 @@ final class Job {
 
   final SubmitJob spec;
   final JobInput splits;
+  final Shuffle shuffle;
   final Winners winners;
   final Story story;
 
   private final JobStorage storage;
   private final List<Integer> leases;
-  private final List<WinningMap> feed;
-  private final long[] partitionBytes;
   private final Strikes strikes;
   private long leaseHolder;
 
@@ -53,14 +49,11 @@ final class Job {
             spec.getProgram().getRecords(),
             image.getSliceBytes(),
             spec.getInputsCount() == 0 ? spec.getMaps() : 0);
-    winners = new Winners(splits.count(), spec.getReducers());
+    shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
+    winners = new Winners(splits.count(), shuffle::ranges);
     image.getWinnersList().forEach(winners::add);
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
-    feed = new ArrayList<>(image.getFeedList());
-    partitionBytes = new long[spec.getReducers()];
-    Arrays.setAll(
-        partitionBytes, p -> p < image.getPartitionBytesCount() ? image.getPartitionBytes(p) : 0);
     strikes = new Strikes(image.getStrikesList());
   }
 
@@ -74,22 +67,12 @@ final class Job {
         .setLeaseHolder(leaseHolder)
         .addAllWinners(winners.maps())
         .addAllWinners(winners.reduces())
-        .addAllFeed(feed)
-        .addAllPartitionBytes(Arrays.stream(partitionBytes).boxed().toList())
+        .setShuffle(shuffle.image())
         .addAllStrikes(strikes.image());
   }
 
   long id() {
     return story.id();
-  }
-
-  /** Every map output that has won, in the order of the log. */
-  List<WinningMap> feed() {
-    return feed;
-  }
-
-  long partitionBytes(int partition) {
-    return partitionBytes[partition];
   }
 
   /** The newest lease, if the leader with this mark opened it; otherwise 0. */
@@ -116,10 +99,11 @@ final class Job {
             .addAllShipped(spec.getShippedList())
             .setKey(spec.getKey())
             .setReducers(spec.getReducers());
-    if (name.hasPartition()) {
-      task.getReduceBuilder().setPartition(name.getPartition());
+    if (name.hasRange()) {
+      task.setReduce(shuffle.reduce(name.getRange()));
     } else {
       task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
+      shuffle.instruct(task.getMapBuilder());
       if (splits.generators() == 0) {
         name.getSplitsList()
             .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
@@ -150,7 +134,9 @@ final class Job {
       story.ousted(ousted, !ousted.getTask().equals(done.getTask()));
     }
     if (output.hasMap()) {
-      offerToReducers(done.getTask(), output.getMap(), first);
+      double mapped = (double) winners.splitsWon() / splits.count();
+      shuffle.won(Tasks.key(done.getTask()), output.getMap(), first, mapped);
+      story.largestRange(shuffle.largestRange());
     }
     long bytes = first ? done.getTask().getSplitsList().stream().mapToLong(splits::bytes).sum() : 0;
     story.won(done, victory.getPeer(), input(done.getTask()), bytes, winners, time);
@@ -182,9 +168,9 @@ final class Job {
       return;
     }
     List<NamedFile> files = new ArrayList<>();
-    for (Winner part : winners.parts()) {
+    for (List<Winner> part : winners.files()) {
       String name = String.format(Locale.ROOT, "part-%05d%s", files.size(), spec.getPartSuffix());
-      files.add(file(name, part.getOutput().getChunksList()));
+      files.add(file(name, part));
     }
     files.add(file("_SUCCESS", List.of()));
     storage.publish(spec.getOutput(), story.user(), files);
@@ -205,31 +191,18 @@ final class Job {
   /** Whether the output has its task's shape, and lies in three copies under this job's leases. */
   private boolean stored(AttemptDone done) {
     TaskOutput output = done.getResult().getOutput();
-    boolean shuffles = spec.getReducers() > 0 && !done.getTask().hasPartition();
+    boolean shuffles = spec.getReducers() > 0 && !done.getTask().hasRange();
     List<Long> ids = done.getStoredList().stream().map(each -> each.getObject().getId()).toList();
-    return output.getMap().getPartitionBytesCount() == (shuffles ? spec.getReducers() : 0)
+    return (shuffles ? shuffle.fits(output.getMap()) : !output.hasMap())
         && ids.equals(Tasks.objects(output))
         && ids.stream().allMatch(id -> leases.contains(ObjectIds.lease(id)))
         && done.getStoredList().stream().allMatch(storage::acceptable);
   }
 
-  private void offerToReducers(TaskName task, MapOutput output, boolean first) {
-    feed.add(
-        WinningMap.newBuilder()
-            .setIndex(Tasks.key(task))
-            .setObject(output.getObject().getId())
-            .setDigest(output.getDigest())
-            .build());
-    if (first) {
-      Arrays.setAll(partitionBytes, p -> partitionBytes[p] + output.getPartitionBytes(p));
-      story.largestPartition(Arrays.stream(partitionBytes).max().orElse(0));
-    }
-  }
-
   private static Winner asWinner(AttemptDone done) {
     TaskOutput.Builder output = done.getResult().getOutput().toBuilder();
     if (output.hasMap()) {
-      output.getMapBuilder().clearPartitionBytes();
+      output.getMapBuilder().clearSectionBytes().clearBoundaries();
     }
     return Winner.newBuilder()
         .setAttempt(done.getAttempt())
@@ -239,12 +212,9 @@ final class Job {
         .build();
   }
 
-  private NamedFile file(String name, List<Chunk> chunks) {
+  private NamedFile file(String name, List<Winner> writers) {
     var manifest =
-        Manifest.newBuilder()
-            .setKey(spec.getKey())
-            .setSize(chunks.stream().mapToLong(Chunk::getLength).sum())
-            .addAllChunks(chunks);
+        JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
     return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
   }
 

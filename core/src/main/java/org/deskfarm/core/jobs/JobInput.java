@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
@@ -79,16 +80,14 @@ final class JobInput {
     if (generators > 0) {
       return List.of();
     }
-    return Splits.chunksOf(manifest(split), chunk.getInt(split), records);
+    List<Chunk> own = Splits.chunksOf(manifest(split), chunk.getInt(split), records);
+    Chunk head = Splits.headOf(manifest(split), chunk.getInt(split), records);
+    return head == null ? own : Stream.concat(own.stream(), Stream.of(head)).toList();
   }
 
   Split describe(int split) {
     Manifest manifest = manifest(split);
-    return Split.newBuilder()
-        .setPath(path(split))
-        .setKey(manifest.getKey())
-        .addAllChunks(chunks(split))
-        .setWholeFile(manifest.getIndivisible())
+    return Splits.of(files.get(file.getInt(split)), chunk.getInt(split), records)
         .setSlice(slice.getInt(split))
         .setSlices(slices(manifest, chunk.getInt(split)))
         .build();

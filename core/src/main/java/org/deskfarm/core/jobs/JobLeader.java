@@ -150,13 +150,13 @@ public final class JobLeader implements Roster.Listener {
     hold(
         request.getWantedCount() > 0 ? WANTING_HOLD_MILLIS : LONGEST_HOLD_MILLIS,
         () ->
-            run.job.feed().size() > request.getFrom()
+            run.job.shuffle.feed().size() > request.getFrom()
                 || run.job.winners.mapsComplete() != request.getComplete(),
         () -> call.answer(reply(news(request, run.job, call))));
   }
 
   private JobReply.Builder news(ListMapOutputs request, Job job, Call call) {
-    List<WinningMap> feed = job.feed();
+    List<WinningMap> feed = job.shuffle.feed();
     List<WinningMap> news =
         feed.subList(Math.clamp(request.getFrom(), 0, feed.size()), feed.size());
     List<Long> objects = new ArrayList<>();

@@ -96,8 +96,8 @@ final class Planner {
 
   void claim(TaskName task) {
     backlog.claim(task);
-    if (task.hasPartition()) {
-      homes.claim(task.getPartition());
+    if (task.hasRange()) {
+      homes.claim(task.getRange());
     }
     reruns.remove(task);
     if (retries.remove(task)) {
@@ -107,13 +107,13 @@ final class Planner {
 
   void release(TaskName task) {
     backlog.release(task);
-    if (task.hasPartition()) {
-      homes.release(task.getPartition());
+    if (task.hasRange()) {
+      homes.release(task.getRange());
     }
   }
 
   boolean contested(TaskName task) {
-    return task.hasPartition() ? homes.contested(task.getPartition()) : backlog.contested(task);
+    return task.hasRange() ? homes.contested(task.getRange()) : backlog.contested(task);
   }
 
   void ended(Attempt attempt) {
@@ -143,7 +143,7 @@ final class Planner {
     backlog.survey();
     homes.review();
     floor.review(homes);
-    if (job.winners.splitsWon() > 0 || job.winners.mapsComplete()) {
+    if (!job.shuffle.sampling() && (job.winners.splitsWon() > 0 || job.winners.mapsComplete())) {
       Set<Hand> fit = new LinkedHashSet<>(office.hands());
       fit.removeIf(hand -> !trusted(hand, now) || !floor.includes(hand));
       homes.settle(fit);
@@ -203,7 +203,7 @@ final class Planner {
   }
 
   private int doubt(Hand hand, TaskName task, long now) {
-    boolean far = !task.hasPartition() && !backlog.onFloor(task.getSplits(0), hand.session.floor());
+    boolean far = !task.hasRange() && !backlog.onFloor(task.getSplits(0), hand.session.floor());
     return 4 * suspects.doubt(Tasks.key(task), hand.name(), now)
         + (far ? 2 : 0)
         + (floor.includes(hand) ? 0 : 1);
@@ -243,13 +243,13 @@ final class Planner {
   private @Nullable TaskName reduce(Hand hand, Search search) {
     boolean slow =
         Math.max(reducePace.meanMillis(), office.now() - progressedAt) > SLOW_TASK_MILLIS;
-    Integer partition =
+    Integer range =
         switch (search) {
           case LOCAL -> homes.own(hand);
           case ANYWHERE -> homes.spare(slow);
           case AHEAD -> null;
         };
-    return partition == null ? null : Tasks.reduce(partition);
+    return range == null ? null : Tasks.reduce(range);
   }
 
   private @Nullable TaskName backup(Hand hand) {
@@ -258,7 +258,7 @@ final class Planner {
           && !late.reported
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
-          && (late.task.hasPartition()
+          && (late.task.hasRange()
               || smallInput
               || backlog.onFloor(late.task.getSplits(0), hand.session.floor()))) {
         return late.task;
@@ -268,12 +268,12 @@ final class Planner {
   }
 
   private Pace pace(TaskName task) {
-    return task.hasPartition() ? reducePace : mapPace;
+    return task.hasRange() ? reducePace : mapPace;
   }
 
   private long bytes(TaskName task) {
-    return task.hasPartition()
-        ? job.partitionBytes(task.getPartition())
+    return task.hasRange()
+        ? job.shuffle.bytes(task.getRange())
         : backlog.weight(task.getSplitsList());
   }
 }

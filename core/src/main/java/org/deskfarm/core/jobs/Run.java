@@ -76,7 +76,7 @@ final class Run {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
     }
     if (old != null && rerun.add(old.getAttempt())) {
-      if (task.hasPartition()) {
+      if (task.hasRange()) {
         tally.setFinishedReducesRerun(tally.getFinishedReducesRerun() + 1);
       } else {
         tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + 1);
@@ -93,7 +93,7 @@ final class Run {
   }
 
   void gathered(Hand hand, Gather gather) {
-    planner.homes.adopt(hand, gather.getPartitionsList());
+    planner.homes.adopt(hand, gather.getRangesList());
   }
 
   void progress(Hand hand, AttemptProgress progress, boolean joining) {

@@ -80,8 +80,8 @@ final class Story {
     status.getFiguresBuilder().setLeaderChanges(status.getFigures().getLeaderChanges() + 1);
   }
 
-  void largestPartition(long bytes) {
-    status.getFiguresBuilder().setLargestPartitionBytes(bytes);
+  void largestRange(long bytes) {
+    status.getFiguresBuilder().setLargestRangeBytes(bytes);
   }
 
   void won(AttemptDone done, String peer, String input, long bytes, Winners winners, long time) {
@@ -90,7 +90,7 @@ final class Story {
     figures.setAttempts(figures.getAttempts() + 1);
     count(task, done.getResult().getOutput(), 1);
     TaskTimes.Builder times =
-        task.hasPartition() ? figures.getReduceTimesBuilder() : figures.getMapTimesBuilder();
+        task.hasRange() ? figures.getReduceTimesBuilder() : figures.getMapTimesBuilder();
     times
         .setFetchMillis(times.getFetchMillis() + done.getTimes().getFetchMillis())
         .setRunMillis(times.getRunMillis() + done.getTimes().getRunMillis())
@@ -105,7 +105,9 @@ final class Story {
     status
         .setMappedBytes(status.getMappedBytes() + bytes)
         .setMapsDone(winners.maps().size())
-        .setReducersDone(winners.reduces().size());
+        .setReducersDone(winners.partitionsDone())
+        .setRanges(winners.reduceTasks())
+        .setRangesDone(winners.reduces().size());
     String log = done.getResult().getLog();
     if (!log.isEmpty() && logs.stream().filter(Story::ofWinner).count() < LOGS_KEPT) {
       logs.add(entry(task, peer, input, log).build());
@@ -144,7 +146,7 @@ final class Story {
 
   private void count(TaskName task, TaskOutput output, int sign) {
     JobFigures.Builder figures = status.getFiguresBuilder();
-    if (!task.hasPartition()) {
+    if (!task.hasRange()) {
       figures.setInputRecords(figures.getInputRecords() + sign * output.getInputRecords());
     }
     if (output.hasMap()) {

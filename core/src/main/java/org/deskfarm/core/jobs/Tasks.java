@@ -9,17 +9,17 @@ import org.deskfarm.format.wire.TaskOutput;
 final class Tasks {
   private Tasks() {}
 
-  static TaskName reduce(int partition) {
-    return TaskName.newBuilder().setPartition(partition).build();
+  static TaskName reduce(int range) {
+    return TaskName.newBuilder().setRange(range).build();
   }
 
   /** A map's index, which is its first split; or a negative number for a reduce. */
   static int key(TaskName task) {
-    return task.hasPartition() ? -1 - task.getPartition() : task.getSplits(0);
+    return task.hasRange() ? -1 - task.getRange() : task.getSplits(0);
   }
 
   static String label(TaskName task) {
-    return task.hasPartition() ? "reduce " + task.getPartition() : "map " + task.getSplits(0);
+    return task.hasRange() ? "reduce " + task.getRange() : "map " + task.getSplits(0);
   }
 
   static List<Long> objects(TaskOutput output) {

@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Winners {
   private final int splits;
-  private final int reducers;
+  private final Supplier<KeyRanges> ranges;
   private final NavigableMap<Integer, Winner> maps = new TreeMap<>();
   private final NavigableMap<Integer, Winner> reduces = new TreeMap<>();
   private final BitSet won = new BitSet();
   private int wonCount;
   private long digest;
 
-  Winners(int splits, int reducers) {
+  /** A job has its final {@code ranges} by the time that its maps are complete. */
+  Winners(int splits, Supplier<KeyRanges> ranges) {
     this.splits = splits;
-    this.reducers = reducers;
+    this.ranges = ranges;
   }
 
   Collection<Winner> maps() {
@@ -38,7 +43,37 @@ final class Winners {
 
   /** The winners that write the job's part files, in the files' order. */
   Collection<Winner> parts() {
-    return reducers == 0 ? maps() : reduces();
+    return reduceTasks() == 0 ? maps() : reduces();
+  }
+
+  /** The same, file by file. */
+  List<List<Winner>> files() {
+    if (reduceTasks() == 0) {
+      return maps().stream().map(List::of).toList();
+    }
+    Map<Integer, List<Winner>> files = new TreeMap<>();
+    reduces.forEach(
+        (range, winner) ->
+            files
+                .computeIfAbsent(ranges.get().partition(range), _ -> new ArrayList<>())
+                .add(winner));
+    return List.copyOf(files.values());
+  }
+
+  int reduceTasks() {
+    return ranges.get().count();
+  }
+
+  /** How many partitions have a winner for each of their ranges. */
+  int partitionsDone() {
+    KeyRanges all = ranges.get();
+    if (all.boundaries().isEmpty()) {
+      return reduces.size();
+    }
+    IntStream unfinished = IntStream.range(0, all.count()).filter(r -> !reduces.containsKey(r));
+    return all.count()
+        - all.boundaries().size()
+        - (int) unfinished.map(all::partition).distinct().count();
   }
 
   @Nullable Winner map(int index) {
@@ -47,8 +82,7 @@ final class Winners {
 
   /** The winner of exactly this task. */
   @Nullable Winner of(TaskName task) {
-    Winner winner =
-        task.hasPartition() ? reduces.get(task.getPartition()) : maps.get(task.getSplits(0));
+    Winner winner = task.hasRange() ? reduces.get(task.getRange()) : maps.get(task.getSplits(0));
     return winner != null && winner.getTask().equals(task) ? winner : null;
   }
 
@@ -58,9 +92,9 @@ final class Winners {
 
   /** Whether the task is one of this job's, and no part of it has been won. */
   boolean open(TaskName task) {
-    if (task.hasPartition()) {
-      int partition = task.getPartition();
-      return partition >= 0 && partition < reducers && !reduces.containsKey(partition);
+    if (task.hasRange()) {
+      int range = task.getRange();
+      return range >= 0 && range < reduceTasks() && !reduces.containsKey(range);
     }
     int previous = -1;
     for (int split : task.getSplitsList()) {
@@ -81,14 +115,14 @@ final class Winners {
   }
 
   boolean complete() {
-    return mapsComplete() && reduces.size() == reducers;
+    return mapsComplete() && reduces.size() == reduceTasks();
   }
 
   /** Whether this attempt may win, in place of the attempt {@code replaces} if that isn't 0. */
   boolean admits(Winner winner, long replaces) {
     Winner old = of(winner.getTask());
     boolean vacant = old == null ? open(winner.getTask()) : old.getAttempt() == replaces;
-    return vacant && (!winner.getTask().hasPartition() || readTheWinners(winner));
+    return vacant && (!winner.getTask().hasRange() || readTheWinners(winner));
   }
 
   /** Enters an admitted winner, and returns the winners that it puts out. */
@@ -96,8 +130,8 @@ final class Winners {
     List<Winner> ousted = new ArrayList<>();
     TaskName task = winner.getTask();
     Winner old =
-        task.hasPartition()
-            ? reduces.put(task.getPartition(), winner)
+        task.hasRange()
+            ? reduces.put(task.getRange(), winner)
             : maps.put(task.getSplits(0), winner);
     if (old != null) {
       ousted.add(old);
@@ -107,7 +141,7 @@ final class Winners {
       wonCount += task.getSplitsCount();
     }
     digest += winner.getOutput().getMap().getDigest();
-    if (!reduces.isEmpty() && !task.hasPartition()) {
+    if (!reduces.isEmpty() && !task.hasRange()) {
       // A random map has run again: what was reduced from its first output is void.
       reduces.values().stream().filter(reduce -> !readTheWinners(reduce)).forEach(ousted::add);
       reduces.values().removeIf(reduce -> !readTheWinners(reduce));
@@ -128,7 +162,7 @@ final class Winners {
     long expected = sum;
     return claimed == splits
         && covered.nextClearBit(0) == splits
-        && reduces.size() == reducers
+        && List.copyOf(reduces.keySet()).equals(IntStream.range(0, reduceTasks()).boxed().toList())
         && reduces().stream().allMatch(reduce -> reduce.getOutput().getPiecesDigest() == expected);
   }
 

@@ -2,7 +2,10 @@ package org.deskfarm.core.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
@@ -10,7 +13,7 @@ import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Test;
 
 class WinnersTest {
-  private final Winners winners = new Winners(4, 2);
+  private final Winners winners = new Winners(4, () -> new KeyRanges(2, List.of()));
 
   @Test
   void aMapLosesIfAnyOfItsSplitsIsWon() {
@@ -67,6 +70,22 @@ class WinnersTest {
     assertThat(winners.audit()).isTrue();
   }
 
+  @Test
+  void aFileIsItsPartitionsRangesInOrderAndNeedsThemAll() {
+    var cut = Boundary.newBuilder().setKey(ByteString.copyFromUtf8("m")).build();
+    var split = new Winners(1, () -> new KeyRanges(2, List.of(cut)));
+    split.add(map(1, 10, 0));
+    split.add(reduce(2, 2, 10));
+    split.add(reduce(3, 1, 10));
+    assertThat(split.partitionsDone()).isOne();
+    assertThat(split.audit()).isFalse();
+
+    split.add(reduce(4, 0, 10));
+    assertThat(split.audit()).isTrue();
+    assertThat(split.files())
+        .containsExactly(List.of(reduce(4, 0, 10), reduce(3, 1, 10)), List.of(reduce(2, 2, 10)));
+  }
+
   private void halfReduced() {
     winners.add(map(1, 10, 0, 1));
     winners.add(map(2, 20, 2, 3));
@@ -81,10 +100,10 @@ class WinnersTest {
         .build();
   }
 
-  private static Winner reduce(long attempt, int partition, long digest) {
+  private static Winner reduce(long attempt, int range, long digest) {
     return Winner.newBuilder()
         .setAttempt(attempt)
-        .setTask(Tasks.reduce(partition))
+        .setTask(Tasks.reduce(range))
         .setOutput(TaskOutput.newBuilder().setPiecesDigest(digest))
         .build();
   }

@@ -68,15 +68,21 @@ final class StoredSplit {
 
   private byte[] head(Chunk first, RecordKind kind) throws IOException {
     try (var bodies = new Bodies(endOfRecords(kind) - first.getOffset())) {
-      if (first.getOffset() > 0) {
+      if (split.hasHead()) {
+        InputStream body = section(bodies.files, split.getHead(), Cut.BODY_SECTION).asStream();
+        return wholeRows(body.readNBytes(Head.LOOKAHEAD));
+      } else if (first.getOffset() > 0) {
         return section(bodies.files, first, Cut.HEAD_SECTION).readAll();
       }
       // A later slice of the first chunk, which doesn't repeat its own rows.
-      byte[] start = bodies.readNBytes(Head.LOOKAHEAD);
-      return Head.of(start, start.length);
+      return wholeRows(bodies.readNBytes(Head.LOOKAHEAD));
     } catch (DamagedObjectException e) {
       throw damaged(e);
     }
+  }
+
+  private static byte[] wholeRows(byte[] start) {
+    return Head.of(start, start.length);
   }
 
   private SectionReader section(ExtentFiles files, Chunk chunk, int section) {

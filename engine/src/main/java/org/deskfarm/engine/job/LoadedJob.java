@@ -9,6 +9,7 @@ import org.deskfarm.api.Environment;
 import org.deskfarm.api.GeneratorJob;
 import org.deskfarm.api.IndependentKeys;
 import org.deskfarm.api.Job;
+import org.deskfarm.api.Output;
 import org.deskfarm.api.Schema;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskContext;
@@ -49,7 +50,17 @@ final class LoadedJob extends Environment {
         job instanceof CsvJob ? RecordKind.CSV_ROWS : RecordKind.LINES,
         !(job instanceof GeneratorJob),
         schema.size() > 0,
-        job instanceof IndependentKeys);
+        job instanceof IndependentKeys && !finishesReduces());
+  }
+
+  /** What {@code finishReduce} writes would come once for each range, not once for each part. */
+  private boolean finishesReduces() {
+    try {
+      return job.getClass().getMethod("finishReduce", Output.class).getDeclaringClass()
+          != Job.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   Layout layout() {
@@ -57,7 +68,7 @@ final class LoadedJob extends Environment {
     for (int index = 0; index < schema.size(); index++) {
       types.add(schema.field(index) instanceof TextField ? Layout.Type.TEXT : Layout.Type.NUMBER);
     }
-    return new Layout(types, schema.partitionFields(), schema.sortFields());
+    return new Layout(types, schema.partitionFields(), schema.groupFields(), schema.sortFields());
   }
 
   void reportCounters() {

@@ -50,7 +50,7 @@ public final class LocalWorkloads {
 
   /** Adds an input file. */
   public void put(String path, InputStream content, int chunkSize) throws IOException {
-    Manifest.Builder manifest = Manifest.newBuilder();
+    Manifest.Builder manifest = Manifest.newBuilder().setKey(ByteString.copyFrom(key));
     ChunkCutter cutter = new ChunkCutter(chunkSize, cut -> manifest.addChunks(store(cut)));
     cutter.readFrom(content);
     cutter.close();
@@ -63,9 +63,9 @@ public final class LocalWorkloads {
     List<Workload> maps = new ArrayList<>();
     for (NamedFile file : files) {
       for (int index = 0; index < file.getManifest().getChunksCount(); index++) {
-        List<Chunk> chunks = Splits.chunksOf(file.getManifest(), index, program.getRecords());
-        if (!chunks.isEmpty()) {
-          maps.add(map(program, reducers, maps.size(), file, chunks));
+        Split split = Splits.of(file, index, program.getRecords()).build();
+        if (split.getChunksCount() > 0) {
+          maps.add(map(program, reducers, maps.size(), split));
         }
       }
     }
@@ -88,7 +88,7 @@ public final class LocalWorkloads {
     for (MapOutput map : maps) {
       long id = map.getObject().getId();
       Extent extent = ObjectIndex.extent(id, outputFile(id), partition, 1);
-      workload.addExtents(extent.toBuilder().setDigest(map.getDigest()));
+      workload.addExtents(extent.toBuilder().setSection(partition).setDigest(map.getDigest()));
     }
     return workload.build();
   }
@@ -113,19 +113,11 @@ public final class LocalWorkloads {
     }
   }
 
-  private Workload map(Program program, int reducers, int index, NamedFile file, List<Chunk> chunks)
-      throws IOException {
-    Split.Builder split =
-        Split.newBuilder()
-            .setPath(file.getPath())
-            .setKey(ByteString.copyFrom(key))
-            .addAllChunks(chunks)
-            .setWholeFile(file.getManifest().getIndivisible())
-            .setSlices(1);
+  private Workload map(Program program, int reducers, int index, Split split) throws IOException {
     Workload.Builder workload =
         workload(
             task(program, reducers).setMap(MapTask.newBuilder().setIndex(index).addSplits(split)));
-    for (Chunk chunk : chunks) {
+    for (Chunk chunk : split.getChunksList()) {
       long id = chunk.getObject().getId();
       workload.addExtents(ObjectIndex.extent(id, inputFile(id), Cut.HEAD_SECTION, 2));
     }

@@ -41,7 +41,10 @@ final class PartOutput extends Output {
   TaskOutput.Builder finish() {
     flush();
     try {
-      return TaskOutput.newBuilder().addAllChunks(part.finish()).setOutputRecords(lines());
+      return TaskOutput.newBuilder()
+          .addAllChunks(part.finish())
+          .setWholeLines(part.wholeLines())
+          .setOutputRecords(lines());
     } catch (IOException e) {
       throw TaskException.of(e);
     }

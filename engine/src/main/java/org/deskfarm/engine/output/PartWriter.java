@@ -62,6 +62,11 @@ public final class PartWriter extends OutputStream {
     return List.copyOf(chunks);
   }
 
+  /** {@code TaskOutput.whole_lines}, once finished. */
+  public long wholeLines() {
+    return cutter.wholeLines();
+  }
+
   private void store(Cut cut) {
     if (chunks.size() == ObjectIds.PER_ATTEMPT) {
       throw fail(

@@ -6,9 +6,10 @@ import java.util.List;
  * The shape of a job's shuffled records.
  *
  * @param partitionFields how many leading fields choose the partition
+ * @param groupFields how many leading fields are equal within a group, which no boundary parts
  * @param keyFields how many leading fields records are sorted by
  */
-public record Layout(List<Type> types, int partitionFields, int keyFields) {
+public record Layout(List<Type> types, int partitionFields, int groupFields, int keyFields) {
   /** What a field holds. */
   public enum Type {
     /** A long, in signed order. */
@@ -23,6 +24,11 @@ public record Layout(List<Type> types, int partitionFields, int keyFields) {
       throw new IllegalArgumentException(
           types + " can't have " + partitionFields + " of " + keyFields + " key fields");
     }
+  }
+
+  /** For records whose whole key is their group. */
+  public Layout(List<Type> types, int partitionFields, int keyFields) {
+    this(types, partitionFields, keyFields, keyFields);
   }
 
   public int fields() {

@@ -42,6 +42,10 @@ final class Pages {
     return firstRow[newestPage[partition]] + inPage;
   }
 
+  int rows() {
+    return Arrays.stream(sizes).sum();
+  }
+
   int largestPartition() {
     return Arrays.stream(sizes).max().orElseThrow();
   }

@@ -5,7 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /**
- * Starts a piece: one partition of one map's output, or of a spill. It tells a reader how much
+ * Starts a piece: one key range of one map's output, or of a spill. It tells a reader how much
  * memory the piece needs, before any of it is decoded.
  *
  * @param largestText the most text in any one record

@@ -36,14 +36,14 @@ final class PieceWriter implements AutoCloseable {
     object = new ObjectWriter(id, key, file).compress(layout.hasText());
   }
 
-  /** Writes a whole piece. */
-  void writePiece(Rows rows, int[] order, int count) throws IOException {
+  /** Writes a whole piece: the rows of {@code order} from one position up to another. */
+  void writePiece(Rows rows, int[] order, int from, int to) throws IOException {
     int largestText = 0;
-    for (int i = 0; i < count && rows.textFields.length > 0; i++) {
+    for (int i = from; i < to && rows.textFields.length > 0; i++) {
       largestText = Math.max(largestText, rows.textLength(order[i]));
     }
-    startPiece(new PieceHeader(count, largestText));
-    write(rows, order, count);
+    startPiece(new PieceHeader(to - from, largestText));
+    write(rows, order, from, to);
     endPiece();
   }
 
@@ -51,9 +51,9 @@ final class PieceWriter implements AutoCloseable {
     header.write(out);
   }
 
-  void write(Rows rows, int[] order, int count) throws IOException {
-    for (int from = 0; from < count; ) {
-      int taken = blockRows(rows, order, from, Math.min(count - from, PieceHeader.BLOCK_ROWS));
+  void write(Rows rows, int[] order, int start, int to) throws IOException {
+    for (int from = start; from < to; ) {
+      int taken = blockRows(rows, order, from, Math.min(to - from, PieceHeader.BLOCK_ROWS));
       writeBlock(rows, order, from, taken);
       from += taken;
     }

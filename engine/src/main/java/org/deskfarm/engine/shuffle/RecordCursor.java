@@ -19,10 +19,10 @@ public final class RecordCursor {
     this.batches = batches;
   }
 
-  void show(int[] order, int count) {
+  void show(int[] order, int from, int to) {
     this.order = order;
-    position = 0;
-    end = count;
+    position = from;
+    end = to;
   }
 
   public boolean next() {

@@ -136,6 +136,11 @@ public final class RecordSink {
     return digest;
   }
 
+  /** How many records the next {@link #drain} will give. */
+  int held() {
+    return pages.rows();
+  }
+
   boolean isEmpty() {
     return rows.size == OPEN + 1;
   }

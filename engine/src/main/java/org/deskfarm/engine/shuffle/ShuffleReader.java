@@ -7,15 +7,17 @@ import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reducer's side of the shuffle: a partition's pieces, merged into key order within the task's
+ * The reducer's side of the shuffle: a key range's pieces, merged into key order within the task's
  * memory. It reports progress as it goes. Its failures are {@link TaskException}s.
  */
 public final class ShuffleReader implements AutoCloseable {
+  private final Layout layout;
   private final Workload workload;
   private final TaskContext context;
   private final Spills spills;
@@ -26,6 +28,7 @@ public final class ShuffleReader implements AutoCloseable {
   private @Nullable RuntimeException failure;
 
   public ShuffleReader(Layout layout, Workload workload, TaskContext context) {
+    this.layout = layout;
     this.workload = workload;
     this.context = context;
     spills = new Spills(layout, Path.of(workload.getScratch()), context);
@@ -36,7 +39,7 @@ public final class ShuffleReader implements AutoCloseable {
     Task task = workload.getTask();
     List<Piece> pieces = new ArrayList<>();
     for (Extent extent : workload.getExtentsList()) {
-      pieces.add(new Piece(extent, task.getKey(), task.getReduce().getPartition()));
+      pieces.add(new Piece(extent, task.getKey(), extent.getSection()));
     }
     try {
       Merger merger = spills.merge(pieces, context.memoryBytes());
@@ -47,7 +50,7 @@ public final class ShuffleReader implements AutoCloseable {
     }
   }
 
-  /** How many records the partition has. */
+  /** How many records the pieces have, less those outside the range that the cursor has passed. */
   public long records() {
     return records;
   }
@@ -78,7 +81,7 @@ public final class ShuffleReader implements AutoCloseable {
       if (failure == null) {
         context.progress(merger.progress());
         ended = !merger.nextBatch();
-        cursor.show(merger.order(), merger.batch.size);
+        showRange(merger, cursor);
         return !ended;
       }
     } catch (IOException e) {
@@ -87,5 +90,16 @@ public final class ShuffleReader implements AutoCloseable {
       failure = e;
     }
     throw failure;
+  }
+
+  /** The sections of an early map reach beyond the range at both ends. */
+  private void showRange(Merger merger, RecordCursor cursor) {
+    ReduceTask range = workload.getTask().getReduce();
+    int count = merger.batch.size;
+    var keys = new GroupKeys(layout, merger.batch, merger.order(), count);
+    int from = range.getFrom().isEmpty() ? 0 : keys.below(range.getFrom());
+    int to = range.getTo().isEmpty() ? count : keys.below(range.getTo());
+    records -= count - (to - from);
+    cursor.show(merger.order(), from, to);
   }
 }

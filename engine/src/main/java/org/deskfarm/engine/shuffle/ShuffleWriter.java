@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The map's side of the shuffle. Emit records into {@link #sink}, then call {@link #finish}: they
- * become one object in the scratch folder, whose section p is partition p in key order.
+ * become one object in the scratch folder, whose sections are the key ranges, each sorted.
  *
  * <p>Its own failures are {@link TaskException}s.
  */
@@ -34,6 +34,7 @@ public final class ShuffleWriter implements AutoCloseable {
   private final Path scratch;
   private final TaskContext context;
   private final Spills spills;
+  private final Sections sections;
   private final List<List<Piece>> spilled = new ArrayList<>();
   private final RecordSink buffer;
   private final @Nullable SortedCombiner combiner;
@@ -54,6 +55,7 @@ public final class ShuffleWriter implements AutoCloseable {
     task = workload.getTask();
     scratch = Path.of(workload.getScratch());
     spills = new Spills(layout, scratch, context);
+    sections = new Sections(layout, task.getMap(), context);
     long memory = combiner == null ? context.memoryBytes() : context.memoryBytes() / 2;
     buffer = new RecordSink(layout, task.getReducers(), memory, fold, () -> guarded(this::spill));
     front =
@@ -100,7 +102,8 @@ public final class ShuffleWriter implements AutoCloseable {
           .setObject(writer.finish())
           // Never zero, even with no records, so that a piece that was left out always shows.
           .setDigest(RowHash.finish(buffer.digest() + RowHash.SEED + task.getMap().getIndex()))
-          .addAllPartitionBytes(writer.pieceBytes())
+          .addAllSectionBytes(writer.pieceBytes())
+          .addAllBoundaries(sections.chosen())
           .build();
     } catch (IOException e) {
       throw Spills.failure(e);
@@ -142,7 +145,7 @@ public final class ShuffleWriter implements AutoCloseable {
       front.drain(
           (rows, order, count) -> {
             RecordCursor sorted = new RecordCursor(rows, _ -> false);
-            sorted.show(order, count);
+            sorted.show(order, 0, count);
             sortedCombiner.combine(sorted, buffer);
           });
     }
@@ -159,18 +162,14 @@ public final class ShuffleWriter implements AutoCloseable {
   }
 
   private void drainInto(PieceWriter writer) throws IOException {
-    buffer.drain(
-        (rows, order, count) -> {
-          writer.writePiece(rows, order, count);
-          context.alive();
-        });
+    sections.write(buffer, writer);
   }
 
   private void mergeInto(PieceWriter writer) throws IOException {
-    for (int partition = 0; partition < task.getReducers(); partition++) {
+    for (int section = 0; section < spilled.getFirst().size(); section++) {
       List<Piece> pieces = new ArrayList<>();
       for (List<Piece> spill : spilled) {
-        pieces.add(spill.get(partition));
+        pieces.add(spill.get(section));
       }
       spills.copy(spills.merge(pieces, context.memoryBytes()), writer);
     }

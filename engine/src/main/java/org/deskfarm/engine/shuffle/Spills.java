@@ -95,7 +95,7 @@ final class Spills implements AutoCloseable {
   void copy(Merger merger, PieceWriter writer) throws IOException {
     writer.startPiece(merger.header());
     while (merger.nextBatch()) {
-      writer.write(merger.batch, merger.order(), merger.batch.size);
+      writer.write(merger.batch, merger.order(), 0, merger.batch.size);
       context.alive();
     }
     writer.endPiece();

@@ -108,6 +108,11 @@ public final class ChunkCutter extends OutputStream {
     return scanner.offset();
   }
 
+  /** How many lines the file has, once closed, if it ends with a line feed; otherwise 0. */
+  public long wholeLines() {
+    return scanner.afterLineFeed() ? scanner.line() - 1 : 0;
+  }
+
   /** Whether the file can only be read from its start, once closed. */
   public boolean indivisible() {
     return indivisible;

@@ -61,6 +61,10 @@ public final class RecordScanner {
     return previous == '\r' && next == '\n' ? line - 1 : line;
   }
 
+  boolean afterLineFeed() {
+    return previous == '\n';
+  }
+
   /** Whether the next byte is inside a quoted field. */
   public boolean quoted() {
     return quoted;

@@ -1,9 +1,13 @@
 package org.deskfarm.format.text;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Split;
+import org.jspecify.annotations.Nullable;
 
 /** A record belongs to the chunk that holds its first byte. */
 public final class Splits {
@@ -31,6 +35,33 @@ public final class Splits {
       end++;
     }
     return chunks.subList(index, end);
+  }
+
+  /** The file's first chunk, if a reader of this one must go there for the header. */
+  public static @Nullable Chunk headOf(Manifest manifest, int index, RecordKind kind) {
+    return manifest.getJoined() && kind == RecordKind.CSV_ROWS && index > 0
+        ? manifest.getChunks(0)
+        : null;
+  }
+
+  /** The split that has all the records of one chunk of a file. */
+  public static Split.Builder of(NamedFile file, int index, RecordKind kind) {
+    Manifest manifest = file.getManifest();
+    Split.Builder split =
+        Split.newBuilder()
+            .setPath(file.getPath())
+            .setKey(manifest.getKey())
+            .addAllChunks(chunksOf(manifest, index, kind))
+            .setWholeFile(manifest.getIndivisible())
+            .setSlices(1);
+    Chunk head = headOf(manifest, index, kind);
+    return head == null ? split : split.setHead(head);
+  }
+
+  /** Every chunk that a reader of the split opens. */
+  public static Stream<Chunk> read(Split split) {
+    Stream<Chunk> head = split.hasHead() ? Stream.of(split.getHead()) : Stream.empty();
+    return Stream.concat(split.getChunksList().stream(), head);
   }
 
   /** Where in a chunk the first record starts, or -1 if none does. */

@@ -14,6 +14,7 @@ import org.deskfarm.core.node.Agenda;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
@@ -24,6 +25,7 @@ import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
@@ -43,6 +45,7 @@ final class AttemptRun implements Runnable {
   private static final long PROGRESS_STEP = 256_000;
 
   private final Task task;
+  private final TaskName name;
   private final Purpose outputPlacement;
   private final Agenda.Ticket ticket;
   private final JobSpace space;
@@ -54,6 +57,7 @@ final class AttemptRun implements Runnable {
 
   AttemptRun(StartAttempt order, Agenda.Ticket ticket, JobSpace space, Tools tools) {
     task = order.getTask();
+    name = order.getName();
     outputPlacement = order.getOutputStaysOnFloor() ? Purpose.MAP_OUTPUT : Purpose.FILE;
     this.ticket = ticket;
     this.space = space;
@@ -95,9 +99,9 @@ final class AttemptRun implements Runnable {
 
   private List<Extent> input() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     if (task.hasReduce()) {
-      return space.gathering().await(task.getReduce().getPartition(), this::tellFetched);
+      return space.gathering().await(name.getRange(), this::tellFetched);
     }
-    var chunks = task.getMap().getSplitsList().stream().flatMap(s -> s.getChunksList().stream());
+    var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
     return tools.chunks().fetch(chunks, scratch, this::count);
   }
 
@@ -148,7 +152,7 @@ final class AttemptRun implements Runnable {
   }
 
   private void distrustInput(long damaged) throws IOException, InterruptedException {
-    space.distrust(task);
+    space.distrust(name);
     if (damaged != 0) {
       tools.storage().check(damaged);
     }

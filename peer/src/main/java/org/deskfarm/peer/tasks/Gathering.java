@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -24,7 +23,6 @@ import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
-import org.deskfarm.format.wire.WinningMap;
 import org.deskfarm.transfer.Fetched;
 import org.deskfarm.transfer.Piece;
 import org.deskfarm.transfer.Transfers;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shuffle, for one job on one peer. One thread follows the job's winning maps and another
- * fetches this peer's partitions from them, while other maps still run and without taking a slot.
+ * fetches this peer's ranges from them, while other maps still run and without taking a slot.
  */
 final class Gathering implements AutoCloseable {
   /** While no reduce waits, news is left to pile up this long, so that it is fetched in batches. */
@@ -67,29 +65,28 @@ final class Gathering implements AutoCloseable {
         List.of(Thread.startVirtualThread(this::follow), Thread.startVirtualThread(this::fetch));
   }
 
-  /** Names the partitions to fetch ahead of their reduces. */
-  void order(List<Integer> partitions) {
-    change(() -> ordered = partitions);
+  /** Names the ranges to fetch ahead of their reduces. */
+  void order(List<Integer> ranges) {
+    change(() -> ordered = ranges);
   }
 
-  /** Forgets a partition's pieces, as one of them could not be read. */
-  void drop(int partition) {
-    change(() -> pieces.drop(partition));
+  /** Forgets a range's pieces, as one of them could not be read. */
+  void drop(int range) {
+    change(() -> pieces.drop(range));
   }
 
   /**
-   * Waits until a partition's piece of every winning map is here.
+   * Waits until a range's piece of every winning map is here.
    *
    * @param progress hears now and then of all the bytes that have been gathered
    * @throws IOException if this peer's own disk fails
    */
-  List<Extent> await(int partition, LongConsumer progress)
-      throws IOException, InterruptedException {
+  List<Extent> await(int range, LongConsumer progress) throws IOException, InterruptedException {
     lock.lock();
     try {
       failure = null;
-      change(() -> awaited.add(partition));
-      while (!complete || !pieces.whole(partition)) {
+      change(() -> awaited.add(range));
+      while (!complete || !pieces.whole(range)) {
         if (failure != null) {
           throw failure;
         }
@@ -97,9 +94,9 @@ final class Gathering implements AutoCloseable {
           progress.accept(fetchedBytes.get());
         }
       }
-      return pieces.extents(partition);
+      return pieces.extents(range);
     } finally {
-      awaited.remove(Integer.valueOf(partition));
+      awaited.remove(Integer.valueOf(range));
       lock.unlock();
     }
   }
@@ -172,7 +169,7 @@ final class Gathering implements AutoCloseable {
   }
 
   private void fetchWhatLacks() throws IOException, InterruptedException {
-    Map<Piece, WinningMap> lacking;
+    List<Pieces.Share> lacking;
     Locations known;
     lock.lock();
     try {
@@ -180,29 +177,28 @@ final class Gathering implements AutoCloseable {
         changed.await();
       }
       fetchDue = false;
-      SortedSet<Integer> partitions = new TreeSet<>(ordered);
-      partitions.addAll(awaited);
-      lacking = pieces.lacking(partitions);
+      SortedSet<Integer> ranges = new TreeSet<>(ordered);
+      ranges.addAll(awaited);
+      lacking = pieces.lacking(ranges);
       known = locations;
     } finally {
       lock.unlock();
     }
 
     Files.createDirectories(folder);
+    // Neighbouring ranges may share a section of an early map.
+    List<Piece> wanted =
+        lacking.stream().flatMap(share -> share.pieces().stream()).distinct().toList();
     Fetched<Extent> fetched =
-        transfers.fetchToFiles(lacking.keySet(), known, folder, fetchedBytes::addAndGet);
+        transfers.fetchToFiles(wanted, known, folder, fetchedBytes::addAndGet);
     signal(
         () -> {
           unreachable.clear();
-          lacking.forEach(
-              (piece, map) -> {
-                Extent extent = fetched.found().get(piece);
-                if (extent == null) {
-                  unreachable.add(map.getIndex());
-                } else {
-                  pieces.arrived(map, piece.first(), extent);
-                }
-              });
+          for (Pieces.Share share : lacking) {
+            if (!pieces.arrived(share, fetched.found())) {
+              unreachable.add(share.map().getIndex());
+            }
+          }
         });
   }
 

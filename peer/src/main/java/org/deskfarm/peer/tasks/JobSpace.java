@@ -8,6 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. */
@@ -54,10 +55,10 @@ final class JobSpace {
   }
 
   /** A task failed through nobody's fault, so what it read may be damaged: fetch it afresh. */
-  void distrust(Task task) {
+  void distrust(TaskName task) {
     code = null;
-    if (task.hasReduce()) {
-      gathering().drop(task.getReduce().getPartition());
+    if (task.hasRange()) {
+      gathering().drop(task.getRange());
     }
   }
 

@@ -38,7 +38,7 @@ public final class TaskHost implements Work {
 
   @Override
   public void gather(Gather order) {
-    space(order.getJob()).gathering().order(order.getPartitionsList());
+    space(order.getJob()).gathering().order(order.getRangesList());
   }
 
   @Override

@@ -60,7 +60,7 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
         .getMapBuilder()
         .setObject(contents.create(task.getAttempt(), task.getJob(), Purpose.MAP_OUTPUT, rows))
         .setDigest(digest)
-        .addAllPartitionBytes(Arrays.stream(sizes).boxed().toList());
+        .addAllSectionBytes(Arrays.stream(sizes).boxed().toList());
     return output;
   }
 

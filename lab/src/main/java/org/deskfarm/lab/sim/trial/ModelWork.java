@@ -39,7 +39,7 @@ final class ModelWork implements Work {
 
   @Override
   public void gather(Gather order) {
-    gathering(order.getJob()).order(order.getPartitionsList());
+    gathering(order.getJob()).order(order.getRangesList());
   }
 
   @Override
