@@ -246,6 +246,8 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <fork>true</fork>
+              <!-- Classes left by a quick build look up to date, but have not been checked. -->
+              <staleMillis>-2000000000</staleMillis>
               <annotationProcessorPaths>
                 <path>
                   <groupId>com.google.errorprone</groupId>
