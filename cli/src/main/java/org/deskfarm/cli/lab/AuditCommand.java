@@ -61,7 +61,9 @@ public final class AuditCommand extends Subcommand implements Callable<Integer> 
       if (verdict.violations().isEmpty()) {
         return ExitStatus.DONE;
       }
-      verdict.violations().stream().limit(SHOWN).forEach(terminal()::result);
+      for (var violation : verdict.violations().stream().limit(SHOWN).toList()) {
+        terminal().result(violation);
+      }
       temporary.keepFolder();
       terminal().message("history.txt and any peers' logs are kept in " + temporary.folder);
       return ExitStatus.FAILED;
