@@ -8,9 +8,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.Whereabouts;
@@ -32,6 +34,7 @@ final class Backlog {
   private static final long USUAL_MAP_BYTES = 64_000_000;
 
   private static final int MOST_USUAL_MAPS = 9_000;
+  private static final int COLD_SLOWDOWN = 3;
 
   /** An early map logs boundaries for each range. This bounds the product of the two. */
   private static final int MOST_EARLY_MAPS_TIMES_RANGES = 128_000;
@@ -43,6 +46,7 @@ final class Backlog {
   private final Map<String, IntSet> byHolder = new HashMap<>();
   private final IntSet orphans = new IntLinkedOpenHashSet();
   private final IntSet stranded = new IntLinkedOpenHashSet();
+  private final Set<Session> warm = new HashSet<>();
   private long totalWeight;
   private long pendingWeight;
   private int cursor;
@@ -65,6 +69,11 @@ final class Backlog {
   /** Splits that can be neither read nor rebuilt. */
   IntSet stranded() {
     return stranded;
+  }
+
+  /** The peer has finished one of the job's tasks. */
+  void warmedUp(Session peer) {
+    warm.add(peer);
   }
 
   void claim(TaskName task) {
@@ -134,12 +143,12 @@ final class Backlog {
       IntList own = new IntArrayList(found);
       found.addAll(nearby(peer, false, split -> !own.contains(split) && wanted.test(split)));
     }
-    return map(found, slots);
+    return map(found, peer, slots);
   }
 
   /** A map of splits that this peer must fetch. */
   @Nullable TaskName remote(Session peer, int slots, boolean crossFloors) {
-    return map(nearby(peer, crossFloors, _ -> true), slots);
+    return map(nearby(peer, crossFloors, _ -> true), peer, slots);
   }
 
   boolean readable(int split) {
@@ -195,7 +204,7 @@ final class Backlog {
     return run;
   }
 
-  private @Nullable TaskName map(IntList found, int slots) {
+  private @Nullable TaskName map(IntList found, Session peer, int slots) {
     boolean inOrder = job.spec.getReducers() == 0 && !found.isEmpty();
     IntList candidates = inOrder ? runFrom(found.getInt(0)) : found;
     // A large office can't all run early maps. A few do, of one split each, while the rest wait.
@@ -205,6 +214,10 @@ final class Backlog {
       return null;
     }
     long room = rationed ? 0 : mapWeight(slots);
+    // A peer's first map may run in a cold process, several times slower than those after it.
+    if (job.spec.getMaps() == 0 && !warm.contains(peer)) {
+      room /= COLD_SLOWDOWN;
+    }
     IntList splits = new IntArrayList();
     for (int i = 0; i < candidates.size(); i++) {
       int split = candidates.getInt(i);

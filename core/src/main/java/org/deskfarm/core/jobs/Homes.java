@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * it. A peer's ranges are consecutive where they can be, so that one read fetches them.
  */
 final class Homes {
+  private static final long TINY_BYTES = 500_000;
+
   private final Job job;
   private final Map<Integer, Integer> claims = new HashMap<>();
   private final NavigableSet<Integer> homeless = new TreeSet<>();
@@ -121,18 +123,21 @@ final class Homes {
   }
 
   /**
-   * A range that is worth fetching all over again to an idle peer: one with no home, or whose home
-   * is short of slots rather than of bandwidth.
+   * A range that is worth fetching all over again to an idle peer: one that is tiny or has no home,
+   * or whose home seems asleep or is short of slots rather than of bandwidth.
    *
    * @param slow whether a reduce takes so long that even one wave is worth saving
    */
-  @Nullable Integer spare(boolean slow) {
+  @Nullable Integer spare(boolean slow, long now) {
     List<Integer> longest = waiting(homeless);
     if (longest.isEmpty()) {
       for (var home : homes.entrySet()) {
         Hand hand = home.getKey();
         List<Integer> queue = waiting(home.getValue());
-        if (queue.size() > Math.max(longest.size(), slow ? 0 : hand.slots()) && !fetching(hand)) {
+        if (queue.size() > longest.size()
+            && (hand.session.quiet(now)
+                || job.shuffle.bytes(queue.getLast()) < TINY_BYTES
+                || ((slow || queue.size() > hand.slots()) && !fetching(hand)))) {
           longest = queue;
         }
       }

@@ -123,6 +123,7 @@ final class Planner {
 
   void succeeded(Attempt attempt, long runMillis) {
     suspects.succeeded(attempt.hand.name());
+    backlog.warmedUp(attempt.hand.session);
     pace(attempt.task).finished(bytes(attempt.task), runMillis);
     progressedAt = office.now();
   }
@@ -246,7 +247,7 @@ final class Planner {
     Integer range =
         switch (search) {
           case LOCAL -> homes.own(hand);
-          case ANYWHERE -> homes.spare(slow);
+          case ANYWHERE -> homes.spare(slow, office.now());
           case AHEAD -> null;
         };
     return range == null ? null : Tasks.reduce(range);
