@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -24,11 +23,6 @@ public final class PrivateFiles {
     } finally {
       Files.deleteIfExists(draft);
     }
-    // Only POSIX systems can sync a folder, and only they need it for a rename to last.
-    if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      try (FileChannel entries = FileChannel.open(folder)) {
-        entries.force(true);
-      }
-    }
+    FolderSync.sync(folder);
   }
 }

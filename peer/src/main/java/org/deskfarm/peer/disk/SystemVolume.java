@@ -6,16 +6,14 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.deskfarm.net.FolderSync;
 
 /** The real disk. */
 class SystemVolume implements Volume {
   private final FileStore store;
-  private final boolean canSyncFolders;
 
   SystemVolume(Path folder) throws IOException {
     store = Files.getFileStore(folder);
-    // Java can't open a folder on Windows, where NTFS journals a rename in order.
-    canSyncFolders = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
   @Override
@@ -35,11 +33,7 @@ class SystemVolume implements Volume {
 
   @Override
   public void syncFolder(Path folder) throws IOException {
-    if (canSyncFolders) {
-      try (FileChannel channel = FileChannel.open(folder)) {
-        channel.force(true);
-      }
-    }
+    FolderSync.sync(folder);
   }
 
   @Override

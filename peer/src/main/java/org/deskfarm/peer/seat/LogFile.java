@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
 import org.deskfarm.core.seats.SeatDisk.Condition;
 import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.net.FolderSync;
 
 /**
  * A file of checksummed records. Its header says how much of it has been synced, which tells a tail
@@ -114,12 +115,7 @@ final class LogFile implements AutoCloseable {
     if (Files.exists(path)) {
       Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
     }
-    // Windows can't open a folder, and NTFS journals a rename ahead of the file's later syncs.
-    if (target.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      try (FileChannel folder = FileChannel.open(target.resolveSibling("."), READ)) {
-        folder.force(true);
-      }
-    }
+    FolderSync.sync(target.resolveSibling("."));
   }
 
   void discard() throws IOException {
