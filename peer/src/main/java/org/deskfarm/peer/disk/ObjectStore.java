@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.Copy;
@@ -32,6 +33,7 @@ final class ObjectStore implements LocalStore {
   private final Volume volume;
   private final Holdings holdings;
   private final ObjectLocks locks = new ObjectLocks();
+  private volatile LongConsumer arrivals = _ -> {};
 
   ObjectStore(String peer, ObjectFolder folder, Volume volume, Holdings holdings)
       throws IOException {
@@ -40,6 +42,10 @@ final class ObjectStore implements LocalStore {
     this.volume = volume;
     this.holdings = holdings;
     folder.list().forEach((id, size) -> holdings.add(id, size, () -> true));
+  }
+
+  void onArrival(LongConsumer listener) {
+    arrivals = listener;
   }
 
   @Override
@@ -238,6 +244,7 @@ final class ObjectStore implements LocalStore {
       volume.syncFile(file);
       file.close();
       install(object, temporary, wanted);
+      arrivals.accept(object.getSize());
     }
 
     @Override

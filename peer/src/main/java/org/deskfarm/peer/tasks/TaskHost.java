@@ -1,5 +1,6 @@
 package org.deskfarm.peer.tasks;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.deskfarm.core.node.Agenda;
@@ -11,14 +12,21 @@ import org.deskfarm.format.wire.Task;
 
 /** Carries out the leader's orders about jobs, each attempt on a virtual thread. */
 public final class TaskHost implements Work {
+  private static final Duration RECENT = Duration.ofMinutes(2);
+
   private final Tools tools;
   private final Map<Long, Thread> attempts = new HashMap<>();
   private final Map<Long, JobSpace> jobs = new HashMap<>();
 
-  /** Deletes whatever an earlier process left in the scratch space. */
+  /** Deletes whatever an earlier process left in the scratch space, and looks out for jobs. */
   public TaskHost(Tools tools) {
     this.tools = tools;
+    // Each attempt changes the folder. If the last was recent, its job is probably still running.
+    if (System.currentTimeMillis() - tools.scratch().toFile().lastModified() < RECENT.toMillis()) {
+      tools.workers().warm();
+    }
     Folders.delete(tools.scratch());
+    tools.storage().onArrival(new JobForecast(System::nanoTime, tools.workers()::warm)::arrived);
   }
 
   @Override
