@@ -56,7 +56,7 @@ class Farm:
     def protect(self, remote: str) -> float:
         """Waits for parity and extra copies, and returns how long they took."""
         start = time.monotonic()
-        while json.loads(self("fsck", remote, "--json"))["unprotected"] > 0:
+        while json.loads(self("fsck", remote, "--quick", "--json"))["unprotected"] > 0:
             if time.monotonic() - start > LONGEST_WAIT_FOR_PARITY:
                 break
             time.sleep(2)
