@@ -7,6 +7,8 @@ final class Pace {
   /** Below this, lateness is noise: a cold process, a slow sync. */
   private static final long SLACK_MILLIS = 500;
 
+  private static final long STUCK_MILLIS = 10_000;
+
   private long tasks;
   private long bytes;
   private long millis;
@@ -28,7 +30,7 @@ final class Pace {
   /** Whether a fresh attempt would probably finish before this one. */
   boolean straggles(Attempt attempt, long taskBytes, long now) {
     if (!known()) {
-      return false;
+      return stuckInTransfer(attempt, now);
     }
     double usual =
         Math.max((double) meanMillis(), (double) millis * taskBytes / Math.max(1, bytes));
@@ -43,5 +45,12 @@ final class Pace {
     return attempt.stage == Stage.COMPUTING
         && inStage > usual + SLACK_MILLIS
         && remaining > usual + SLACK_MILLIS;
+  }
+
+  /** With no other task to go by, all that shows is a transfer that has stood still for long. */
+  private static boolean stuckInTransfer(Attempt attempt, long now) {
+    long patience = Math.max(STUCK_MILLIS, attempt.stageSince - attempt.startedAt);
+    return (attempt.stage == Stage.FETCHING || attempt.stage == Stage.STORING)
+        && now - attempt.advancedAt > patience;
   }
 }

@@ -131,6 +131,18 @@ final class Planner {
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
   void failed(Attempt attempt, Blame blame) {
     suspects.failed(Tasks.key(attempt.task), attempt.hand.name(), blame, office.now());
+    retry(attempt);
+  }
+
+  /** If the input is there for others, this peer can't get it, and would only fail again. */
+  void gaveUp(Attempt attempt) {
+    if (runnable(attempt.task)) {
+      suspects.gaveUp(Tasks.key(attempt.task), attempt.hand.name());
+      retry(attempt);
+    }
+  }
+
+  private void retry(Attempt attempt) {
     // If a rival is at work, a retry could start after that one has won.
     if (attempt.replaces == 0 && !contested(attempt.task)) {
       claim(attempt.task);

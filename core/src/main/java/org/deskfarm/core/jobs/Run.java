@@ -123,6 +123,7 @@ final class Run {
               .setResult(done.getResult());
       append(JobRecord.newBuilder().setFailed(setback), () -> {});
     } else {
+      planner.gaveUp(attempt);
       discard(attempt);
     }
   }

@@ -19,8 +19,12 @@ final class Suspects {
     failuresInARow.remove(peer);
   }
 
-  void failed(int task, String peer, Blame blame, long now) {
+  void gaveUp(int task, String peer) {
     failedAt.computeIfAbsent(task, _ -> new HashMap<>()).merge(peer, 1, Integer::sum);
+  }
+
+  void failed(int task, String peer, Blame blame, long now) {
+    gaveUp(task, peer);
     if (failuresInARow.merge(peer, 1, Integer::sum) >= FAILURES_IN_A_ROW || blame == Blame.HOST) {
       bannedAt.put(peer, now);
     }
