@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Setback;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskName;
@@ -34,6 +36,7 @@ final class Run {
   private final Office office;
   private final Runnable changed;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<Attempt> pastComputing = new HashSet<>();
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Tally.Builder tally = Tally.newBuilder();
   private long nextAttempt;
@@ -56,6 +59,11 @@ final class Run {
 
   Collection<Attempt> attempts() {
     return attempts.values();
+  }
+
+  /** The attempts that have a slot or will need one. */
+  int demand() {
+    return attempts.size() - pastComputing.size();
   }
 
   String taskStatus() {
@@ -100,6 +108,9 @@ final class Run {
     Attempt attempt = find(progress.getAttempt(), progress.getTask(), hand, joining);
     if (attempt != null) {
       attempt.update(progress, office.now());
+      if (attempt.stage == Stage.STORING) {
+        pastComputing.add(attempt);
+      }
       taskStatus = progress.getStatus().isEmpty() ? taskStatus : progress.getStatus();
     }
   }
@@ -205,6 +216,7 @@ final class Run {
   /** The host keeps the result until it is retired, in case this leader falls before the commit. */
   private void propose(Attempt attempt, AttemptDone done) {
     attempt.reported = true;
+    pastComputing.add(attempt);
     attempt.hand.attempts.remove(attempt);
     planner.succeeded(attempt, done.getTimes().getRunMillis());
     if (planner.contested(attempt.task)) {
@@ -236,6 +248,7 @@ final class Run {
       return;
     }
     attempt.hand.attempts.remove(attempt);
+    pastComputing.remove(attempt);
     planner.ended(attempt);
     attempt.hand.retire(attempt.id);
   }

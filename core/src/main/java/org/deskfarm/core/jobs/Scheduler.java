@@ -27,7 +27,7 @@ final class Scheduler {
 
   private static final Comparator<Run> FAIR =
       Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
-          .thenComparingInt(run -> run.attempts().size());
+          .thenComparingInt(Run::demand);
 
   private final Office office;
   private final JobTable jobs;
