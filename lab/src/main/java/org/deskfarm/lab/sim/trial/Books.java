@@ -27,6 +27,7 @@ final class Books {
   final Map<String, List<List<Long>>> files = new TreeMap<>();
 
   final Map<Long, JobImage> jobs = new TreeMap<>();
+  final long repairBytes;
 
   Books(List<ByteString> snapshot) {
     try {
@@ -35,6 +36,7 @@ final class Books {
       for (ByteString part : snapshot.subList(1, rest)) {
         facts.addAll(StorePart.parseFrom(part).getFactsList());
       }
+      repairBytes = facts.stream().mapToLong(StoreFact::getRepairBytes).sum();
       readTree(facts.stream().filter(StoreFact::hasNode).map(StoreFact::getNode).iterator());
       CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())))
           .getJobsList()

@@ -30,7 +30,7 @@ record Code(Kind kind, long taskMillis) {
         .build();
   }
 
-  long key(long record, RandomGenerator random) {
+  int key(long record, RandomGenerator random) {
     return Math.floorMod(kind == Kind.RANDOM ? random.nextLong() : ObjectIds.hash(record), KEYS);
   }
 

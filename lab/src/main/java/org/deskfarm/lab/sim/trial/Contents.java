@@ -15,8 +15,8 @@ final class Contents {
   /** Records are few, so each weighs a lot. */
   static final int RECORD_BYTES = 200_000;
 
-  /** A numbered record, under the key that a map gave it. */
-  record Row(long key, long record) {}
+  /** A numbered record, with the key that a map gave it and its section in that map's output. */
+  record Row(int key, long record, int section) {}
 
   /** {@code job} wrote the object, or 0 for a put. */
   private record Content(long job, Purpose purpose, List<Row> rows) {}

@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 
@@ -55,10 +54,13 @@ final class Faults {
     while (kinds.isEmpty()) {
       all.stream().filter(_ -> random.nextBoolean()).forEach(kinds::add);
     }
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(3) == 0) {
       Pc bad = victim();
-      bad.defect = pick(List.of(TaskFailure.Blame.HOST, TaskFailure.Blame.PROGRAM));
-      office.trace.note(bad, "will fail every task, and blame", bad.defect);
+      bad.defect = pick(List.of(Pc.Defect.values()));
+      if (bad.defect == Pc.Defect.DROPS_STREAMS && office.pcs.size() < 5) {
+        bad.defect = Pc.Defect.NONE;
+      }
+      office.trace.note(bad, "has the defect", bad.defect);
     }
   }
 
@@ -108,10 +110,12 @@ final class Faults {
   private void cut() {
     Set<String> side = new TreeSet<>(Set.of(victim().name()));
     some(random.nextBoolean() ? 0 : 0.4).forEach(pc -> side.add(pc.name()));
-    if (random.nextInt(3) == 0) {
-      side.add(User.NAME);
-    }
-    var cut = new Wiring.Cut(side, random.nextInt(3) == 0);
+    Set<String> others = new TreeSet<>();
+    // At times some PCs are on neither side, and reach both.
+    some(random.nextInt(3) == 0 ? 0.6 : 1).forEach(pc -> others.add(pc.name()));
+    (random.nextInt(3) == 0 ? side : others).add(User.NAME);
+    others.removeAll(side);
+    var cut = new Wiring.Cut(side, others, random.nextInt(3) == 0);
     office.wiring.cut(cut);
     later(() -> office.wiring.heal(cut));
   }

@@ -122,7 +122,10 @@ final class Ledger {
 
   private boolean longReachable(long object) {
     return office.wiring.soundMillis() >= REACHABLE_MILLIS
-        && contents.holders(object).stream().anyMatch(pc -> pc.steadyMillis() >= REACHABLE_MILLIS);
+        && contents.holders(object).stream()
+            .anyMatch(
+                pc ->
+                    pc.steadyMillis() >= REACHABLE_MILLIS && pc.defect != Pc.Defect.DROPS_STREAMS);
   }
 
   private boolean needed(long object) {
@@ -236,6 +239,11 @@ final class Ledger {
             : IntStream.range(0, job.spec.getMaps()).mapToObj(Code::generated).sorted().toList();
     List<Long> actual = contents.records(chunks);
     trace.require(actual.equals(expected), "promise 2:", name, "has", actual, "and not", expected);
+    trace.require(
+        status.getReducers() == 0 || grouped(parts, status.getReducers()),
+        "promise 2:",
+        name,
+        "has keys out of place");
     JobFigures figures = status.getFigures();
     trace.require(
         figures.getInputRecords() == expected.size() && figures.getOutputRecords() == actual.size(),
@@ -243,6 +251,22 @@ final class Ledger {
         figures);
     requireSafe("promise 1: the output " + name, chunks);
     names.create(name, chunks);
+  }
+
+  /** Whether each part file, after {@code _SUCCESS}, has just its partition's keys, in order. */
+  private boolean grouped(List<List<Long>> files, int reducers) {
+    return files.size() == 1 + reducers
+        && IntStream.range(0, reducers)
+            .allMatch(
+                partition -> {
+                  List<Integer> keys =
+                      files.get(1 + partition).stream()
+                          .flatMap(id -> contents.rows(id).stream())
+                          .map(Contents.Row::key)
+                          .toList();
+                  return keys.equals(
+                      keys.stream().filter(key -> key % reducers == partition).sorted().toList());
+                });
   }
 
   private void requireSafe(String what, List<Long> chunks) {

@@ -92,7 +92,7 @@ final class ModelAttempt {
     ModelGathering gathering = work.gathering(task.getJob());
     stopGathering =
         gathering.await(
-            task.getReduce().getPartition(),
+            name.getRange(),
             whole -> {
               pieces = whole;
               queue();
@@ -117,8 +117,9 @@ final class ModelAttempt {
     ticket.ready(
         () -> {
           stage = Stage.COMPUTING;
+          int slowness = pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness;
           long millis =
-              pc.slowness * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()));
+              slowness * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()));
           done.getTimesBuilder().setRunMillis(millis);
           after(millis / STEPS, () -> compute(1));
         });
@@ -126,15 +127,17 @@ final class ModelAttempt {
 
   private void compute(int step) {
     ticket.progress((double) step / STEPS, "");
-    if (pc.defect != null) {
-      fail(pc.defect, "this PC is broken");
+    if (pc.defect == Pc.Defect.LACKS_INTERPRETER) {
+      fail(TaskFailure.Blame.HOST, "this PC has no interpreter");
+    } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
+      fail(TaskFailure.Blame.PROGRAM, "this PC is broken");
     } else if (code.kind() == Code.Kind.BROKEN && name.getSplitsList().contains(0)) {
       fail(TaskFailure.Blame.PROGRAM, "the code is broken");
     } else if (step < STEPS) {
       after(done.getTimes().getRunMillis() / STEPS, () -> compute(step + 1));
     } else {
       var engine = new ModelEngine(task, office.contents, loop.random());
-      TaskOutput output = task.hasReduce() ? engine.reduce(pieces) : engine.map();
+      TaskOutput output = task.hasReduce() ? engine.reduce(name.getRange(), pieces) : engine.map();
       done.getResultBuilder().setOutput(output);
       stage = Stage.STORING;
       ticket.computed();

@@ -1,13 +1,19 @@
 package org.deskfarm.lab.sim.trial;
 
-import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
@@ -25,19 +31,24 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
         map.getGenerators() > 0
             ? Stream.of(Code.generated(map.getIndex()))
             : map.getSplitsList().stream().flatMap(split -> records(split).stream());
-    List<Row> rows = records.map(record -> new Row(code.key(record, random), record)).toList();
+    List<Row> rows = records.map(record -> new Row(code.key(record, random), record, 0)).toList();
     var output = TaskOutput.newBuilder().setInputRecords(rows.size());
     return (task.getReducers() == 0 ? part(output, rows) : shuffle(output, rows)).build();
   }
 
-  TaskOutput reduce(List<WinningMap> pieces) {
-    List<Row> rows =
-        pieces.stream()
-            .flatMap(piece -> contents.rows(piece.getObject()).stream())
-            .filter(row -> partition(row) == task.getReduce().getPartition())
-            .sorted(Comparator.comparingLong(Row::key))
-            .toList();
-    long digest = pieces.stream().mapToLong(WinningMap::getDigest).sum();
+  /** Reads only the sections that the leader named for the range, as a real reduce does. */
+  TaskOutput reduce(int range, List<WinningMap> maps) {
+    List<Row> rows = new ArrayList<>();
+    for (WinningMap map : maps) {
+      boolean early = map.getFirstSectionCount() > 0;
+      int first = early ? map.getFirstSection(range) : range;
+      int last = early ? map.getLastSection(range) : range;
+      contents.rows(map.getObject()).stream()
+          .filter(row -> row.section() >= first && row.section() <= last && inRange(row))
+          .forEach(rows::add);
+    }
+    rows.sort(Comparator.comparingInt(Row::key));
+    long digest = maps.stream().mapToLong(WinningMap::getDigest).sum();
     return part(TaskOutput.newBuilder().setPiecesDigest(digest), rows).build();
   }
 
@@ -50,17 +61,28 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   }
 
   private TaskOutput.Builder shuffle(TaskOutput.Builder output, List<Row> rows) {
-    long[] sizes = new long[task.getReducers()];
-    long digest = 0;
-    for (Row row : rows) {
-      sizes[partition(row)] += Contents.RECORD_BYTES;
-      digest += ObjectIds.hash(ObjectIds.hash(row.record()) + row.key());
+    MapOutput.Builder map = output.getMapBuilder();
+    List<Boundary> boundaries = task.getMap().getBoundariesList();
+    if (task.getMap().getWantedRanges() > 0) {
+      boundaries =
+          rows.stream()
+              .filter(_ -> random.nextBoolean())
+              .map(this::place)
+              .distinct()
+              .sorted(KeyRanges.ORDER)
+              .toList();
+      map.addAllBoundaries(boundaries);
     }
-    output
-        .getMapBuilder()
-        .setObject(contents.create(task.getAttempt(), task.getJob(), Purpose.MAP_OUTPUT, rows))
-        .setDigest(digest)
-        .addAllSectionBytes(Arrays.stream(sizes).boxed().toList());
+    var sections = new KeyRanges(task.getReducers(), boundaries);
+    map.addAllSectionBytes(Collections.nCopies(sections.count(), 0L));
+    List<Row> placed = new ArrayList<>();
+    for (Row row : rows) {
+      int section = sections.at(place(row));
+      placed.add(new Row(row.key(), row.record(), section));
+      map.setSectionBytes(section, map.getSectionBytes(section) + Contents.RECORD_BYTES);
+      map.setDigest(map.getDigest() + ObjectIds.hash(ObjectIds.hash(row.record()) + row.key()));
+    }
+    map.setObject(contents.create(task.getAttempt(), task.getJob(), Purpose.MAP_OUTPUT, placed));
     return output;
   }
 
@@ -73,12 +95,21 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
           .setObject(contents.create(id, task.getJob(), Purpose.FILE, some))
           .setOffset((long) from * Contents.RECORD_BYTES)
           .setLength(some.size() * Contents.RECORD_BYTES)
-          .setLine(1 + from);
+          .setLine(1L + from);
     }
-    return output.setOutputRecords(rows.size());
+    return output.setOutputRecords(rows.size()).setWholeLines(rows.size());
   }
 
-  private int partition(Row row) {
-    return (int) (row.key() % task.getReducers());
+  private Boundary place(Row row) {
+    return Boundary.newBuilder()
+        .setPartition(row.key() % task.getReducers())
+        .setKey(ByteString.copyFrom(new byte[] {(byte) row.key()}))
+        .build();
+  }
+
+  private boolean inRange(Row row) {
+    ReduceTask reduce = task.getReduce();
+    return (reduce.getFrom().isEmpty() || row.key() >= reduce.getFrom().byteAt(0))
+        && (reduce.getTo().isEmpty() || row.key() < reduce.getTo().byteAt(0));
   }
 }

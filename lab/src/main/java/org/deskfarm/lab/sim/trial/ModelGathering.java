@@ -21,14 +21,14 @@ import org.deskfarm.format.wire.WinningMap;
 final class ModelGathering {
   private static final long BATCH_MILLIS = 150;
 
-  private record Waiter(int partition, Consumer<List<WinningMap>> whole) {}
+  private record Waiter(int range, Consumer<List<WinningMap>> whole) {}
 
   private final Station station;
   private final ModelStorage storage;
   private final ListMapOutputs.Builder question;
   private final Map<Integer, WinningMap> winners = new TreeMap<>();
 
-  /** By partition, then by map: the output that the piece came from. */
+  /** By range, then by map: the output that the piece came from. */
   private final Map<Integer, Map<Integer, WinningMap>> held = new HashMap<>();
 
   private final List<Waiter> waiters = new ArrayList<>();
@@ -47,14 +47,14 @@ final class ModelGathering {
     station.loop.execute(this::follow);
   }
 
-  void order(List<Integer> partitions) {
-    ordered = partitions;
+  void order(List<Integer> ranges) {
+    ordered = ranges;
     fetch();
   }
 
-  /** Waits for the partition's piece of every winning map, and returns the way to stop waiting. */
-  Runnable await(int partition, Consumer<List<WinningMap>> whole) {
-    var waiter = new Waiter(partition, whole);
+  /** Waits for the range's piece of every winning map, and returns the way to stop waiting. */
+  Runnable await(int range, Consumer<List<WinningMap>> whole) {
+    var waiter = new Waiter(range, whole);
     waiters.add(waiter);
     station.loop.execute(this::fetch);
     return () -> waiters.remove(waiter);
@@ -96,28 +96,29 @@ final class ModelGathering {
       return;
     }
     fetching = true;
-    Set<Integer> partitions = new TreeSet<>(ordered);
-    waiters.forEach(waiter -> partitions.add(waiter.partition));
+    Set<Integer> ranges = new TreeSet<>(ordered);
+    waiters.forEach(waiter -> ranges.add(waiter.range));
     List<WinningMap> lacking =
         winners.values().stream()
             .filter(
-                map -> partitions.stream().anyMatch(p -> !pieces(p).containsKey(map.getIndex())))
+                map ->
+                    ranges.stream().anyMatch(range -> !pieces(range).containsKey(map.getIndex())))
             .toList();
     new Reader(station, storage)
         .reportingTo(bytes -> fetchedBytes += bytes)
         .fetch(
             lacking.stream().map(WinningMap::getObject).toList(),
             locations,
-            missing -> fetched(partitions, lacking, missing));
+            missing -> fetched(ranges, lacking, missing));
   }
 
-  private void fetched(Set<Integer> partitions, List<WinningMap> maps, Set<Long> missing) {
+  private void fetched(Set<Integer> ranges, List<WinningMap> maps, Set<Long> missing) {
     unreachable = new ArrayList<>();
     for (WinningMap map : maps) {
       if (missing.contains(map.getObject())) {
         unreachable.add(map.getIndex());
       } else if (current(map)) {
-        partitions.forEach(partition -> pieces(partition).put(map.getIndex(), map));
+        ranges.forEach(range -> pieces(range).put(map.getIndex(), map));
       }
     }
     fetching = false;
@@ -126,9 +127,9 @@ final class ModelGathering {
 
   private void release() {
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (question.getComplete() && pieces(waiter.partition).size() == winners.size()) {
+      if (question.getComplete() && pieces(waiter.range).size() == winners.size()) {
         waiters.remove(waiter);
-        waiter.whole.accept(List.copyOf(pieces(waiter.partition).values()));
+        waiter.whole.accept(List.copyOf(pieces(waiter.range).values()));
       }
     }
   }
@@ -137,7 +138,7 @@ final class ModelGathering {
     return requireNonNull(winners.get(piece.getIndex())).getDigest() == piece.getDigest();
   }
 
-  private Map<Integer, WinningMap> pieces(int partition) {
-    return held.computeIfAbsent(partition, _ -> new TreeMap<>());
+  private Map<Integer, WinningMap> pieces(int range) {
+    return held.computeIfAbsent(range, _ -> new TreeMap<>());
   }
 }

@@ -77,6 +77,11 @@ final class Office {
     return null;
   }
 
+  boolean dropsStreams(String name) {
+    return pcs.stream()
+        .anyMatch(pc -> pc.defect == Pc.Defect.DROPS_STREAMS && pc.name().equals(name));
+  }
+
   Pc named(String name) {
     return pcs.stream().filter(pc -> pc.name().equals(name)).findFirst().orElseThrow();
   }

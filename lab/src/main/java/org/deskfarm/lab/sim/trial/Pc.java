@@ -6,13 +6,25 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.StoreEvent;
-import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated PC: disks that last, and a peer process with a real {@link Node} that doesn't. */
 final class Pc {
+  /** What may be wrong with a PC for good. */
+  enum Defect {
+    NONE,
+    /** Every task fails, and the PC says that it is to blame. */
+    LACKS_INTERPRETER,
+    /** Every task fails, and it looks like the code's fault. */
+    CRASHES_TASKS,
+    /** Tasks take 50 times as long. */
+    CRAWLS,
+    /** Small messages get through, but no object does, in or out. */
+    DROPS_STREAMS
+  }
+
   private record Running(Station station, Node node, ModelStorage storage) {}
 
   private final Office office;
@@ -20,8 +32,7 @@ final class Pc {
   VirtualSeatDisk seatDisk;
   ObjectDisk disk;
 
-  /** If set, every task fails here, with this blame. */
-  TaskFailure.@Nullable Blame defect;
+  Defect defect = Defect.NONE;
 
   /** How many times longer than usual its tasks take. */
   int slowness = 1;

@@ -123,7 +123,9 @@ final class Station {
   }
 
   private boolean connected(Contact peer) {
-    return office.wiring.reaches(name(), peer.getName())
+    return !office.dropsStreams(name())
+        && !office.dropsStreams(peer.getName())
+        && office.wiring.reaches(name(), peer.getName())
         && office.wiring.reaches(peer.getName(), name());
   }
 

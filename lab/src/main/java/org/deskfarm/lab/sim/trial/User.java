@@ -185,7 +185,7 @@ final class User {
       long id = ObjectIds.first(lease) + written;
       List<Contents.Row> rows =
           LongStream.rangeClosed(0, random.nextInt(MOST_RECORDS))
-              .mapToObj(row -> new Contents.Row(0, 10_000L * lease + 100L * written + row))
+              .mapToObj(row -> new Contents.Row(0, 10_000L * lease + 100L * written + row, 0))
               .toList();
       var chunk =
           Chunk.newBuilder()

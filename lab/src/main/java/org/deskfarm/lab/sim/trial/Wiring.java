@@ -7,8 +7,12 @@ import org.deskfarm.lab.sim.VirtualNetwork;
 
 /** The state of the office's network: its cuts and its weather. */
 final class Wiring {
-  /** Nothing reaches {@code side} from outside, and unless it is one-way, nothing leaves it. */
-  record Cut(Set<String> side, boolean oneWay) {}
+  /** Nothing from {@code others} reaches {@code side}, nor the other way unless it is one-way. */
+  record Cut(Set<String> side, Set<String> others, boolean oneWay) {
+    boolean blocks(String from, String to) {
+      return others.contains(from) && side.contains(to);
+    }
+  }
 
   private final Office office;
   private final List<Cut> cuts = new ArrayList<>();
@@ -23,8 +27,7 @@ final class Wiring {
 
   boolean reaches(String from, String to) {
     for (Cut cut : cuts) {
-      boolean fromSide = cut.side.contains(from);
-      if (fromSide != cut.side.contains(to) && !(cut.oneWay && fromSide)) {
+      if (cut.blocks(from, to) || (!cut.oneWay && cut.blocks(to, from))) {
         return false;
       }
     }

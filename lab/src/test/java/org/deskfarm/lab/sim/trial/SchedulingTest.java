@@ -1,0 +1,110 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.Stall;
+
+/** Who gets the slots, and what a job does about PCs that are bad, slow or away. */
+class SchedulingTest {
+  @EverySeed
+  void jobsOfEqualPriorityShareTheSlotsEvenly(long seed) {
+    var scene = new Scene(seed, 8);
+    long first = scene.submit(scene.generator(1_000, 200));
+    scene.office.runFor(2_000);
+    long second = scene.submit(scene.generator(1_000, 200));
+    scene.office.runFor(2_000);
+    int headStart = scene.winners(first, false).size() - scene.winners(second, false).size();
+
+    scene.awaitWinners(second, false, 100);
+
+    assertThat(scene.winners(first, false).size() - headStart).isBetween(85, 115);
+  }
+
+  @EverySeed
+  void aHigherPriorityTakesEverySlotThatComesFree(long seed) {
+    var scene = new Scene(seed, 8);
+    long routine = scene.submit(scene.generator(1_000, 200));
+    scene.office.runFor(2_000);
+    long urgent = scene.submit(scene.generator(1_000, 40).setPriority(1));
+    scene.awaitAttempt(attempt -> attempt.task.getJob() == urgent);
+    int before = scene.office.attempts.size();
+
+    scene.awaitWinners(urgent, false, 30);
+
+    assertThat(scene.office.attempts.stream().skip(before))
+        .allMatch(attempt -> attempt.task.getJob() == urgent);
+    scene.awaitCommit(urgent);
+    scene.awaitCommit(routine);
+  }
+
+  @EverySeed
+  void aPcThatFailsEveryTaskIsAvoided(long seed) {
+    var scene = new Scene(seed, 6);
+    scene.office.pcs.getFirst().defect = Pc.Defect.CRASHES_TASKS;
+
+    JobFigures figures = scene.awaitCommit(scene.submit(scene.generator(1_000, 100)));
+
+    assertThat(figures.getFailedAttempts()).isEqualTo(3);
+  }
+
+  @EverySeed
+  void aPcThatCanMoveNoDataHoldsNoJobUp(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = scene.submit(scene.generator(1_000, 1));
+
+    scene.awaitAttempt(attempt -> attempt.stage == Stage.COMPUTING).pc.defect =
+        Pc.Defect.DROPS_STREAMS;
+
+    assertThat(scene.awaitEnd(job).getElapsedMillis()).isLessThan(30_000);
+    assertThat(scene.awaitCommit(job).getBackupAttempts()).isEqualTo(1);
+  }
+
+  @EverySeed
+  void aStragglerIsOvertakenByItsBackup(long seed) {
+    var scene = new Scene(seed, 6);
+    scene.office.pcs.getFirst().defect = Pc.Defect.CRAWLS;
+
+    long job = scene.submit(scene.generator(1_000, 12));
+
+    assertThat(scene.awaitCommit(job).getBackupAttempts()).isPositive();
+    assertThat(scene.status(job).getElapsedMillis())
+        .as("the straggler alone takes 25 s")
+        .isLessThan(8_000);
+  }
+
+  @EverySeed
+  void aJobRebuildsAChunkWhoseHoldersAreAllAway(long seed) {
+    var scene = new Scene(seed, 24);
+    long chunk = scene.office.ledger.names.chunks(Scene.INPUT).getFirst();
+    List<Pc> holders = scene.office.contents.holders(chunk);
+    holders.forEach(Pc::crash);
+
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 300, 2)));
+
+    assertThat(scene.office.contents.holders(chunk)).hasSizeGreaterThan(holders.size());
+  }
+
+  @EverySeed
+  void aStalledJobNamesItsFileAndTheAbsentPcsAndCarriesOnWhenOneReturns(long seed) {
+    var scene = new Scene(seed, 16);
+    Office office = scene.office;
+    scene.user.<Reply>await(
+        "a file too small for parity is put", done -> scene.user.put("/small", 1, done));
+    List<Pc> holders = office.contents.holders(office.ledger.names.chunks("/small").getFirst());
+    holders.forEach(Pc::crash);
+
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 2).addInputs("/small"));
+    office.runFor(60_000);
+
+    Stall stall = scene.status(job).getStall();
+    assertThat(stall.getFilesList()).containsExactly("/small");
+    assertThat(stall.getAbsentPeersList())
+        .containsExactlyInAnyOrderElementsOf(holders.stream().map(Pc::name).toList());
+    holders.getLast().start();
+    assertThat(scene.awaitCommit(job).getStalledMillis()).isGreaterThan(50_000);
+  }
+}

@@ -1,0 +1,56 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+  @Test
+  void thePromisesHoldUnderRandomFaults() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(1, 300, Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+    assertThat(outcomes).hasSize(300).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
+  void aSeedReplaysExactlyAndItsTraceChangesNothing() {
+    List<String> first = new ArrayList<>();
+    List<String> second = new ArrayList<>();
+
+    Trial.Outcome traced = Trial.run(7, first::add);
+    Trial.run(7, second::add);
+
+    assertThat(first).anyMatch(line -> line.contains("is COMMITTED")).isEqualTo(second);
+    assertThat(Trial.run(7, null)).isEqualTo(traced);
+  }
+
+  /** The other JVM has other identity hashes, and its own salt for the order of immutable sets. */
+  @Test
+  void seedsReplayInAnotherJvm() throws IOException, InterruptedException {
+    Process other =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:hashCode=3",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Seeds.class.getName(),
+                "1",
+                "12",
+                "1")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    long here = Seeds.fingerprint(Seeds.run(1, 12, 1));
+
+    try (var output = other.inputReader()) {
+      assertThat(output.lines()).last().asString().endsWith("fingerprint %016x".formatted(here));
+    }
+    assertThat(other.waitFor()).isZero();
+  }
+}
