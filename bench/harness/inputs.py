@@ -34,4 +34,4 @@ def brokers(claims_folder: Path, file: Path) -> str:
     table = f"SELECT DISTINCT policy_id, 'broker ' || hash(policy_id) % 500 AS broker FROM {rows}"
     oracle.query(f"COPY ({table} WHERE hash(policy_id) % 21 > 0) TO '{file}'; SELECT 1")
     line = "concat_ws(',', txn_id, policy_id, broker, paid_cents) AS line"
-    return oracle.fingerprint(f"SELECT {line} FROM {rows} JOIN read_csv('{file}') USING (policy_id)")
+    return oracle.fingerprint(f"SELECT {line} FROM {rows} AS claims JOIN read_csv('{file}') USING (policy_id)")
