@@ -12,14 +12,19 @@ public final class Main {
       System.err.println("usage: org.deskfarm.peer.Main PEER_FOLDER");
       System.exit(2);
     }
+    start(Path.of(args[0]), Peer.Limits.NONE);
+    Thread.currentThread().join();
+  }
+
+  /** Starts this process's peer, which gives notice when the process exits. */
+  public static void start(Path folder, Peer.Limits limits) throws InterruptedException {
     try {
-      var peer = new Peer(Path.of(args[0]));
+      var peer = new Peer(folder, limits);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> giveNotice(peer), "notice"));
     } catch (IOException e) {
       System.err.println("The peer can't start: " + e);
       System.exit(1);
     }
-    Thread.currentThread().join();
   }
 
   private static void giveNotice(Peer peer) {

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A running peer: a deciding {@link Node}, wired to real disks, sockets and processes. */
 public final class Peer implements Closeable {
+  /** What the PC's owner leaves to tasks. The settings may allow fewer slots. */
+  public record Limits(int slots, long memoryBytes) {
+    public static final Limits NONE = new Limits(Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
 
   private final EventLoop loop = new EventLoop();
@@ -38,7 +43,7 @@ public final class Peer implements Closeable {
   private volatile @Nullable Node node;
 
   /** Starts the peer whose settings, keys and data are in this folder. */
-  public Peer(Path peerFolder) throws IOException, InterruptedException {
+  public Peer(Path peerFolder, Limits limits) throws IOException, InterruptedException {
     Path folder = peerFolder.toAbsolutePath();
     PeerConfig config = PeerConfig.read(folder);
     Credentials credentials = Credentials.read(folder);
@@ -47,7 +52,8 @@ public final class Peer implements Closeable {
     storage = PeerStorage.open(folder.resolve("store"), config, transport.streams(), this::tell);
     memory = new DirectoryFile(folder.resolve("directory"));
     seatFiles = new SeatFiles(folder.resolve("seat"), loop, config.founder());
-    workers = new Workers(folder.resolve("workers"), config.slots());
+    int slots = Math.min(config.slots(), limits.slots());
+    workers = new Workers(folder.resolve("workers"), slots, limits.memoryBytes());
 
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);
@@ -62,7 +68,7 @@ public final class Peer implements Closeable {
             folder.resolve("scratch"));
     var copy = new CopyFile(folder.resolve("seat"), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
-    var started = new Node(describe(config, storage.diskId()), directory, caller, ports);
+    var started = new Node(describe(config, slots, storage.diskId()), directory, caller, ports);
     transport.listen(config.listenHost(), config.contact().getPort());
     loop.execute(
         () -> {
@@ -72,12 +78,13 @@ public final class Peer implements Closeable {
         });
   }
 
-  /** Tells the cluster that this peer is going, and hands over any seat. Takes a second at most. */
+  /** Says that this peer is going, kills its tasks and hands over any seat, in about a second. */
   public void giveNotice() throws InterruptedException {
     var given = new CountDownLatch(1);
     Node running = node;
     if (running != null) {
       loop.execute(() -> running.leave(given::countDown));
+      workers.close();
       var _ = given.await(1, TimeUnit.SECONDS);
     }
   }
@@ -99,13 +106,13 @@ public final class Peer implements Closeable {
     }
   }
 
-  private static PeerInfo describe(PeerConfig config, long disk) {
+  private static PeerInfo describe(PeerConfig config, int slots, long disk) {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
         .setDisk(disk)
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
-        .setSlots(config.slots())
+        .setSlots(slots)
         .setMayHoldSeat(config.mayHoldSeat())
         .setPortBitsPerSecond(config.portBitsPerSecond())
         .setTrunkBitsPerSecond(config.trunkBitsPerSecond())

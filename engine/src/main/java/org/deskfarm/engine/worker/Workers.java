@@ -48,16 +48,18 @@ public final class Workers implements AutoCloseable {
   private static final long STOP_MILLIS = 2000;
 
   private final WorkerPool pool;
+  private final MemoryAllowance memory;
 
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
   private volatile long suspectJob = -1;
 
   /** The folder is for workers alone: whatever an earlier run left there is deleted. */
-  public Workers(Path folder, int slots) {
-    this(folder, slots, IDLE_LIMIT);
+  public Workers(Path folder, int slots, long memoryAllowanceBytes) {
+    this(folder, slots, memoryAllowanceBytes, IDLE_LIMIT);
   }
 
-  Workers(Path folder, int slots, Duration idleLimit) {
+  Workers(Path folder, int slots, long memoryAllowanceBytes, Duration idleLimit) {
+    memory = new MemoryAllowance(memoryAllowanceBytes);
     Folders.delete(folder);
     pool = new WorkerPool(folder.toAbsolutePath(), slots, idleLimit);
   }
@@ -70,6 +72,10 @@ public final class Workers implements AutoCloseable {
    */
   public TaskResult run(Workload workload, Listener listener) throws InterruptedException {
     Task task = workload.getTask();
+    if (!memory.everFits(task.getProgram())) {
+      return failure(Blame.HOST, memory.objection(task.getProgram()), "");
+    }
+    memory.take(task.getProgram());
     try {
       TaskResult result =
           runIn(pool.acquire(task, task.getJob() == suspectJob), workload, listener);
@@ -82,6 +88,8 @@ public final class Workers implements AutoCloseable {
     } catch (IOException e) {
       Blame blame = pool.isClosed() ? Blame.NOBODY : Blame.HOST;
       return failure(blame, "A worker could not be started: " + e.getMessage(), "");
+    } finally {
+      memory.giveBack(task.getProgram());
     }
   }
 

@@ -10,7 +10,7 @@ final class StandInPeer {
 
   public static void main(String[] arguments) throws Exception {
     Path file = Path.of(arguments[0]);
-    try (Workers workers = new Workers(file.resolveSibling("stand-in"), 1)) {
+    try (Workers workers = new Workers(file.resolveSibling("stand-in"), 1, Long.MAX_VALUE)) {
       var result =
           workers.run(
               Workload.parseFrom(Files.readAllBytes(file)),

@@ -1,0 +1,88 @@
+package org.deskfarm.peer.owner;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.peer.Main;
+import org.deskfarm.peer.Peer;
+import org.deskfarm.peer.owner.Lookout.Duty;
+import org.deskfarm.peer.owner.Lookout.Verdict;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that stays on a PC that is in use: it starts the peer when it may, and ends it again. */
+public final class Caretaker {
+  private static final Logger log = LoggerFactory.getLogger(Caretaker.class);
+
+  /** Only while tasks may be running does a late look cost the owner anything. */
+  private static final Duration WORKING_PAUSE = Duration.ofMillis(400);
+
+  private static final Duration RESTING_PAUSE = Duration.ofSeconds(2);
+
+  private final Path folder;
+  private final OwnerPolicy policy;
+  private final Lookout lookout;
+  private Verdict verdict = new Verdict(Duty.NONE, "");
+
+  private Caretaker(Path folder, OwnerPolicy policy) {
+    this.folder = folder;
+    this.policy = policy;
+    lookout = new Lookout(policy, Desk.ofThisPc(), now());
+  }
+
+  /** Runs the peer in this folder for ever. Throws if the peer stops by itself. */
+  public static void run(Path folder) throws IOException, InterruptedException {
+    // A mistake in the settings should show now, and not tonight.
+    int slots = PeerConfig.read(folder).slots();
+    OwnerPolicy policy = OwnerPolicy.read(folder);
+    if (!policy.owned()) {
+      Main.start(folder, new Peer.Limits(slots, policy.memoryAllowanceBytes()));
+      Thread.currentThread().join();
+    }
+    var caretaker = new Caretaker(folder, policy);
+    while (true) {
+      caretaker.doDuty();
+    }
+  }
+
+  /** Returns when the duty has changed. */
+  private void doDuty() throws IOException, InterruptedException {
+    Duty duty = verdict.duty();
+    if (duty == Duty.NONE) {
+      while (look() == duty) {
+        Thread.sleep(RESTING_PAUSE);
+      }
+      return;
+    }
+    Process shift = Shift.begin(folder, duty, policy);
+    try {
+      do {
+        if (shift.waitFor(duty == Duty.WORK ? WORKING_PAUSE : RESTING_PAUSE)) {
+          throw new IOException("the peer stopped with status " + shift.exitValue());
+        }
+      } while (look() == duty);
+    } finally {
+      Shift.end(shift);
+    }
+  }
+
+  private Duty look() throws InterruptedException {
+    Verdict last = verdict;
+    verdict = lookout.look(now());
+    if (!verdict.equals(last)) {
+      String doing =
+          switch (verdict.duty()) {
+            case NONE -> "Standing aside";
+            case SERVE -> "Serving stored data only";
+            case WORK -> "Working";
+          };
+      log.info("{}: {}", doing, verdict.reason());
+    }
+    return verdict.duty();
+  }
+
+  private static Duration now() {
+    return Duration.ofNanos(System.nanoTime());
+  }
+}

@@ -1,0 +1,58 @@
+package org.deskfarm.peer.owner;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.peer.Main;
+import org.deskfarm.peer.Peer;
+import org.deskfarm.peer.owner.Lookout.Duty;
+
+/**
+ * One stay of the peer, as a process of its own, so that its end gives back all its memory. It
+ * lasts until its standard input closes: that needs no signal, which Windows lacks, and happens too
+ * if the caretaker is killed.
+ */
+public final class Shift {
+  /** A second for the notice, and a little for the exit. Tasks are killed at the start of it. */
+  private static final long LEAVING_MILLIS = 1_200;
+
+  private Shift() {}
+
+  /** Takes the peer's folder, its slots at most, and its memory allowance. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    var limits = new Peer.Limits(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));
+    Main.start(Path.of(arguments[0]), limits);
+    System.in.transferTo(OutputStream.nullOutputStream());
+    System.exit(0);
+  }
+
+  static Process begin(Path folder, Duty duty, OwnerPolicy policy) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Shift.class.getName()));
+    command.add(folder.toString());
+    command.add(Integer.toString(duty == Duty.WORK ? Integer.MAX_VALUE : 0));
+    command.add(Long.toString(policy.memoryAllowanceBytes()));
+    return new ProcessBuilder(duty == Duty.WORK ? command : Platform.CURRENT.atLowPriority(command))
+        .redirectOutput(Redirect.INHERIT)
+        .redirectError(Redirect.INHERIT)
+        .start();
+  }
+
+  static void end(Process shift) throws IOException, InterruptedException {
+    shift.getOutputStream().close();
+    if (!shift.waitFor(LEAVING_MILLIS, MILLISECONDS)) {
+      ProcessTree.kill(shift.toHandle());
+      shift.waitFor();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.deskfarm.peer.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.peer.owner.Lookout.Duty;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A Linux PC whose {@code loginctl} and power supplies are stand-ins. */
+class LookoutTest {
+  private static final Duration LATER = Duration.ofHours(1);
+
+  @TempDir private Path folder;
+
+  @Test
+  void workWaitsForAnUnbrokenIdleMinuteAndEndsAtTheFirstLook() throws Exception {
+    Lookout lookout = lookout("");
+    logind("echo yes");
+    assertThat(lookout.look(Duration.ofSeconds(59)).duty()).isEqualTo(Duty.NONE);
+    assertThat(lookout.look(Duration.ofSeconds(60)).duty()).isEqualTo(Duty.WORK);
+    logind("echo no");
+    assertThat(lookout.look(Duration.ofSeconds(61)).duty()).isEqualTo(Duty.NONE);
+    logind("echo yes");
+    assertThat(lookout.look(Duration.ofMinutes(2)).duty()).isEqualTo(Duty.NONE);
+    assertThat(lookout.look(Duration.ofSeconds(121)).duty()).isEqualTo(Duty.WORK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "echo no bus; exit 1, no bus",
+    "echo yes; exit 1, yes",
+    "true, said",
+    "sleep 30, no answer"
+  })
+  void unknownCountsAsBusy(String script, String reason) throws Exception {
+    logind(script);
+    var verdict = lookout("").look(LATER);
+    assertThat(verdict.duty()).isEqualTo(Duty.NONE);
+    assertThat(verdict.reason()).contains("can't tell", reason);
+  }
+
+  @Test
+  void aBusyPcMayServeButNeverOnItsOwnBattery() throws Exception {
+    Lookout lookout = lookout("serve_while_busy = true");
+    logind("echo no");
+    supply("mouse", "type", "Battery");
+    supply("mouse", "scope", "Device");
+    assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.SERVE);
+    supply("BAT0", "type", "Battery");
+    supply("AC", "online", "0");
+    assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.NONE);
+    supply("AC", "online", "1");
+    assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.SERVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, WORK",
+    "false, NONE",
+    "false || true, NONE",
+    "test \"$HOME *\" = \"$HOME *\", WORK",
+    "test -d $HOME, NONE",
+    "/no/such/program, NONE"
+  })
+  void aSitesCommandIsWordsAndReplacesLogind(String command, Duty duty) throws Exception {
+    logind(duty == Duty.WORK ? "echo no" : "echo yes");
+    assertThat(lookout("owner_command = " + command).look(LATER).duty()).isEqualTo(duty);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "owner = nobody, owner must be",
+    "owner_command =, owner_command",
+    "owner_idle_seconds = 5m, owner_idle_seconds",
+    "serve_while_busy = yes, true or false"
+  })
+  void aMistakeInTheSettingsIsNamed(String line, String objection) {
+    assertThatThrownBy(() -> lookout(line))
+        .hasMessageContainingAll(PeerConfig.FILE, objection)
+        .isInstanceOf(IOException.class);
+  }
+
+  private Lookout lookout(String settings) throws IOException {
+    Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\n" + settings);
+    var desk =
+        new LinuxDesk(List.of("sh", folder.resolve("logind").toString()), folder.resolve("power"));
+    return new Lookout(OwnerPolicy.read(folder), desk, Duration.ZERO);
+  }
+
+  private void logind(String script) throws IOException {
+    Files.writeString(folder.resolve("logind"), script);
+  }
+
+  private void supply(String name, String attribute, String value) throws IOException {
+    Path supply = Files.createDirectories(folder.resolve("power").resolve(name));
+    Files.writeString(supply.resolve(attribute), value + "\n");
+  }
+}
