@@ -5,10 +5,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.ChunkCutter;
@@ -23,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * that it can be the next job's input. It buffers, and holds no file open between calls.
  */
 public final class PartWriter extends OutputStream {
+  /**
+   * Finished parts' buffers, for the next parts. Weakly held, so that they never count against a
+   * task's memory cap.
+   */
+  private static WeakReference<Queue<byte[]>> spareBuffers = new WeakReference<>(null);
+
   private final Path scratch;
   private final long attempt;
   private final byte[] key;
@@ -33,14 +42,27 @@ public final class PartWriter extends OutputStream {
   private @Nullable TaskException failure;
 
   public PartWriter(Workload workload) {
-    this(workload, ChunkCutter.DEFAULT_CHUNK_SIZE);
+    this(workload, ChunkCutter.DEFAULT_CHUNK_SIZE, spareBuffers());
   }
 
   public PartWriter(Workload workload, int chunkSize) {
+    this(workload, chunkSize, new ConcurrentLinkedQueue<>());
+  }
+
+  private PartWriter(Workload workload, int chunkSize, Queue<byte[]> buffers) {
     scratch = Path.of(workload.getScratch());
     attempt = workload.getTask().getAttempt();
     key = workload.getTask().getKey().toByteArray();
-    cutter = new ChunkCutter(chunkSize, this::store);
+    cutter = new ChunkCutter(chunkSize, buffers, this::store);
+  }
+
+  private static synchronized Queue<byte[]> spareBuffers() {
+    Queue<byte[]> buffers = spareBuffers.get();
+    if (buffers == null) {
+      buffers = new ConcurrentLinkedQueue<>();
+      spareBuffers = new WeakReference<>(buffers);
+    }
+    return buffers;
   }
 
   @Override
