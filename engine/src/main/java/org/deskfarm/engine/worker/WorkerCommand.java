@@ -13,13 +13,13 @@ final class WorkerCommand {
   /** Set by the launcher to an ahead-of-time cache that was made with the same class path. */
   private static final String AOT_CACHE_PROPERTY = "deskfarm.aot";
 
-  /**
-   * An eighth of the usual cap holds a map's buffers, so that they die young. In a smaller nursery
-   * they are promoted, and the process grows to its limit.
-   */
   private static final int HEAP_TO_NURSERY = 8;
 
-  private static final long MAX_TASK_NURSERY_BYTES = 128 << 20;
+  /**
+   * In a smaller nursery a task's buffers are promoted, and the process grows to its limit. In a
+   * larger one, touching each page for the first time costs more than the collections it saves.
+   */
+  private static final long MAX_TASK_NURSERY_BYTES = 64 << 20;
   private static final long FIRST_OLD_BYTES = 64 << 20;
 
   private WorkerCommand() {}
@@ -39,6 +39,11 @@ final class WorkerCommand {
             "-XX:+UseCompactObjectHeaders",
             // Keeps the JIT from compiling the engine again inside each of a job's methods.
             "-XX:InlineSmallCode=600",
+            // Optimises only what runs for each record: nothing else repays the compiler's time.
+            "-XX:Tier4InvocationThreshold=60000",
+            "-XX:Tier4MinInvocationThreshold=200",
+            "-XX:Tier4CompileThreshold=200000",
+            "-XX:Tier4BackEdgeThreshold=400000",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-XX:-CreateCoredumpOnCrash",
@@ -61,7 +66,9 @@ final class WorkerCommand {
           List.of(
               "-XX:AOTCache=" + cache,
               "-XX:+UnlockDiagnosticVMOptions",
-              "-XX:ArchiveRelocationMode=0"));
+              "-XX:ArchiveRelocationMode=0",
+              // The cache's profiles would have it compile what peers and commands run.
+              "-XX:-AOTReplayTraining"));
     }
     command.addAll(List.of("-cp", absoluteClassPath(), WorkerMain.class.getName()));
     return Platform.CURRENT.atLowPriority(command);
