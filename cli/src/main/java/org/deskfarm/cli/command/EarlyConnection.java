@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.deskfarm.client.Connection;
+import org.deskfarm.net.FirstHandshake;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class EarlyConnection implements AutoCloseable {
 
   private @Nullable Connection tryGuess() {
     try {
+      FirstHandshake.prepare(Path.of(guess));
       return new Connection(Path.of(guess));
     } catch (IOException _) {
       // If this is the profile, take() tries again and says what is wrong.

@@ -20,6 +20,7 @@ final class WorkerCommand {
    * larger one, touching each page for the first time costs more than the collections it saves.
    */
   private static final long MAX_TASK_NURSERY_BYTES = 64 << 20;
+
   private static final long FIRST_OLD_BYTES = 64 << 20;
 
   private WorkerCommand() {}
