@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.ObjectFact;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -27,6 +29,7 @@ final class Books {
   final Map<String, List<List<Long>>> files = new TreeMap<>();
 
   final Map<Long, JobImage> jobs = new TreeMap<>();
+  final Map<Long, List<String>> holders = new HashMap<>();
   final long repairBytes;
 
   Books(List<ByteString> snapshot) {
@@ -37,6 +40,7 @@ final class Books {
         facts.addAll(StorePart.parseFrom(part).getFactsList());
       }
       repairBytes = facts.stream().mapToLong(StoreFact::getRepairBytes).sum();
+      readHolders(facts);
       readTree(facts.stream().filter(StoreFact::hasNode).map(StoreFact::getNode).iterator());
       CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())))
           .getJobsList()
@@ -60,6 +64,19 @@ final class Books {
   /** None once the job has ended. */
   List<Winner> winners(long job) {
     return jobs.getOrDefault(job, JobImage.getDefaultInstance()).getWinnersList();
+  }
+
+  private void readHolders(List<StoreFact> facts) {
+    List<String> peers = new ArrayList<>();
+    for (StoreFact fact : facts) {
+      if (fact.hasPeer()) {
+        peers.add(fact.getPeer().getInfo().getContact().getName());
+      } else if (fact.hasObject()) {
+        ObjectFact object = fact.getObject();
+        holders.put(
+            object.getObject().getId(), object.getHoldersList().stream().map(peers::get).toList());
+      }
+    }
   }
 
   private void readTree(Iterator<NodeFact> preorder) {

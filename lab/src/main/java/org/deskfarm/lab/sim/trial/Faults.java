@@ -44,8 +44,8 @@ final class Faults {
             this::swapAddresses,
             this::fillDisk,
             this::slowDown,
-            rarely(() -> some(1).forEach(pc -> takeAway(pc, Pc::cutPower))),
-            rarely(() -> some(0.4).forEach(pc -> takeAway(pc, Pc::crash))),
+            rarely(() -> office.pcs.forEach(pc -> takeAway(pc, Pc::cutPower))),
+            rarely(() -> some(office.pcs, 0.4).forEach(pc -> takeAway(pc, Pc::crash))),
             this::takeHoldersAway,
             () -> disks.rot(victim()),
             disks::destroyMapOutput,
@@ -99,21 +99,22 @@ final class Faults {
     }
   }
 
-  /** Every holder of one object goes, so that it must be rebuilt, made again or waited for. */
+  /** An object must then be rebuilt, made again or waited for; or rescued, and trimmed later. */
   private void takeHoldersAway() {
     List<Long> objects = victim().disk.objects();
-    if (!objects.isEmpty() && random.nextInt(3) == 0) {
-      office.contents.holders(pick(objects)).forEach(pc -> takeAway(pc, Pc::crash));
+    if (!objects.isEmpty() && random.nextBoolean()) {
+      office.contents.holders(pick(objects)).stream()
+          .skip(random.nextInt(3) == 0 ? 0 : 1)
+          .forEach(pc -> takeAway(pc, Pc::crash));
     }
   }
 
   private void cut() {
     Set<String> side = new TreeSet<>(Set.of(victim().name()));
-    some(random.nextBoolean() ? 0 : 0.4).forEach(pc -> side.add(pc.name()));
-    Set<String> others = new TreeSet<>();
-    // At times some PCs are on neither side, and reach both.
-    some(random.nextInt(3) == 0 ? 0.6 : 1).forEach(pc -> others.add(pc.name()));
-    (random.nextInt(3) == 0 ? side : others).add(User.NAME);
+    side.addAll(some(office.wiring.desks(), random.nextInt(3) == 0 ? 0 : 0.35));
+    // At times some desks are on neither side, and reach both.
+    Set<String> others =
+        new TreeSet<>(some(office.wiring.desks(), random.nextInt(3) == 0 ? 0.6 : 1));
     others.removeAll(side);
     var cut = new Wiring.Cut(side, others, random.nextInt(3) == 0);
     office.wiring.cut(cut);
@@ -132,11 +133,11 @@ final class Faults {
   }
 
   private void slowSyncs() {
-    Pc pc = victim();
-    VirtualSeatDisk disk = pc.seatDisk;
-    office.trace.note(pc, "syncs slowly");
-    disk.syncsTake(() -> random.nextLong(500_000));
-    later(() -> disk.syncsTake(() -> 1_000));
+    List<Pc> slow = random.nextBoolean() ? List.of(victim()) : office.pcs;
+    List<VirtualSeatDisk> seats = slow.stream().map(pc -> pc.seatDisk).toList();
+    office.trace.note(slow, "sync slowly");
+    seats.forEach(disk -> disk.syncsTake(() -> random.nextLong(500_000)));
+    later(() -> seats.forEach(disk -> disk.syncsTake(() -> 1_000)));
   }
 
   private void jumpClock() {
@@ -203,8 +204,8 @@ final class Faults {
     return random.nextInt(4) == 0 ? office.leader() : pick(office.pcs);
   }
 
-  private List<Pc> some(double share) {
-    return office.pcs.stream().filter(_ -> random.nextDouble() < share).toList();
+  private <T> List<T> some(List<T> all, double share) {
+    return all.stream().filter(_ -> random.nextDouble() < share).toList();
   }
 
   private <T> T pick(List<T> choices) {

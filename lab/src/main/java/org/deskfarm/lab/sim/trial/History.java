@@ -13,6 +13,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.Winner;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,7 @@ final class History {
   private void commit(LogRecord record) {
     fingerprint =
         ObjectIds.hash(fingerprint + office.timeline.micros()) + record.toByteString().hashCode();
+    List<Winner> incumbents = office.fences.incumbents(record.getJob());
     Reply reply = spare.apply(record);
     books = null;
     office.trace.note(
@@ -105,5 +107,6 @@ final class History {
     }
     steps.add(new Step(record, reply, state));
     office.ledger.committed(record, reply);
+    office.fences.requireStanding(record.getJob().getJob(), incumbents);
   }
 }

@@ -3,12 +3,9 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,21 +20,18 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.RequestId;
-import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the log with a model of its own, and holds each step against the five promises. */
+/**
+ * Follows the log with a model of its own, and holds each record against promises 1, 2, 3 and 5.
+ */
 final class Ledger {
-  /** Ample for a running peer on a sound network to find the leader and have its copies counted. */
-  private static final long REACHABLE_MILLIS = 5_000;
 
   private record Put(BeginPut request, List<Long> chunks) {}
 
-  /** {@code reported} holds the splits that the log has any result for, winning or not. */
-  private record Job(SubmitJob spec, List<Long> input, Set<Integer> reported) {}
+  private record Job(SubmitJob spec, List<Long> input) {}
 
   final Names names;
   private final Office office;
@@ -90,45 +84,8 @@ final class Ledger {
     trace.require(answers.containsKey(reply.getId()), "the log lacks the acknowledged", reply);
   }
 
-  /** No delete may leave an object that is still needed with fewer than three copies. */
-  void deleted(long object, String peer) {
-    trace.require(
-        contents.safe(object) || !needed(object),
-        "promise 1:",
-        peer,
-        "deleted",
-        Trace.object(object),
-        "and left it short of copies");
-  }
-
-  /** Promise 4. */
-  void ordered(StartAttempt order) {
-    long id = order.getTask().getJob();
-    List<Integer> splits = order.getName().getSplitsList();
-    Job job = running.get(id);
-    if (job == null || Collections.disjoint(job.reported, splits)) {
-      return;
-    }
-    for (Winner winner : office.history.books().winners(id)) {
-      if (!Collections.disjoint(winner.getTask().getSplitsList(), splits)) {
-        trace.require(
-            !Books.objects(winner).stream().allMatch(this::longReachable),
-            "promise 4: the finished map",
-            winner,
-            "runs again, though its output is in reach");
-      }
-    }
-  }
-
-  private boolean longReachable(long object) {
-    return office.wiring.soundMillis() >= REACHABLE_MILLIS
-        && contents.holders(object).stream()
-            .anyMatch(
-                pc ->
-                    pc.steadyMillis() >= REACHABLE_MILLIS && pc.defect != Pc.Defect.DROPS_STREAMS);
-  }
-
-  private boolean needed(long object) {
+  /** Whether a file or a running job still needs the object. */
+  boolean needs(long object) {
     long job = contents.job(object);
     return promised().anyMatch(id -> id == object)
         || (running.containsKey(job)
@@ -201,7 +158,6 @@ final class Ledger {
       trace.require(earlier == null || earlier.equals(status), "an ended job changed:", status);
       return;
     }
-    job.reported.addAll(record.getWon().getAttempt().getTask().getSplitsList());
     if (status.getState() == JobState.RUNNING) {
       return;
     }
@@ -224,7 +180,7 @@ final class Ledger {
               .distinct()
               .flatMap(name -> names.chunks(name).stream())
               .toList();
-      running.put(reply.getJob().getStatus().getJob(), new Job(spec, input, new HashSet<>()));
+      running.put(reply.getJob().getStatus().getJob(), new Job(spec, input));
     }
   }
 

@@ -93,7 +93,7 @@ final class ModelStorage implements Storage {
     if (disk.find(object) != null) {
       station.office.trace.note(station.name(), "deletes", Trace.object(object));
       disk.delete(object, station.office.now());
-      station.office.ledger.deleted(object, station.name());
+      station.office.fences.deleted(object, station.name());
     }
   }
 

@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +31,12 @@ final class Names {
 
   boolean exists(String name) {
     return versionsOf(name).lastEntry().getValue().isPresent();
+  }
+
+  String lastChanged() {
+    return versions.keySet().stream()
+        .max(Comparator.comparing(name -> versionsOf(name).lastKey()))
+        .orElse("/nothing");
   }
 
   List<Long> chunks(String name) {

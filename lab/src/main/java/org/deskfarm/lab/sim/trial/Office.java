@@ -21,6 +21,7 @@ final class Office {
   final Wiring wiring;
   final Contents contents = new Contents(this);
   final Ledger ledger;
+  final Fences fences = new Fences(this);
   final History history;
   final List<Pc> pcs = new ArrayList<>();
 

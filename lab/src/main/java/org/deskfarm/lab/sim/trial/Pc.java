@@ -78,7 +78,7 @@ final class Pc {
       return;
     }
     disturb("starts at " + host());
-    var station = new Station(office, new Identity(Identity.Role.PEER, name()), seatDisk);
+    var station = new Station(office, name(), new Identity(Identity.Role.PEER, name()), seatDisk);
     var storage = new ModelStorage(station, name(), disk, this::tell);
     var work = new ModelWork(this, station, storage);
     var ports =

@@ -33,19 +33,22 @@ final class Station {
   final VirtualSeatDisk.Mount mount;
   final Directory directory;
   final Caller caller;
+  private final String name;
   private final Set<Exchange<?>> exchanges = new LinkedHashSet<>();
 
-  Station(Office office, Identity identity, VirtualSeatDisk disk) {
+  Station(Office office, String name, Identity identity, VirtualSeatDisk disk) {
     this.office = office;
+    this.name = name;
     loop = new VirtualLoop(office.timeline);
     port = office.network.attach(loop, identity);
+    office.wiring.plugIn(port, name);
     mount = disk.mount(loop);
     directory = new Directory(loop, port, mount.memory(), office.seeds);
     caller = new Caller(loop, port, directory);
   }
 
   String name() {
-    return port.identity().name();
+    return name;
   }
 
   void kill(boolean noticed) {

@@ -16,6 +16,7 @@ import org.deskfarm.format.wire.SubmitJob;
 final class Traffic {
   private static final int NAMES = 8;
   private static final int MOST_JOBS = 4;
+  private static final long POLL_MILLIS = 200;
 
   /** Outputs are read again as input, so without a bound the data would double and double. */
   private static final int MOST_INPUT_CHUNKS = 30;
@@ -31,6 +32,7 @@ final class Traffic {
     for (busy = 0; busy < users; busy++) {
       pause(new User(office));
     }
+    poll(new User(office));
   }
 
   void stop() {
@@ -39,6 +41,14 @@ final class Traffic {
 
   boolean finished() {
     return busy == 0;
+  }
+
+  /** Keeps asking for the name that changed last, which a deposed leader would get wrong. */
+  private void poll(User user) {
+    if (!stopped) {
+      user.station.loop.after(
+          POLL_MILLIS, () -> user.open(office.ledger.names.lastChanged(), _ -> poll(user)));
+    }
   }
 
   private void pause(User user) {

@@ -12,7 +12,7 @@ public final class Trial {
   public record Outcome(
       long seed, long fingerprint, long simulatedMillis, @Nullable String failure) {}
 
-  private static final int[] SIZES = {3, 4, 5, 6, 8, 8, 10, 12, 16};
+  private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
   private static final long STORM_MILLIS = 45_000;
 
   private Trial() {}

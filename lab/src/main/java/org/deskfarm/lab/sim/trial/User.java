@@ -30,7 +30,7 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /** A simulated client. Each operation ends by calling back, whether or not it was refused. */
 final class User {
-  static final String NAME = "analyst";
+  private static final String NAME = "analyst";
   private static final String CODE_PATH = "/.code/" + NAME + "/job.jar";
   private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
   private static final long RETRY_MILLIS = 500;
@@ -43,6 +43,7 @@ final class User {
     station =
         new Station(
             office,
+            "client" + office.wiring.desks().size(),
             new Identity(Identity.Role.USER, NAME),
             new VirtualSeatDisk(office.timeline, false));
     station.port.receiveWith(station.directory, station.caller);
@@ -67,22 +68,24 @@ final class User {
 
   /** Reads everything at a name, waiting for absent holders for as long as the data is promised. */
   void read(String name, Consumer<Reply> done) {
+    open(name, reply -> fetch(chunksIn(reply), () -> done.accept(reply)));
+  }
+
+  /** The answer must be what the name held at some moment between the question and now. */
+  void open(String name, Consumer<Reply> done) {
     int askedAt = office.history.length();
     ask(
         StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(name)),
         reply -> {
-          List<Long> chunks =
-              Books.objects(
-                  reply.getStore().getOpened().getFilesList().stream()
-                      .flatMap(file -> file.getManifest().getChunksList().stream()));
-          Optional<List<Long>> seen = reply.hasRefusal() ? Optional.empty() : Optional.of(chunks);
+          Optional<List<Long>> seen =
+              reply.hasRefusal() ? Optional.empty() : Optional.of(chunksIn(reply));
           office.trace.require(
               office.ledger.names.heldSince(askedAt, name, seen),
               "promises 1 and 3: at no moment of a read did",
               name,
               "hold",
               reply);
-          fetch(chunks, () -> done.accept(reply));
+          done.accept(reply);
         });
   }
 
@@ -152,6 +155,12 @@ final class User {
         StoreRequest.newBuilder().setBeginPut(begin.setKey(KEY)),
         unlessRefused(
             done, begun -> new Upload(begun.getStore().getPutBegun(), chunks, done).next()));
+  }
+
+  private static List<Long> chunksIn(Reply reply) {
+    return Books.objects(
+        reply.getStore().getOpened().getFilesList().stream()
+            .flatMap(file -> file.getManifest().getChunksList().stream()));
   }
 
   private static Consumer<Reply> unlessRefused(Consumer<Reply> refused, Consumer<Reply> granted) {

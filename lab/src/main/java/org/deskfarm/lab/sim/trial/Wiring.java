@@ -1,7 +1,11 @@
 package org.deskfarm.lab.sim.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.deskfarm.lab.sim.VirtualNetwork;
 
@@ -15,6 +19,7 @@ final class Wiring {
   }
 
   private final Office office;
+  private final Map<VirtualNetwork.Port, String> desks = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private boolean foul;
   private long changedAt;
@@ -22,7 +27,18 @@ final class Wiring {
   Wiring(Office office) {
     this.office = office;
     office.network.reachability(
-        (from, to) -> reaches(from.identity().name(), to.identity().name()));
+        (from, to) ->
+            cuts.isEmpty()
+                || reaches(requireNonNull(desks.get(from)), requireNonNull(desks.get(to))));
+  }
+
+  /** Cuts go by desk: a peer's is its name, and each client has one of its own. */
+  void plugIn(VirtualNetwork.Port port, String desk) {
+    desks.put(port, desk);
+  }
+
+  List<String> desks() {
+    return desks.values().stream().distinct().sorted().toList();
   }
 
   boolean reaches(String from, String to) {

@@ -89,7 +89,7 @@ final class Witness implements Replica {
   private void sends(Orders orders) {
     for (JobOrder order : orders.getJobsList()) {
       if (order.hasStart() && applied == office.history.length()) {
-        office.ledger.ordered(order.getStart());
+        office.fences.ordered(order.getStart());
       }
     }
   }
