@@ -22,6 +22,9 @@ final class MapperInput {
 
   private static final int RECORDS_PER_REPORT = 256;
 
+  /** This much may lie in our buffer and the pipe. A few seeds for an hour's work fit there. */
+  private static final int BUFFERED_BYTES = 2 * LineWriter.BUFFER_BYTES;
+
   private final Program program;
   private final List<String> command;
   private final CsvLines csv;
@@ -88,7 +91,8 @@ final class MapperInput {
       for (long records = 0; records < recordsPerSource && reader.next(); records++) {
         copyRecord(reader, input);
         if (records % RECORDS_PER_REPORT == 0) {
-          context.progress((bytesDone + reader.progress() * source.size()) / totalBytes);
+          double taken = Math.max(0, reader.progress() * source.size() - BUFFERED_BYTES);
+          context.progress((bytesDone + taken) / totalBytes);
         }
       }
     }
