@@ -192,7 +192,10 @@ final class Backlog {
   }
 
   /** Maps that write the output take neighbouring splits, so its parts keep the input's order. */
-  private IntList runFrom(int first) {
+  private IntList runFrom(int chosen, int slots) {
+    // Long runs that began wherever a peer's splits lie would leave gaps, and each is one more map.
+    boolean fromStart = job.spec.getMaps() > 0 && mapWeight(slots) > 1.5 * weight(chosen);
+    int first = fromStart && readable(pending.nextSetBit(0)) ? pending.nextSetBit(0) : chosen;
     IntList run = IntArrayList.of(first);
     for (int next = first + 1; run.size() < CHOICE && pending.get(next); next++) {
       boolean worthFetching = job.spec.getMaps() > 0 || weight(next) < USUAL_MAP_BYTES / 8;
@@ -206,7 +209,7 @@ final class Backlog {
 
   private @Nullable TaskName map(IntList found, Session peer, int slots) {
     boolean inOrder = job.spec.getReducers() == 0 && !found.isEmpty();
-    IntList candidates = inOrder ? runFrom(found.getInt(0)) : found;
+    IntList candidates = inOrder ? runFrom(found.getInt(0), slots) : found;
     // A large office can't all run early maps. A few do, of one split each, while the rest wait.
     int mostEarly = MOST_EARLY_MAPS_TIMES_RANGES / Math.max(1, job.shuffle.wantedRanges());
     boolean rationed = job.shuffle.sampling() && Math.min(slots, claims.length) > mostEarly;
