@@ -41,6 +41,7 @@ final class Run {
   private final Tally.Builder tally = Tally.newBuilder();
   private long nextAttempt;
   private boolean awaitingLog;
+  private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
   private long loggedAt;
   private String taskStatus = "";
@@ -66,6 +67,11 @@ final class Run {
     return attempts.size() - pastComputing.size();
   }
 
+  /** When the job was last given a slot. */
+  long servedAt() {
+    return servedAt;
+  }
+
   String taskStatus() {
     return taskStatus;
   }
@@ -77,6 +83,7 @@ final class Run {
   }
 
   void start(TaskName task, Hand hand) {
+    servedAt = office.now();
     Winner old = job.winners.of(task);
     Attempt attempt = enter(nextAttempt, task, hand, old == null ? 0 : old.getAttempt());
     nextAttempt += ObjectIds.PER_ATTEMPT;

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the office's slots between the running jobs: a free slot goes to the highest priority, and
- * there to the job with the fewest attempts. Running attempts are never pre-empted.
+ * there to the job with the fewest attempts; equals take turns. Running attempts are never
+ * pre-empted.
  */
 final class Scheduler {
   /** A new leader waits this long for peers to say what they are running and have gathered. */
@@ -27,7 +28,8 @@ final class Scheduler {
 
   private static final Comparator<Run> FAIR =
       Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
-          .thenComparingInt(Run::demand);
+          .thenComparingInt(Run::demand)
+          .thenComparingLong(Run::servedAt);
 
   private final Office office;
   private final JobTable jobs;

@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
@@ -22,6 +23,27 @@ class SchedulingTest {
     scene.awaitWinners(second, false, 100);
 
     assertThat(scene.winners(first, false).size() - headStart).isBetween(85, 115);
+  }
+
+  @EverySeed
+  void moreJobsThanSlotsTakeTurns(long seed) {
+    var scene = new Scene(seed, 6);
+    List<Long> jobs =
+        Stream.generate(() -> scene.submit(scene.generator(1_000, 200))).limit(20).toList();
+
+    scene.awaitWinners(jobs.getFirst(), false, 20);
+
+    assertThat(jobs)
+        .allSatisfy(job -> assertThat(scene.winners(job, false)).hasSizeBetween(10, 25));
+  }
+
+  @EverySeed
+  void aJobWithoutReducersGetsTheFewMapsThatItAsksFor(long seed) {
+    var scene = new Scene(seed, 8);
+
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 0).setMaps(1));
+
+    assertThat(scene.awaitEnd(job).getMapsDone()).isOne();
   }
 
   @EverySeed
