@@ -57,6 +57,7 @@ final class Chair {
   private long remindAt;
   private long tidyAt;
   private boolean planPending;
+  private boolean awaitingAnswers;
   private boolean seatingStale;
   private boolean closed;
 
@@ -133,6 +134,12 @@ final class Chair {
   void echoed(Link link, Member member, SeatEcho echo) {
     if (turnout.echoed(link, member, echo.getStanding())) {
       consensus.resend(member);
+      planSoon();
+      if (echo.getStanding() == SeatEcho.Standing.LAPSED) {
+        // It can be dropped as soon as the others have shown that they are still there.
+        beat();
+      }
+    } else if (awaitingAnswers) {
       planSoon();
     }
   }
@@ -216,9 +223,20 @@ final class Chair {
     Membership next = plan.next(accepted.values(), tidy);
     accepted.keySet().forEach(invitedAt::remove);
     accepted.clear();
-    if (!next.equals(membership)) {
+    awaitingAnswers = !canCommit(next);
+    if (!next.equals(membership) && !awaitingAnswers) {
       consensus.propose(RaftOperation.newBuilder().setMembership(next).build());
     }
+  }
+
+  /**
+   * A membership counts from the moment that it is proposed. One that drops a restarted seat, while
+   * another is destroyed, would shut out the very log that could restore the quorum.
+   */
+  private boolean canCommit(Membership next) {
+    return next.getVotersCount() >= membership.getVotersCount()
+        || 1 + next.getVotersList().stream().filter(turnout::answers).count()
+            > next.getVotersCount() / 2;
   }
 
   private void invite(SeatPlan plan) {

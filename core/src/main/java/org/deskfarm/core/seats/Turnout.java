@@ -41,6 +41,7 @@ final class Turnout {
     long heardAt;
     long currentAt = Long.MIN_VALUE / 2;
     long goal;
+    long heardAfterLapses = -1;
     boolean everReady;
     boolean unreachable;
     SeatEcho.Standing standing = SeatEcho.Standing.SERVING;
@@ -50,6 +51,7 @@ final class Turnout {
   private final Loop loop;
   private final Consensus consensus;
   private final Map<Member, Seen> members = new LinkedHashMap<>();
+  private long lapses;
 
   Turnout(Loop loop, Consensus consensus) {
     this.loop = loop;
@@ -81,6 +83,10 @@ final class Turnout {
     seen.link = link;
     seen.heardAt = loop.now();
     seen.unreachable = false;
+    if (standing == SeatEcho.Standing.LAPSED && seen.standing != standing) {
+      lapses++;
+    }
+    seen.heardAfterLapses = lapses;
     seen.standing = standing;
     return back;
   }
@@ -112,6 +118,15 @@ final class Turnout {
     return seen != null
         && seen.standing != SeatEcho.Standing.LAPSED
         && loop.now() - seen.heardAt <= millis;
+  }
+
+  /** Whether a member is known to vote: it has answered lately, and since any other lapsed. */
+  boolean answers(Member member) {
+    Seen seen = members.get(member);
+    return seen != null
+        && seen.link != null
+        && seen.heardAfterLapses == lapses
+        && heardWithin(member, SILENT_MILLIS);
   }
 
   Health health(Member member) {
