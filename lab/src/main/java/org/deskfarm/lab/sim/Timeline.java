@@ -1,16 +1,21 @@
 package org.deskfarm.lab.sim;
 
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /** The simulated world's time and dice. One thread runs everything, so a seed replays exactly. */
 public final class Timeline {
-  private record Event(long micros, long order, Runnable action) {}
+  private record Event(long micros, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return micros == other.micros
+          ? Long.compare(order, other.order)
+          : Long.compare(micros, other.micros);
+    }
+  }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::order));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long micros;
   private long scheduled;

@@ -9,7 +9,8 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /**
  * The faults that destroy data. They stay within what is promised: none takes the last copy of a
- * file's chunk, and a seat's log is only lost or rolled back while the other seats are at work.
+ * file's chunk, one seat's log is lost at a time, and an old copy of one only appears while the
+ * other seats are at work.
  */
 final class DiskFaults {
   /** Long enough for restarted seats to be replaced. */
@@ -67,18 +68,21 @@ final class DiskFaults {
     Backup backup = backups.get(pc.name());
     if (whole && random.nextInt(3) == 0) {
       duplicate(pc);
+      office.runFor(CALM_MILLIS);
     } else if (backup != null && random.nextBoolean()) {
       swap(
           pc,
           "is restored from a backup",
           whole ? backup.seat.image() : pc.seatDisk,
           backup.objects.image());
+      office.runFor(whole ? CALM_MILLIS : 0);
+    } else if (whole && random.nextInt(3) == 0) {
+      VirtualSeatDisk damaged = pc.seatDisk.image();
+      damaged.damage();
+      swap(pc, "is damaged", damaged, pc.disk);
     } else {
       var empty = new VirtualSeatDisk(office.timeline, false);
       swap(pc, "is wiped", whole ? empty : pc.seatDisk, new ObjectDisk(random.nextLong()));
-    }
-    if (whole) {
-      office.runFor(CALM_MILLIS);
     }
   }
 

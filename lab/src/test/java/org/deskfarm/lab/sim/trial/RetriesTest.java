@@ -43,6 +43,18 @@ class RetriesTest {
   }
 
   @EverySeed
+  void aFinishedReduceRunsAgainIfItsOutputIsLostBeforeTheCommit(long seed) {
+    var scene = new Scene(seed, 5);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 5_000, 20));
+    scene.awaitWinners(job, true, 3);
+
+    Books.objects(scene.winners(job, true).getFirst())
+        .forEach(scene.office.contents::destroyEverywhere);
+
+    assertThat(scene.awaitCommit(job).getFinishedReducesRerun()).isEqualTo(1);
+  }
+
+  @EverySeed
   void waitingReducersNeverStarveARerun(long seed) {
     var scene = new Scene(seed, 4);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 100));
