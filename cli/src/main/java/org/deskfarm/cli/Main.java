@@ -15,6 +15,8 @@ import org.deskfarm.cli.command.EarlyConnection;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Root;
 import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.dashboard.DashboardCommand;
+import org.deskfarm.cli.dashboard.MetricsCommand;
 import org.deskfarm.cli.files.CatCommand;
 import org.deskfarm.cli.files.FsckCommand;
 import org.deskfarm.cli.files.GetCommand;
@@ -62,6 +64,8 @@ public final class Main {
           StreamCommand.class,
           JobCommand.class,
           StatusCommand.class,
+          DashboardCommand.class,
+          MetricsCommand.class,
           AdminCommand.class,
           GenerateCommand.class,
           LocalCommand.class,

@@ -62,6 +62,11 @@ final class Deskfarm {
     process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
   }
 
+  /** Standard output so far. */
+  String out() throws IOException {
+    return Files.readString(out);
+  }
+
   /** Standard error so far. */
   String err() throws IOException {
     return Files.readString(err);

@@ -144,7 +144,10 @@ public final class Holders {
 
   /** A holder takes nobody's word for damage: it looks for itself. */
   void reportDamage(Contact holder, DamagedObjectException damage) throws IOException {
-    log.warn("From {}: {}", holder.getName(), damage.getMessage());
+    log.warn(
+        "Peer {} sent a damaged copy, which is not used: {}",
+        holder.getName(),
+        damage.getMessage());
     try {
       check(holder, CheckObjects.newBuilder().addObjects(damage.object()), _ -> {});
     } catch (BulkStream.Broken e) {

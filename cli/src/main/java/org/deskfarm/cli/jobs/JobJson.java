@@ -11,11 +11,11 @@ import org.deskfarm.format.wire.Stall;
 import org.deskfarm.format.wire.TaskTimes;
 
 /** Jobs, described for scripts, which depend on these names. */
-final class JobJson {
+public final class JobJson {
   private JobJson() {}
 
   /** The one document behind {@code --report} and each job command's {@code --json}. */
-  static JsonObject of(JobStatus job) {
+  public static JsonObject of(JobStatus job) {
     JobFigures figures = job.getFigures();
     var json = new JsonObject();
     json.addProperty("id", job.getJob());

@@ -8,10 +8,10 @@ import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
 
 /** The cluster, described for scripts, which depend on these names. */
-final class StatusJson {
+public final class StatusJson {
   private StatusJson() {}
 
-  static JsonObject of(ClusterStatus status) {
+  public static JsonObject of(ClusterStatus status) {
     var json = new JsonObject();
     json.addProperty("quorum", true);
     json.addProperty("peers_present", StatusText.count(status, Presence.PRESENT));
@@ -30,7 +30,7 @@ final class StatusJson {
   }
 
   /** With no leader, only the seats can be counted. */
-  static JsonObject of(RollCall roll) {
+  public static JsonObject of(RollCall roll) {
     var json = new JsonObject();
     json.addProperty("quorum", false);
     json.addProperty("peers_present", roll.seats().size() - roll.missing().size());

@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 
@@ -22,6 +23,9 @@ final class Attempt {
 
   /** Its result is on the way into the log, and no longer depends on its host. */
   boolean reported;
+
+  /** Why it ended, if it did so without a result. */
+  Span.Outcome setback = Span.Outcome.DROPPED;
 
   private long fetchedBytes;
 

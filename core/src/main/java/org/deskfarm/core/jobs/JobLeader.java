@@ -75,6 +75,7 @@ public final class JobLeader implements Roster.Listener {
       case WATCH -> watch(request.getWatch(), call);
       case LIST -> call.read(() -> reply(JobReply.newBuilder().setList(list())));
       case LOGS -> call.read(() -> reply(logs(request.getLogs(), call)));
+      case TIMELINE -> call.answer(reply(timeline(request.getTimeline())));
       case MAP_OUTPUTS -> mapOutputs(request.getMapOutputs(), call);
       case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
@@ -139,6 +140,13 @@ public final class JobLeader implements Roster.Listener {
   private JobReply.Builder logs(long job, Call call) {
     Story story = jobs.ownStory(job, call.caller());
     return JobReply.newBuilder().setLogs(JobLogs.newBuilder().addAllAttempts(story.logs()));
+  }
+
+  private JobReply.Builder timeline(long job) {
+    Run run = scheduler.run(job);
+    return JobReply.newBuilder()
+        .setTimeline(
+            office.chronicle.timeline(jobs.story(job), run == null ? List.of() : run.attempts()));
   }
 
   private void mapOutputs(ListMapOutputs request, Call call) {

@@ -22,6 +22,7 @@ final class Office {
   final Loop loop;
   final Roster roster;
   final Whereabouts store;
+  final Chronicle chronicle;
 
   /** Tells this leader's leases from those of the leaders before it. */
   final long mark;
@@ -36,6 +37,7 @@ final class Office {
     this.roster = roster;
     this.store = store;
     this.log = log;
+    chronicle = new Chronicle(loop);
     mark = loop.random().nextLong();
     changedAt = loop.now();
   }

@@ -14,6 +14,7 @@ import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Setback;
+import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Tally;
@@ -130,6 +131,7 @@ final class Run {
     if (done.getResult().hasOutput()) {
       propose(attempt, done);
     } else if (done.getResult().hasFailure()) {
+      attempt.setback = Span.Outcome.FAILED;
       planner.failed(attempt, done.getResult().getFailure().getBlame());
       waste(attempt);
       remove(attempt);
@@ -152,6 +154,7 @@ final class Run {
     for (Attempt attempt : List.copyOf(hand.attempts)) {
       if (attempt.job == job.id() && !attempt.reported) {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
+        attempt.setback = Span.Outcome.DEPARTED;
         discard(attempt);
       }
     }
@@ -257,6 +260,7 @@ final class Run {
     attempt.hand.attempts.remove(attempt);
     pastComputing.remove(attempt);
     planner.ended(attempt);
+    office.chronicle.ended(attempt);
     attempt.hand.retire(attempt.id);
   }
 

@@ -61,6 +61,7 @@ final class Scheduler {
       if (jobs.running(run.job.id()) == null) {
         runs.remove(run.job.id());
         run.close();
+        Gazette.announce(run.job.story.status());
         stirAll();
       } else if (run.job.winners.mapsComplete()) {
         stirAll();
@@ -69,6 +70,7 @@ final class Scheduler {
     for (Job job : jobs.running()) {
       if (!runs.containsKey(job.id())) {
         runs.put(job.id(), new Run(job, office, changed));
+        Gazette.announce(job.story.status());
         stirAll();
       }
     }

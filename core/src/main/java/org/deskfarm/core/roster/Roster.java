@@ -16,6 +16,8 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Report;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Who is present. It lives in the leader's memory, so heartbeats cost no log writes. */
 public final class Roster {
@@ -38,6 +40,8 @@ public final class Roster {
 
   /** With fewer peers, a transfer has nowhere else to go and does better to wait. */
   private static final int ENOUGH_TO_SPARE_ONE = 5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
   private final Loop loop;
   private final Replica.Log log;
@@ -85,12 +89,17 @@ public final class Roster {
       if (hello.getSession() <= old.number) {
         return;
       }
-      end(old);
+      end(old, "it has reconnected");
     }
     var session = new Session(this, link, hello);
     present.put(name, session);
     byLink.put(link, session);
     flushSoon(session);
+    LOG.info(
+        "Peer {} is here, on floor {}, with {} slots",
+        name,
+        session.floor(),
+        session.info().getSlots());
     listener.joined(session);
     accept(session, hello.getReport());
   }
@@ -102,7 +111,7 @@ public final class Roster {
         || session.number != report.getSession()) {
       dismiss(link, report.getBoot(), report.getSession(), "");
     } else if (report.getNumber() > session.nextReport || report.getLeaving()) {
-      evict(session);
+      evict(session, report.getLeaving() ? "it gave notice" : "a report of its went missing");
     } else if (report.getNumber() == session.nextReport) {
       accept(session, report);
     }
@@ -111,7 +120,7 @@ public final class Roster {
   public void broken(Link link) {
     Session session = byLink.get(link);
     if (session != null) {
-      end(session);
+      end(session, "its connection closed");
     }
   }
 
@@ -125,7 +134,7 @@ public final class Roster {
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + Timing.PATIENCE_MILLIS) {
-        evict(session);
+        evict(session, "it was silent for " + silence + " ms");
       } else if (!session.calledSilent && session.quiet(now) && settled()) {
         callSilent(session);
       } else if (now - session.sentAt >= session.beatMillis) {
@@ -179,12 +188,13 @@ public final class Roster {
     }
   }
 
-  private void evict(Session session) {
+  private void evict(Session session, String why) {
     dismiss(session.link, session.boot, session.number, "");
-    end(session);
+    end(session, why);
   }
 
-  private void end(Session session) {
+  private void end(Session session, String why) {
+    LOG.info("Peer {} has left: {}", session.name(), why);
     present.remove(session.name());
     byLink.remove(session.link, session);
     listener.left(session);

@@ -229,7 +229,7 @@ final class Seat {
     }
     if (chair != null) {
       if (lead == null && machine.reigning()) {
-        LOG.info("Leading in term {}", consensus.term());
+        LOG.info("This peer now leads the cluster (term {})", consensus.term());
         var log = new Reign(loop, consensus, machine, chair);
         lead = new Lead(machine.replica().lead(log), log, machine.replica());
         chair.open(lead.leadership());
@@ -244,7 +244,7 @@ final class Seat {
       chair = null;
     }
     if (lead != null) {
-      LOG.info("No longer leading");
+      LOG.info("This peer no longer leads the cluster");
       Lead ended = lead;
       lead = null;
       ended.log().end();

@@ -201,7 +201,7 @@ final class Tenure {
   }
 
   private void erase() {
-    LOG.info("No longer a seat or standby");
+    LOG.info("This peer no longer holds a seat, nor stands by for one");
     if (seat != null) {
       seat.stop();
     }

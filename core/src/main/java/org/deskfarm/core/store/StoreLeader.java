@@ -115,6 +115,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
       case PLACE -> hold(last -> place(request.getPlace(), call, last));
       case LOCATE -> hold(last -> locate(request.getLocate(), call, last));
       case FSCK -> hold(last -> fsck(request.getFsck(), call, last));
+      case CENSUS -> hold(last -> census(request.getCensus(), call, last));
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
@@ -264,6 +265,16 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     boolean informed = last || everyoneCounts();
     if (informed) {
       call.read(() -> reply(StoreReply.newBuilder().setFsck(checker.check(request.getPath()))));
+    }
+    return informed;
+  }
+
+  private boolean census(int from, Call call, boolean last) {
+    // Under a new leader, chunks would seem lost whose holders have yet to find it.
+    boolean informed = last || roster.settled();
+    if (informed) {
+      call.answer(
+          reply(StoreReply.newBuilder().setCensus(Census.page(from, catalogue.objects, locator))));
     }
     return informed;
   }

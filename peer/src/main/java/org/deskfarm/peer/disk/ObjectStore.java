@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.Copy;
@@ -184,7 +185,10 @@ final class ObjectStore implements LocalStore {
       if (!holdings.removeAsDamaged(id)) {
         return false;
       }
-      log.warn("A copy is taken out of service: {}", e.toString());
+      log.warn(
+          "This PC's copy of object {} is damaged, and is set aside for repair to replace: {}",
+          ObjectIds.name(id),
+          e.getMessage());
       folder.quarantine(id);
       return true;
     }

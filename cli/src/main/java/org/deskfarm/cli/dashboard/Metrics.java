@@ -1,0 +1,123 @@
+package org.deskfarm.cli.dashboard;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingDouble;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.PeerStatus;
+import org.deskfarm.format.wire.Presence;
+
+/** The cluster in Prometheus's text format. No series is per peer, so a large office adds none. */
+final class Metrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+
+  private Metrics(boolean quorum) {
+    gauge("quorum", "1 if a leader answers.", quorum ? 1 : 0);
+  }
+
+  static byte[] withoutLeader() throws IOException {
+    return new Metrics(false).text();
+  }
+
+  static byte[] of(ClusterStatus status, List<JobStatus> jobs, Census census) throws IOException {
+    var metrics = new Metrics(true);
+    metrics.addPeers(status.getPeersList());
+    metrics.gauge("seats", "Seats of the coordinator.", status.getSeatsCount());
+    metrics.addStore(status, census);
+    metrics.addJobs(jobs);
+    return metrics.text();
+  }
+
+  private void addPeers(List<PeerStatus> peers) {
+    Function<PeerStatus, Labels> floor =
+        peer -> Labels.of("floor", peer.getInfo().getContact().getFloor());
+    sum("peers", "PCs.", peers, p -> floor.apply(p).add("state", word(p.getPresence())), _ -> 1);
+    var present = peers.stream().filter(peer -> peer.getPresence() == Presence.PRESENT).toList();
+    sum("slots", "Task slots of present PCs.", present, floor, p -> p.getInfo().getSlots());
+    sum("running_attempts", "Attempts under way.", present, floor, PeerStatus::getRunningAttempts);
+    sum("disk_used_bytes", "On present PCs.", present, floor, p -> p.getDisk().getUsedBytes());
+    sum("disk_free_bytes", "On present PCs.", present, floor, p -> p.getDisk().getFreeBytes());
+  }
+
+  private void addStore(ClusterStatus status, Census census) {
+    gauge("objects", "Objects in the catalogue.", status.getObjects());
+    gauge("repair_backlog", "Objects that wait for repair or parity.", status.getRepairBacklog());
+    all.metricSnapshot(
+        CounterSnapshot.builder()
+            .name("deskfarm_repair_bytes")
+            .help("Copied or rebuilt to make up for an absence or a loss.")
+            .dataPoint(
+                CounterDataPointSnapshot.builder().value((double) status.getRepairBytes()).build())
+            .build());
+    sum(
+        "chunks",
+        "Chunks of stored files, by how close they are to being unreadable.",
+        census.chunks().entrySet(),
+        stratum -> Labels.of("margin", word(stratum.getKey())),
+        stratum -> stratum.getValue().doubleValue());
+  }
+
+  private void addJobs(List<JobStatus> jobs) {
+    sum("jobs", "Remembered jobs.", jobs, job -> Labels.of("state", word(job.getState())), _ -> 1);
+    var running = jobs.stream().filter(job -> job.getState() == JobState.RUNNING).toList();
+    Function<JobStatus, Labels> named =
+        job -> Labels.of("id", Long.toString(job.getJob()), "name", job.getName());
+    sum("job_progress_ratio", "Of a running job.", running, named, JobStatus::getProgress);
+    sum("job_seconds", "Since its submit.", running, named, job -> job.getElapsedMillis() / 1e3);
+    sum(
+        "job_stalled_chunks",
+        "Input that a running job can't reach.",
+        running,
+        named,
+        job -> job.getStall().getChunks());
+  }
+
+  private void gauge(String name, String help, long value) {
+    sum(name, help, List.of(value), _ -> Labels.EMPTY, Long::doubleValue);
+  }
+
+  /** A gauge with one series for each set of labels, which adds up the items that have them. */
+  private <T> void sum(
+      String name,
+      String help,
+      Collection<T> items,
+      Function<T, Labels> labels,
+      ToDoubleFunction<T> value) {
+    var gauge = GaugeSnapshot.builder().name("deskfarm_" + name).help(help);
+    items.stream()
+        .collect(groupingBy(labels, summingDouble(value)))
+        .forEach(
+            (series, total) ->
+                gauge.dataPoint(
+                    GaugeDataPointSnapshot.builder().labels(series).value(total).build()));
+    all.metricSnapshot(gauge.build());
+  }
+
+  private byte[] text() throws IOException {
+    var text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, all.build());
+    return text.toByteArray();
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

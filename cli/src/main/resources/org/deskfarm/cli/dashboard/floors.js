@@ -1,0 +1,90 @@
+// The map: a tile for each PC. Tiles are kept between readings, and touched only if they change.
+
+import {byId, bytes, count, element, naturally, number} from './text.js';
+
+const LABELLED_UP_TO = 64;
+const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', away: 'away', lost: 'lost'};
+
+const tiles = new Map();
+const tallies = new Map();
+let office = null;
+let plan = '';
+
+function stateOf(peer) {
+  if (peer.state !== 'present') return peer.state;
+  if (peer.slots === 0) return 'busy';
+  return peer.running_attempts > 0 ? 'working' : 'free';
+}
+
+function roleOf(peer) {
+  if (peer.name === office.leader) return 'leader';
+  return office.seats.includes(peer.name) ? 'seat' : '';
+}
+
+function activityOf(peer) {
+  const state = stateOf(peer);
+  return state === 'working' ? count(peer.running_attempts, 'task') : WORDS[state];
+}
+
+function describe(peer) {
+  const disk = peer.state === 'present'
+    ? `${count(peer.slots, 'slot')} · holds ${bytes(peer.used_bytes)}, room for ${bytes(peer.free_bytes)}`
+    : '';
+  return [`PC ${peer.name}`, `floor ${peer.floor}`, activityOf(peer), roleOf(peer), disk]
+    .filter(Boolean).join(' · ');
+}
+
+function layOut(floors, labelled) {
+  tiles.clear();
+  byId('floors').className = labelled ? 'labelled' : office.peers.length > 1000 ? 'dense' : '';
+  byId('floors').replaceChildren(...[...floors.keys()].sort(naturally).map(floor => {
+    const grid = element('div', 'grid');
+    for (const peer of floors.get(floor).toSorted((a, b) => naturally(a.name, b.name))) {
+      const tile = element('div', '');
+      if (labelled) tile.append(element('b', '', peer.name), element('span', ''));
+      tile.dataset.name = peer.name;
+      tiles.set(peer.name, tile);
+      grid.append(tile);
+    }
+    tallies.set(floor, element('span', 'note'));
+    return element('div', 'floor', element('h3', '', `Floor ${floor} `, tallies.get(floor)), grid);
+  }));
+}
+
+export function showFloors(latest) {
+  office = latest;
+  const floors = Map.groupBy(office.peers, peer => peer.floor);
+  const labelled = office.peers.length <= LABELLED_UP_TO;
+  const wanted = JSON.stringify(office.peers.map(peer => [peer.name, peer.floor]));
+  if (wanted !== plan) layOut(floors, labelled);
+  plan = wanted;
+
+  const sought = byId('find').value.toLowerCase();
+  for (const peer of office.peers) {
+    const tile = tiles.get(peer.name);
+    const faded = peer.name.toLowerCase().includes(sought) ? '' : 'faded';
+    const look = `pc ${stateOf(peer)} ${roleOf(peer)} ${faded}`;
+    if (tile.className !== look) tile.className = look;
+    if (labelled) tile.lastChild.textContent = activityOf(peer);
+  }
+  for (const [floor, peers] of floors) {
+    const states = Map.groupBy(peers, stateOf);
+    tallies.get(floor).textContent = Object.keys(WORDS).filter(state => states.has(state))
+      .map(state => `${number(states.get(state).length)} ${WORDS[state]}`).join(' · ');
+  }
+}
+
+function point(matches) {
+  const peer = office?.peers.find(matches);
+  if (peer) byId('pc').textContent = describe(peer);
+}
+
+byId('floors').addEventListener('pointerover', event => {
+  const name = event.target.closest('.pc')?.dataset.name;
+  point(peer => peer.name === name);
+});
+
+byId('find').addEventListener('input', event => {
+  if (office) showFloors(office);
+  point(peer => peer.name.toLowerCase().includes(event.target.value.toLowerCase()));
+});

@@ -1,0 +1,161 @@
+// Reads the cluster over and over, and fills in the page.
+
+import {showFloors} from './floors.js';
+import {byId, bytes, count, duration, element, meter, number, sum} from './text.js';
+import {showTimeline} from './timeline.js';
+
+const NAMED = 8;
+const MARGINS = {
+  OUT_OF_REACH: ['Out of reach', 'bad'],
+  ONLY_COPY: ['One copy, no parity', 'bad'],
+  PARITY_ONLY: ['Parity only', 'warn'],
+  COPY_AND_PARITY: ['One copy and parity', 'warn'],
+  TWO_COPIES: ['Two copies', 'fair'],
+  THREE_OR_MORE: ['Three copies or more', 'good'],
+};
+
+const troubles = new Map();
+const jobRows = new Map();
+let jobs = [];
+let picked = null;
+
+async function read(name) {
+  const response = await fetch(name).catch(() => {
+    throw new Error('`deskfarm dashboard` is no longer running.');
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+/** Repeats a reading. While any fails, the page says why and greys out what it last knew. */
+async function keep(reading, leastPause) {
+  for (;;) {
+    const start = performance.now();
+    try {
+      await reading();
+      troubles.delete(reading);
+    } catch (error) {
+      troubles.set(reading, error.message);
+    }
+    byId('trouble').textContent = troubles.get(readOffice) ?? [...troubles.values()].join(' ');
+    byId('trouble').hidden = troubles.size === 0;
+    const pause = Math.min(5000, Math.max(leastPause, 5 * (performance.now() - start)));
+    await new Promise(resolve => setTimeout(resolve, pause));
+  }
+}
+
+function showFigure(id, tone, headline, ...notes) {
+  byId(id).lastElementChild.replaceChildren(
+    element('p', `headline ${tone}`, headline), ...notes.map(note => element('p', 'note', note)));
+}
+
+async function readOffice() {
+  const office = await read('office');
+  if (!office.quorum) {
+    const missing = office.missing_seats.join(', ') || 'none';
+    throw new Error(`No leader answers, so jobs and files wait. Seats that are missing: ${missing}.`);
+  }
+  byId('coordinator').textContent = `PC ${office.leader} leads · `
+    + `${office.seats.length - office.missing_seats.length} of ${count(office.seats.length, 'seat')} present`;
+  byId('clock').textContent = `As of ${new Date().toLocaleTimeString()}`;
+  const here = office.peers.filter(peer => peer.state === 'present');
+  showFigure('present', '', `${number(office.peers_present)} of ${number(office.peers.length)}`,
+    `${number(office.peers_away)} away, ${number(office.peers_lost)} lost · `
+    + `${bytes(sum(here, peer => peer.used_bytes))} on their disks`);
+  showFigure('tasks', '', number(sum(here, peer => peer.running_attempts)),
+    `${count(office.running_jobs, 'job')} sharing ${count(sum(here, peer => peer.slots), 'slot')}`);
+  showFigure('repair', '', count(office.repair_backlog, 'object'),
+    `${bytes(office.repair_bytes)} repaired so far`);
+  showFloors(office);
+  jobs = office.jobs.toSorted((a, b) => (b.state === 'running') - (a.state === 'running') || b.id - a.id);
+  showJobs();
+}
+
+const chosenJob = () => jobs.find(job => job.id === picked) ?? jobs[0];
+
+const toneOf = job => job.stall ? 'warn' : {running: 'map', committed: 'good', failed: 'bad'}[job.state] ?? 'dropped';
+
+/** Rows are kept between readings, so that a click or the keyboard's focus is never lost. */
+function rowOf(job) {
+  if (!jobRows.has(job.id)) {
+    jobRows.set(job.id, element('button', 'job'));
+    jobRows.get(job.id).addEventListener('click', () => {
+      picked = job.id;
+      showJobs();
+    });
+  }
+  const row = jobRows.get(job.id);
+  const state = job.state === 'running' ? `${Math.floor(100 * job.progress)}%` : job.state;
+  row.ariaPressed = job === chosenJob();
+  row.replaceChildren(
+    element('div', 'line', element('b', '', job.name), element('span', '', job.stall ? 'stalled' : state)),
+    meter(toneOf(job), job.state === 'running' ? job.progress : 1),
+    element('div', 'note', `Job ${job.id} · ${job.user} · ${bytes(job.input_bytes)} · ${duration(job.seconds)}`));
+  return row;
+}
+
+function showJobs() {
+  const rows = jobs.length > 0 ? jobs.map(rowOf) : [element('p', 'note', 'No job has run yet.')];
+  const list = byId('jobs');
+  if (rows.length !== list.children.length || rows.some((row, place) => row !== list.children[place])) {
+    list.replaceChildren(...rows);
+  }
+  const job = chosenJob();
+  if (!job) return;
+  byId('chosen').textContent = `Task timeline · job ${job.id}, ${job.name}`;
+  const story = [element('p', 'note', [
+    `${count(job.maps, 'map')} and ${number(job.reducers_done)} of ${count(job.reducers, 'reducer')} done`,
+    `${count(job.departed_attempts, 'attempt')} lost to departures`,
+    `${count(job.finished_maps_rerun, 'finished map')} run again`,
+    count(job.leader_changes, 'change') + ' of leader',
+  ].join(' · '))];
+  if (job.failure) story.push(element('pre', 'bad', job.failure));
+  if (job.stall) {
+    story.push(element('p', 'warn',
+      `It can't reach ${job.stall.files.join(', ')}, and waits for PCs ${job.stall.absent_peers.join(', ')}.`));
+  }
+  byId('story').replaceChildren(...story);
+}
+
+async function readTimeline() {
+  const job = chosenJob();
+  if (job) showTimeline(job.id, await read(`timeline/${job.id}`));
+}
+
+function advise(advice, holders) {
+  const names = Object.keys(holders).sort((a, b) => holders[b] - holders[a]);
+  const more = names.length > NAMED ? ` and ${number(names.length - NAMED)} more` : '';
+  return names.length === 0 ? [] : [element('p', 'advice', element('b', '', advice), names.slice(0, NAMED).join(', ') + more)];
+}
+
+function showInputs(inputs, outOfReach, total) {
+  const checked = inputs.length > 0 ? inputs : [['Every stored file', {chunks: total, unreachable: outOfReach}]];
+  const notes = checked.flatMap(([path, input]) => input.refusal ? [input.refusal] : [
+    `${path}: ${number(input.chunks - input.unreachable)} of ${count(input.chunks, 'chunk')} readable`,
+    ...(input.unreachable > 0 ? input.problems?.slice(0, 2) ?? [] : []),
+  ]);
+  if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
+  else if (checked.some(([, input]) => input.unreachable > 0)) showFigure('tonight', 'bad', 'Out of reach', ...notes);
+  else if (checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
+  else showFigure('tonight', 'good', 'In reach', ...notes);
+}
+
+async function readData() {
+  const data = await read('data');
+  const total = sum(Object.values(data.chunks), chunks => chunks);
+  showInputs(Object.entries(data.inputs), data.chunks.OUT_OF_REACH, total);
+  byId('margins').replaceChildren(
+    ...Object.entries(MARGINS).map(([margin, [words, tone]]) => {
+      const chunks = data.chunks[margin];
+      return element('div', chunks > 0 ? 'margin' : 'margin none',
+        element('div', 'line', element('span', '', words),
+          element('span', '', chunks > 0 ? `${count(chunks, 'chunk')} · ${bytes(data.bytes[margin])}` : 'none')),
+        meter(tone, chunks > 0 ? Math.max(0.01, chunks / total) : 0));
+    }),
+    ...advise('Bring back PCs ', data.awaitedHolders),
+    ...advise('Keep on PCs ', data.soleHolders));
+}
+
+keep(readOffice, 1000);
+keep(readTimeline, 1000);
+keep(readData, 2000);

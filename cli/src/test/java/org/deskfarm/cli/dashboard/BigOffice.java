@@ -1,0 +1,93 @@
+package org.deskfarm.cli.dashboard;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.jobs.JobJson;
+import org.deskfarm.cli.office.StatusJson;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Margin;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.Stall;
+
+/** A made-up office of 4,000 PCs, with markup wherever people choose the words. */
+final class BigOffice implements Server.Source {
+  static final int PEERS = 4_000;
+  static final String MARKUP = "<img src=x onerror=alert(1)>\"\n";
+
+  private final Random random = new Random(1);
+  private final JobStatus job =
+      JobStatus.newBuilder()
+          .setJob(1)
+          .setName(MARKUP)
+          .setUser(MARKUP)
+          .setFailure(MARKUP)
+          .setProgress(0.6)
+          .setStall(Stall.newBuilder().setChunks(2).addFiles(MARKUP).addAbsentPeers(MARKUP))
+          .build();
+  private final Census census =
+      new Census(Census.zeros(), Census.zeros(), Map.of("pc-7", 1L), Map.of(MARKUP, 2L));
+  private final ClusterStatus.Builder status =
+      ClusterStatus.newBuilder().setLeader(MARKUP).addSeats(MARKUP).setRunningJobs(1);
+  private final List<Span> spans = new ArrayList<>();
+
+  BigOffice() {
+    census.chunks().putAll(Map.of(Margin.OUT_OF_REACH, 2L, Margin.THREE_OR_MORE, 2_700_000L));
+    for (int number = 0; number < PEERS; number++) {
+      String name = number == 0 ? MARKUP : "pc-" + number;
+      var peer = status.addPeersBuilder();
+      peer.getInfoBuilder()
+          .setSlots(random.nextInt(5))
+          .getContactBuilder()
+          .setName(name)
+          .setFloor(number < PEERS / 2 ? "1" : MARKUP);
+      if (random.nextInt(10) < 7) {
+        peer.setPresence(Presence.PRESENT).setRunningAttempts(random.nextInt(3));
+      }
+      for (int task = 0; task < 5; task++) {
+        spans.add(
+            Span.newBuilder()
+                .setAttempt(spans.size())
+                .setPeer(name)
+                .setTask((task < 4 ? "map " : "reduce ") + spans.size())
+                .setStartMillis(60_000L * task + random.nextInt(20_000))
+                .setEndMillis(60_000L * (task + 1) - random.nextInt(20_000))
+                .setOutcome(
+                    random.nextInt(200) == 0 ? Span.Outcome.DEPARTED : Span.Outcome.FINISHED)
+                .build());
+      }
+    }
+  }
+
+  @Override
+  public JsonElement office() {
+    JsonObject office = StatusJson.of(status.build());
+    office.add("jobs", JsonOption.array(List.of(job), JobJson::of));
+    return office;
+  }
+
+  @Override
+  public JsonElement data() {
+    JsonObject data = new Gson().toJsonTree(census).getAsJsonObject();
+    data.add("inputs", new JsonObject());
+    return data;
+  }
+
+  @Override
+  public JsonElement timeline(long id) {
+    return JsonOption.array(spans, Readings::describe);
+  }
+
+  @Override
+  public byte[] metrics() throws IOException {
+    return Metrics.of(status.build(), List.of(job), census);
+  }
+}

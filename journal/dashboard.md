@@ -1,0 +1,30 @@
+# What the dashboard may cost the coordinator
+
+The leader decides everything on one thread, and 4,000 peers should stay small. So the page is served by
+the user's own command, and the question for each panel was how little the leader could do for it. The
+rejected options below were reasoned about, and not built.
+
+| Panel | Chosen | Rejected |
+|---|---|---|
+| Timeline | One ring of the last 20,000 attempts in the leader's memory. The page merges answers by attempt, so an open page survives a failover. | In the log: every seat and snapshot would carry what no answer depends on. A ring for each job: 1,000 jobs may run, so it isn't bounded. |
+| Data closest to loss | A walk over the object table, 5,000 rows for each request. The caller keeps the place, so it costs nothing when nobody looks. | The repair queue's lines: they leave out the worst case, a chunk that is out of reach, because nothing can be done for it. `fsck /`: one pause of the leader for millions of chunks. Counters: each departure would have to visit every parity group that it touches. |
+| Tonight's input | The catalogue check that `fsck --quick` makes | A forecast: the leader doesn't learn PCs' habits yet |
+| Metrics | Summed by floor in the command, written by Prometheus's own library | A port on each peer: 4,000 targets that are mostly down, and a listener outside mutual TLS |
+
+The walk can't name files, because objects don't point back to them. It names PCs instead, which is
+what an operator can act on: keep these on, bring those back.
+
+## The page
+
+It is four small scripts with no framework, so there is no build step and nothing to fetch. Tiles are
+elements that are touched only when they change; the timeline is a canvas.
+
+With a made-up office of 4,000 PCs and 20,000 attempts, in headless Chromium on a busy 32-core server,
+the map appeared after 0.8 s, and the longest pause of the page in about 10 s was 130 ms. A reading of the
+office is 0.5 MB of JSON and one of the timeline 2 MB, on loopback. So paging and deltas were left out.
+The leader's side has not been timed at that size.
+
+## What it showed at once
+
+In docs/dashboard.png, PC 3 returns in mid-job and takes a map while still cold. Every other PC is idle
+for about a second, until a backup on PC 8 finishes that map.

@@ -1,0 +1,50 @@
+# Giving a PC back
+
+## The problem
+
+An owner who sits down to a slow PC gets the program removed from the whole office. The aim: within 2 s
+of their return, the tasks are gone and their memory is free.
+
+## Where the policy lives
+
+| Option | For | Against |
+|---|---|---|
+| A thread in the peer, which closes and reopens it | One JVM | The heap, Netty's buffers and a seat's catalogue go back only when the collector and the allocator see fit. Every thread of the peer would need a clean stop, and the peer is built to be killed instead. |
+| Freezing the tasks, as HTCondor's desktop policy does | Keeps their progress | Frees no memory. A task takes seconds, and a backup would have finished it anyway. |
+| **A caretaker, with the peer as its child** | The end of a process frees everything. Leaving and returning are the paths that every fault test already runs. | A second JVM, and a cold peer at each return |
+
+Only the last was built, so the other two have no figures. The caretaker costs 47 MB of its own (108 MB
+resident, with the mapped files that it shares), and 0.02 CPU-seconds in 10 s while the PC is in use.
+
+The child runs until its standard input closes. On Windows, Java can only kill a process outright,
+which would skip the notice; and a closed pipe also ends the peer if the caretaker is killed.
+
+"Serve while busy" is the same child with no slots, under `nice`. So the protocol and the scheduler
+needed no change. The price is a restart at each change of duty, which the cluster sees as a short
+absence. Such a PC may still hold a seat: if busy PCs couldn't, a working day would have no leader, and
+serving would be pointless.
+
+## The two seconds
+
+A look every 0.4 s, and 1 s for a command that hangs, leave 0.6 s. Handing over a seat may take a
+second, so the peer now kills its workers as it gives notice, and no longer as it exits. The caretaker
+doesn't kill them itself: a peer takes a shared worker's death for an accident, and starts new ones.
+
+Eight returns during the risk job on 3 GB, with 16 peers on a 32-core server whose load average was
+over 100. The time runs from deleting the file that `owner_command` tests.
+
+| | Seconds |
+|---|---|
+| Worker gone, in the four runs in which the peer had one | 0.35, 0.45, 0.56, 0.59 |
+| Peer gone too, with 180 to 442 MB resident between them | 0.51, 0.56, 0.66, 0.68, 0.77, 0.82, 1.00, 1.04 |
+| From the owner leaving to the peer being present | 2.4 to 6.2 |
+
+The trial was meant to catch a task in every run. In four, the peer had only just returned and had not
+started a worker yet. All eight jobs committed.
+
+## Telling that the owner is away
+
+HTCondor and BOINC need a helper in each Windows session to see the keyboard, and BOINC has long had
+trouble with Wayland. We ask only what a service can learn from outside the session: logind's idle hint,
+and whether Windows sessions are locked. That gives up the hours of an unlocked, idle Windows PC, and
+errs only towards the owner. Neither has been tried on a real desktop.
