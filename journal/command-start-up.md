@@ -35,5 +35,17 @@ The wrong guess was that verifying picocli's uncached classes was the cost. Neit
 
 Only the named command is shown to picocli. That was so from the start and was not measured apart.
 
-The risk job on 1 MB then took 2.09 s from command start to finish on a cold cluster, and 1.53 and
+Only one thread then mattered: it read the profile, loaded the TLS library and shook hands, in turn. The
+handshake stood still for 66 ms while the JDK built its tables for elliptic curves. Five peers, at a
+load average near 60:
+
+| Change (median of 9) | Seconds | CPU seconds |
+|---|---|---|
+| None | 1.14 | 1.76 |
+| No compiling ahead from the cache's profiles | 1.06 | 1.51 |
+| That, and build the tables while the library loads (chosen) | 0.91 | 1.69 |
+
+Raising the optimising compiler's thresholds made no difference to `ls`.
+
+Before those last two changes, the risk job on 1 MB took 2.09 s from command start to finish on a cold cluster, and 1.53 and
 1.40 s after that, at a load average of 30 to 50.

@@ -47,6 +47,9 @@ generation to its limit before it collected. One run each, of three jobs:
 | Parallel | 9.9 | 4.8 | 845 |
 | G1 | 10.8 | 4.9 | 453 |
 
+The nursery was later halved, once maps and reduces passed their buffers on: see
+[first-jobs.md](first-jobs.md).
+
 ## The compiler
 
 Nearly all of the gap between cold and warm is C2. In one logged run it was busy for 6.2 s, of which

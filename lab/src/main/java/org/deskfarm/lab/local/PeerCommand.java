@@ -28,11 +28,8 @@ final class PeerCommand {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-XX:TrimNativeHeapInterval=10000",
-            // A peer's time goes to the kernel and to TLS, and its compiler takes cores from tasks.
-            "-XX:Tier4InvocationThreshold=500000",
-            "-XX:Tier4MinInvocationThreshold=60000",
-            "-XX:Tier4CompileThreshold=1500000",
-            "-XX:Tier4BackEdgeThreshold=4000000",
+            // A local peer lives for minutes: too few to repay the optimising compiler's time.
+            "-XX:TieredStopAtLevel=1",
             // The JVM sizes its thread pools for the whole machine, which many peers share here.
             "-XX:ActiveProcessorCount=" + Math.max(2, slots)));
     String cache = System.getProperty(AOT_CACHE_PROPERTY);
