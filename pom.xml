@@ -195,6 +195,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <deskfarm.launcher>${project.basedir}/../deskfarm</deskfarm.launcher>
+            <deskfarm.version>${project.version}</deskfarm.version>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -33,10 +33,15 @@ import org.deskfarm.cli.lab.DemoCommand;
 import org.deskfarm.cli.lab.GenerateCommand;
 import org.deskfarm.cli.lab.LocalCommand;
 import org.deskfarm.cli.office.AdminCommand;
+import org.deskfarm.cli.office.ClusterCommand;
+import org.deskfarm.cli.office.DiskFreeCommand;
+import org.deskfarm.cli.office.PeerCommand;
 import org.deskfarm.cli.office.StatusCommand;
+import org.deskfarm.cli.office.UserCommand;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.engine.job.InvalidJobException;
@@ -66,6 +71,10 @@ public final class Main {
           StatusCommand.class,
           DashboardCommand.class,
           MetricsCommand.class,
+          DiskFreeCommand.class,
+          ClusterCommand.class,
+          PeerCommand.class,
+          UserCommand.class,
           AdminCommand.class,
           GenerateCommand.class,
           LocalCommand.class,
@@ -92,6 +101,9 @@ public final class Main {
         connection.start(List.of(arguments));
       }
       var parser = new CommandLine(new Root(terminal, connection));
+      parser
+          .getCommandSpec()
+          .versionProvider(() -> new String[] {"deskfarm " + Releases.own().getVersion()});
       commandsFor(name).forEach(parser::addSubcommand);
       return execute(parser, terminal, arguments);
     }

@@ -20,7 +20,7 @@ final class Deskfarm {
   private static final long LIMIT_SECONDS = 180;
 
   final Process process;
-  private final List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
+  private final List<String> command = new ArrayList<>();
   private final Path out;
   private final Path err;
 
@@ -51,6 +51,12 @@ final class Deskfarm {
 
   /** Starts it in a working folder, where its output is also kept. */
   Deskfarm(Path folder, Map<String, String> environment, Object... arguments) throws IOException {
+    this(LAUNCHER, folder, environment, arguments);
+  }
+
+  Deskfarm(Path launcher, Path folder, Map<String, String> environment, Object... arguments)
+      throws IOException {
+    command.add(launcher.toString());
     for (Object argument : arguments) {
       command.add(argument.toString());
     }

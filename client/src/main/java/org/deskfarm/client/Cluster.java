@@ -41,6 +41,11 @@ public final class Cluster implements AutoCloseable {
     return new Jobs(requests, store(), connection.user);
   }
 
+  /** {@code authority} is read only for what the leader can't sign. */
+  public Access access(Path authority) {
+    return new Access(requests, connection.profile.credentials(), authority);
+  }
+
   /** For requests that have no method here. */
   public Requests requests() {
     return requests;

@@ -5,37 +5,58 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.net.BlockingRequests;
+import org.deskfarm.net.Credentials;
 import org.deskfarm.net.DirectoryFile;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links to a cluster. It follows the leader by itself, and remembers seats and peers in a file
  * beside the profile, so that it finds them after they move.
  */
 public final class Connection implements AutoCloseable {
+  /** A renewal rides on a user's command, so it must not hold that up for long. */
+  private static final Duration RENEWAL_PATIENCE = Duration.ofSeconds(3);
+
+  final Profile profile;
   final String user;
   final Transport transport;
   private final EventLoop loop = new EventLoop();
+  private final @Nullable Path file;
   private final DirectoryFile memory;
   private final Directory directory;
   private final Caller caller;
 
   /** Starts to look for the leader, and doesn't wait. */
   public Connection(Path profileFile) throws IOException {
-    Profile profile = Profile.read(profileFile);
+    this(Profile.read(profileFile), profileFile);
+  }
+
+  /** With no {@code file}, nothing is remembered for a later process. */
+  public Connection(Profile profile, @Nullable Path file) throws IOException {
+    this.profile = profile;
+    this.file = file;
+    profile.credentials().requireUnexpired();
     user = profile.credentials().identity().name();
     transport = new Transport(profile.credentials(), loop);
-    memory = memoryOf(profileFile);
+    memory = file == null ? new DirectoryFile(null) : memoryOf(file);
     directory = new Directory(loop, transport, memory, profile.peers());
     caller = new Caller(loop, transport, directory);
     transport.receiveWith(new InTurn(directory, caller));
+    var revoked = new Refused(Refusal.Reason.FORBIDDEN, "these credentials have been revoked");
+    transport.whenRevoked(() -> caller.refuseAll(revoked));
+    if (file != null) {
+      transport.rememberRevocations(beside(file, ".revocations"));
+    }
     loop.execute(this::greetLeader);
   }
 
@@ -53,13 +74,31 @@ public final class Connection implements AutoCloseable {
 
   @Override
   public void close() {
+    renewIfDue();
     loop.close();
     transport.close();
     memory.close();
   }
 
   static DirectoryFile memoryOf(Path profileFile) {
-    return new DirectoryFile(profileFile.resolveSibling(profileFile.getFileName() + ".peers"));
+    return new DirectoryFile(beside(profileFile, ".peers"));
+  }
+
+  private static Path beside(Path profileFile, String ending) {
+    return profileFile.resolveSibling(profileFile.getFileName() + ending);
+  }
+
+  private void renewIfDue() {
+    try {
+      if (file != null && profile.credentials().isDueForRenewal()) {
+        Credentials renewed = profile.credentials().renewed(requests(RENEWAL_PATIENCE));
+        new Profile(renewed, profile.peers()).write(file);
+      }
+    } catch (IOException | Refused _) {
+      // There are months in which a later command can do it.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   record InTurn(Network.Receiver first, Network.Receiver second) implements Network.Receiver {

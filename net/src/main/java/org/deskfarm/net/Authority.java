@@ -1,20 +1,20 @@
 package org.deskfarm.net;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
-import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -24,12 +24,17 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Issuer;
 
 /**
- * A cluster's certificate authority. Whoever holds its file can admit peers and users. Only this
- * class uses BouncyCastle, so that peers and everyday commands never load it.
+ * A key that signs certificates: the cluster's own, which is kept offline, or the issuer that it
+ * appoints, which lives in the catalogue. Only this class uses BouncyCastle, so that everyday
+ * commands never load it.
  */
 public final class Authority {
+  /** The file's usual name, beside an administrator's profile. */
+  public static final String FILE = "authority.pem";
+
   /** Certificates are dated this far back, for PCs whose clocks are behind. */
   private static final Duration BACKDATING = Duration.ofDays(366);
 
@@ -45,9 +50,16 @@ public final class Authority {
 
   /** The authority of a new cluster. */
   public static Authority create() {
-    KeyPair keys = newKeys();
+    KeyPair keys = Keys.generate();
     var name = new X500Principal("CN=deskfarm " + UUID.randomUUID());
-    return new Authority(keys.getPrivate(), sign(name, keys.getPrivate(), name, keys.getPublic()));
+    var terms = new Terms(name, keys.getPublic(), 0, lasting(), new BasicConstraints(true));
+    return new Authority(keys.getPrivate(), sign(name, keys.getPrivate(), terms));
+  }
+
+  static Authority of(Issuer issuer) throws GeneralSecurityException {
+    return new Authority(
+        Keys.decodePrivate(issuer.getKey().toByteArray()),
+        Pem.certificate(issuer.getCertificate().toByteArray()));
   }
 
   public static Authority read(Path file) throws IOException {
@@ -63,55 +75,78 @@ public final class Authority {
     PrivateFiles.write(file, Pem.of(key) + Pem.of(certificate));
   }
 
+  public boolean vouchesFor(Credentials credentials) {
+    return certificate.equals(credentials.authority);
+  }
+
   /**
-   * Makes a new key, and certifies that its holder is {@code identity}.
+   * Makes a new key, and certifies for 20 years that its holder is {@code identity}.
    *
    * @throws IllegalArgumentException if the name is not 1 to 64 letters, digits and {@code ._@-}
    */
   public Credentials issue(Identity identity) {
-    var subject = new X500Principal(Credentials.subjectOf(identity));
-    KeyPair keys = newKeys();
-    X509Certificate issued =
-        sign(certificate.getSubjectX500Principal(), key, subject, keys.getPublic());
+    return issue(identity, Keys.generate(), 0);
+  }
+
+  /** Likewise, for keys that the register has admitted in this generation. */
+  public Credentials issue(Identity identity, KeyPair keys, long generation) {
     try {
-      return new Credentials(keys.getPrivate(), issued, certificate);
+      X509Certificate issued = certify(identity, keys.getPublic(), generation, lasting());
+      return new Credentials(keys.getPrivate(), List.of(issued, certificate));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("issued a certificate that can't be read back", e);
     }
   }
 
-  private static KeyPair newKeys() {
-    try {
-      var generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
-      return generator.generateKeyPair();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK can't make P-256 keys", e);
-    }
+  /** Makes a key that can certify peers, users and guests, but no further issuer. */
+  public Issuer appoint() {
+    KeyPair keys = Keys.generate();
+    var name = new X500Principal("CN=issuer");
+    var terms = new Terms(name, keys.getPublic(), 0, lasting(), new BasicConstraints(0));
+    return Issuer.newBuilder()
+        .setKey(ByteString.copyFrom(keys.getPrivate().getEncoded()))
+        .setCertificate(Pem.der(sign(certificate.getSubjectX500Principal(), key, terms)))
+        .build();
   }
 
-  private static X509Certificate sign(
-      X500Principal issuer, PrivateKey issuerKey, X500Principal subject, PublicKey subjectKey) {
-    boolean isAuthority = issuer.equals(subject);
-    Instant now = Instant.now();
+  X509Certificate certify(Identity identity, PublicKey held, long generation, Instant expires) {
+    var subject = new X500Principal(Credentials.subjectOf(identity));
+    var terms = new Terms(subject, held, generation, expires, new BasicConstraints(false));
+    return sign(certificate.getSubjectX500Principal(), key, terms);
+  }
+
+  private static Instant lasting() {
+    return Instant.now().plus(LIFETIME);
+  }
+
+  private record Terms(
+      X500Principal subject,
+      PublicKey key,
+      long generation,
+      Instant expires,
+      BasicConstraints rights) {}
+
+  private static X509Certificate sign(X500Principal issuer, PrivateKey issuerKey, Terms terms) {
+    BigInteger serial =
+        BigInteger.valueOf(terms.generation)
+            .shiftLeft(Credentials.GENERATION_SHIFT)
+            .add(new BigInteger(Credentials.GENERATION_SHIFT, new SecureRandom()));
+    int usage = terms.rights.isCA() ? KeyUsage.keyCertSign : KeyUsage.digitalSignature;
     try {
       return Pem.certificate(
           new JcaX509v3CertificateBuilder(
                   issuer,
-                  new BigInteger(127, new SecureRandom()),
-                  Date.from(now.minus(BACKDATING)),
-                  Date.from(now.plus(LIFETIME)),
-                  subject,
-                  subjectKey)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
-              .addExtension(
-                  Extension.keyUsage,
-                  true,
-                  new KeyUsage(isAuthority ? KeyUsage.keyCertSign : KeyUsage.digitalSignature))
-              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
+                  serial,
+                  Date.from(Instant.now().minus(BACKDATING)),
+                  Date.from(terms.expires),
+                  terms.subject,
+                  terms.key)
+              .addExtension(Extension.basicConstraints, true, terms.rights)
+              .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
+              .build(new JcaContentSignerBuilder(Keys.SIGNATURE).build(issuerKey))
               .getEncoded());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
-      throw new IllegalStateException("can't sign a certificate for " + subject, e);
+      throw new IllegalStateException("can't sign a certificate for " + terms.subject, e);
     }
   }
 }

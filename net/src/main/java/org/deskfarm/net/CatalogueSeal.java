@@ -9,13 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.spec.ECGenParameterSpec;
-import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
 import javax.crypto.Cipher;
@@ -39,9 +35,7 @@ public final class CatalogueSeal {
 
   public static List<ByteString> seal(Credentials cluster, List<ByteString> parts) {
     try {
-      var generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
-      KeyPair own = generator.generateKeyPair();
+      KeyPair own = Keys.generate();
       byte[] head = own.getPublic().getEncoded();
       SecretKey key = derive(own.getPrivate(), cluster.authority.getPublicKey(), head);
       List<ByteString> sealed = new ArrayList<>(List.of(ByteString.copyFrom(head)));
@@ -55,7 +49,7 @@ public final class CatalogueSeal {
   public static List<ByteString> open(Path authority, List<ByteString> sealed) throws IOException {
     try {
       byte[] head = sealed.getFirst().toByteArray();
-      PublicKey sender = KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(head));
+      PublicKey sender = Keys.decodePublic(head);
       SecretKey key = derive(Pem.key(Files.readString(authority)), sender, head);
       return transform(Cipher.DECRYPT_MODE, key, sealed.subList(1, sealed.size()));
     } catch (GeneralSecurityException e) {

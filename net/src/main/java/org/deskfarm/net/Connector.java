@@ -21,18 +21,22 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.cert.CertificateException;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,18 +73,22 @@ final class Connector implements AutoCloseable {
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
+  final RevocationList revocations;
+  final OneKey key;
   private final Credentials credentials;
   private final Map<Protocol, SslContext> clients = new EnumMap<>(Protocol.class);
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
   Connector(Credentials credentials) throws IOException {
     this.credentials = credentials;
+    revocations = new RevocationList(credentials.authority);
+    key = new OneKey(credentials);
     for (Protocol protocol : Protocol.values()) {
       clients.put(
           protocol,
           context(
               SslContextBuilder.forClient()
-                  .keyManager(new OneKey(credentials))
+                  .keyManager(key)
                   // A PC is known by the name in its certificate, whatever its address.
                   .endpointIdentificationAlgorithm(null),
               protocol.id));
@@ -125,7 +133,7 @@ final class Connector implements AutoCloseable {
   int listen(String host, int port, Acceptor acceptor) throws IOException {
     SslContext server =
         context(
-            SslContextBuilder.forServer(new OneKey(credentials)).clientAuth(ClientAuth.REQUIRE),
+            SslContextBuilder.forServer(key).clientAuth(ClientAuth.REQUIRE),
             Protocol.CONTROL.id,
             Protocol.BULK.id);
     ChannelFuture bound =
@@ -147,6 +155,17 @@ final class Connector implements AutoCloseable {
     }
     channels.add(bound.channel());
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Closes every connection, of either kind, whose other end has been revoked. */
+  void closeRevoked() {
+    // Not the group's own close(matcher), after which it would close every new channel too.
+    for (Channel channel : channels) {
+      Guard guard = channel.pipeline().get(Guard.class);
+      if (guard != null && guard.isRevoked()) {
+        var _ = channel.close();
+      }
+    }
   }
 
   @Override
@@ -175,10 +194,13 @@ final class Connector implements AutoCloseable {
     return failure.getMessage() == null ? failure.toString() : failure.getMessage();
   }
 
+  private record Shown(Identity identity, X509Certificate certificate) {}
+
   /** Last in each pipeline: admits the other end after the handshake, and closes on any error. */
   private final class Guard extends ChannelInboundHandlerAdapter {
     private final SslContext tls;
     private final Acceptor acceptor;
+    private volatile @Nullable Shown shown;
     private volatile String reason = "the connection closed";
 
     Guard(SslContext tls, Acceptor acceptor) {
@@ -215,12 +237,45 @@ final class Connector implements AutoCloseable {
       try {
         SslHandler handler = context.pipeline().get(SslHandler.class);
         var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-        ChannelHandler next =
-            acceptor.accept(protocolOf(handler), Credentials.identityOf(certificate));
-        context.pipeline().addBefore(context.name(), null, next);
-      } catch (IOException | CertificateException e) {
+        Identity remote = Credentials.identityOf(certificate);
+        if (remote.role() == Identity.Role.ADMIN) {
+          // The issuer's key is on the seats' disks, so it is not enough to make an administrator.
+          certificate.verify(credentials.authority.getPublicKey());
+        }
+        Protocol protocol = protocolOf(handler);
+        // Set before the check, so that a revocation which comes in between finds it.
+        shown = new Shown(remote, certificate);
+        if (isRevoked()) {
+          turnAway(context, protocol);
+        } else {
+          context.pipeline().addBefore(context.name(), null, acceptor.accept(protocol, remote));
+        }
+      } catch (IOException | GeneralSecurityException e) {
         exceptionCaught(context, e);
       }
+    }
+
+    /** Drops what arrives while no handler has been admitted. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      ReferenceCountUtil.release(bytes);
+    }
+
+    boolean isRevoked() {
+      Shown remote = shown;
+      return remote != null && revocations.bars(remote.identity, remote.certificate);
+    }
+
+    /** Shows the other end the signed list, and gives it a moment to read why it is refused. */
+    private void turnAway(ChannelHandlerContext context, Protocol protocol) throws IOException {
+      reason = "it has been revoked";
+      if (protocol == Protocol.BULK) {
+        throw new IOException(reason);
+      }
+      Message list = Message.newBuilder().setRevocations(revocations.signed()).build();
+      var _ = context.writeAndFlush(ControlLink.encode(context.channel(), list));
+      Runnable close = () -> exceptionCaught(context, new IOException(reason));
+      var _ = context.executor().schedule(close, 500, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -184,7 +184,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     }
   }
 
-  private static ByteBuf encode(Channel to, Message message) throws IOException {
+  static ByteBuf encode(Channel to, Message message) throws IOException {
     int size = message.getSerializedSize();
     ByteBuf frame = to.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
     var out = CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size));

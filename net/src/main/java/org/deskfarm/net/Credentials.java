@@ -7,31 +7,52 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.AccessReply;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Request;
 
 /** Proof of who a process is: its key, its certificate, and the cluster's own certificate. */
 public final class Credentials {
   /** The file's name in a peer's folder. */
   public static final String FILE = "credentials.pem";
 
-  /** Names need no escaping in a certificate, a path or a list. */
-  static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._@-]{0,63}");
+  /** A certificate's serial number is its holder's generation, then this many random bits. */
+  static final int GENERATION_SHIFT = 64;
 
-  private static final Pattern SUBJECT = Pattern.compile("CN=(" + NAME + "),OU=(PEER|USER|ADMIN)");
+  private static final Pattern SUBJECT =
+      Pattern.compile("CN=(" + Identity.NAME + "),OU=(PEER|USER|ADMIN|GUEST)");
+
+  /** A certificate lasts a year, so a PC can be off for nine months and still renew. */
+  private static final Duration RENEWAL_MARGIN = Duration.ofDays(275);
 
   final PrivateKey key;
   final X509Certificate certificate;
   final X509Certificate authority;
+
+  /** Its own, the authority's, and then the issuer's unless the authority signed. */
+  final List<X509Certificate> certificates;
+
   private final Identity identity;
 
-  Credentials(PrivateKey key, X509Certificate certificate, X509Certificate authority)
-      throws CertificateException {
+  Credentials(PrivateKey key, List<X509Certificate> certificates) throws CertificateException {
+    if (certificates.size() < 2) {
+      throw new CertificateException("a CERTIFICATE block is missing");
+    }
     this.key = key;
-    this.certificate = certificate;
-    this.authority = authority;
-    this.identity = identityOf(certificate);
+    this.certificates = List.copyOf(certificates);
+    certificate = certificates.get(0);
+    authority = certificates.get(1);
+    identity = identityOf(certificate);
   }
 
   /** Reads the credentials in a peer's folder. */
@@ -49,24 +70,79 @@ public final class Credentials {
     return identity;
   }
 
+  public Instant expires() {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  /** Others would only hang up, so this is where the holder learns why. */
+  public void requireUnexpired() throws IOException {
+    if (Instant.now().isAfter(expires())) {
+      throw new IOException(
+          "%s expired at %s; ask an administrator for another, or check this PC's clock"
+              .formatted(
+                  identity.role() == Identity.Role.GUEST
+                      ? "the token"
+                      : "the certificate of " + identity.name(),
+                  expires()));
+    }
+  }
+
+  /** Credentials in the same cluster, for a key that its leader has just certified. */
+  public Credentials granted(PrivateKey own, AccessReply grant) throws IOException {
+    try {
+      return new Credentials(
+          own,
+          List.of(
+              Pem.certificate(grant.getCertificate().toByteArray()),
+              authority,
+              Pem.certificate(grant.getIssuer().toByteArray())));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the leader sent a certificate that can't be read", e);
+    }
+  }
+
+  public boolean isDueForRenewal() {
+    return Instant.now().plus(RENEWAL_MARGIN).isAfter(expires());
+  }
+
+  /** The same key, with a new certificate from the leader. */
+  public Credentials renewed(Requests requests) throws IOException, InterruptedException {
+    var renew = AccessRequest.newBuilder().setRenew(true);
+    return granted(key, requests.ask(Request.newBuilder().setAccess(renew)).getAccess());
+  }
+
+  /** What it shows in a handshake. */
+  X509Certificate[] chain() {
+    return Stream.concat(Stream.of(certificate), certificates.stream().skip(2))
+        .toArray(X509Certificate[]::new);
+  }
+
   String toPem() {
-    return Pem.of(key) + Pem.of(certificate) + Pem.of(authority);
+    return Pem.of(key) + certificates.stream().map(Pem::of).collect(Collectors.joining());
   }
 
   static Credentials parse(String pem, Path source) throws IOException {
     try {
-      return new Credentials(Pem.key(pem), Pem.certificate(pem, 0), Pem.certificate(pem, 1));
+      List<X509Certificate> certificates = new ArrayList<>();
+      for (int position = 0; position < Pem.countCertificates(pem); position++) {
+        certificates.add(Pem.certificate(pem, position));
+      }
+      return new Credentials(Pem.key(pem), certificates);
     } catch (GeneralSecurityException e) {
       throw new IOException(source + " holds no usable credentials: " + e.getMessage(), e);
     }
   }
 
   static String subjectOf(Identity identity) {
-    if (!NAME.matcher(identity.name()).matches()) {
+    if (!Identity.NAME.matcher(identity.name()).matches()) {
       throw new IllegalArgumentException(
           "a name is 1 to 64 letters, digits and . _ @ -, unlike \"" + identity.name() + "\"");
     }
     return "CN=" + identity.name() + ",OU=" + identity.role();
+  }
+
+  static long generationOf(X509Certificate certificate) {
+    return certificate.getSerialNumber().shiftRight(GENERATION_SHIFT).longValue();
   }
 
   static Identity identityOf(X509Certificate certificate) throws CertificateException {

@@ -27,7 +27,7 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
   private static final String VERSION = "deskfarm-directory-1";
 
-  private final Path file;
+  private final @Nullable Path file;
   private final AtomicReference<@Nullable Seating> unsaved = new AtomicReference<>();
   private final ScheduledExecutorService writer =
       new ScheduledThreadPoolExecutor(
@@ -35,14 +35,15 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
           Thread.ofPlatform().name("directory").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  public DirectoryFile(Path file) {
+  /** With no file, it remembers nothing. */
+  public DirectoryFile(@Nullable Path file) {
     this.file = file;
   }
 
   @Override
   public Seating load() {
     try {
-      List<String> lines = Files.readAllLines(file);
+      List<String> lines = file == null ? List.of() : Files.readAllLines(file);
       if (lines.size() == 3
           && lines.get(0).equals(VERSION)
           && lines.get(2).equals(checksum(lines.get(1)))) {
@@ -70,7 +71,7 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
 
   private synchronized void write() {
     Seating seating = unsaved.getAndSet(null);
-    if (seating != null) {
+    if (seating != null && file != null) {
       String content = Base64.getEncoder().encodeToString(seating.toByteArray());
       try {
         PrivateFiles.write(file, String.join("\n", VERSION, content, checksum(content), ""));

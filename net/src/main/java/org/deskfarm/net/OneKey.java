@@ -14,15 +14,20 @@ import javax.net.ssl.X509ExtendedKeyManager;
 final class OneKey extends X509ExtendedKeyManager {
   private static final String ALIAS = "own";
 
-  private final Credentials credentials;
+  private volatile Credentials credentials;
 
   OneKey(Credentials credentials) {
     this.credentials = credentials;
   }
 
+  /** Later handshakes show this certificate, which must be for the same key. */
+  void renew(Credentials renewed) {
+    credentials = renewed;
+  }
+
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {credentials.certificate};
+    return credentials.chain();
   }
 
   @Override

@@ -1,6 +1,9 @@
 package org.deskfarm.net;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.format.wire.Contact;
@@ -8,7 +11,8 @@ import org.deskfarm.format.wire.Contact;
 /**
  * A peer's settings, kept in its folder.
  *
- * @param contact its name, its floor, the host that others connect to, and the port it listens on
+ * @param contact its name, its floor, the host that others connect to, and the port it listens on.
+ *     If the file names no host, it is the address that this PC has now
  * @param listenHost the local address to listen on
  * @param machine peers that share a machine fail together
  * @param diskAllowanceBytes the most that it may store
@@ -42,10 +46,11 @@ public record PeerConfig(
 
   public static PeerConfig read(Path folder) throws IOException {
     Settings settings = Settings.read(folder.resolve(FILE));
+    String host = settings.string("host");
     return new PeerConfig(
         Contact.newBuilder()
             .setName(settings.string("name"))
-            .setHost(settings.string("host"))
+            .setHost(host.isEmpty() ? addressTowards(settings.contacts("peers")) : host)
             .setPort((int) settings.number("port", 1, 0xFFFF))
             .setFloor(settings.string("floor"))
             .build(),
@@ -82,5 +87,18 @@ public record PeerConfig(
             .addContacts("peers", peers)
             .add("founder", founder)
             .toString());
+  }
+
+  /** Connecting a datagram socket sends nothing, but makes the system choose a route. */
+  private static String addressTowards(List<Contact> peers) throws IOException {
+    for (Contact peer : peers) {
+      try (var socket = new DatagramSocket()) {
+        socket.connect(new InetSocketAddress(peer.getHost(), peer.getPort()));
+        return socket.getLocalAddress().getHostAddress();
+      } catch (SocketException _) {
+        // Another peer's name may resolve.
+      }
+    }
+    throw new IOException("this PC has no route to any known peer; is its network up?");
   }
 }

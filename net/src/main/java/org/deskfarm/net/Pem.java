@@ -1,13 +1,12 @@
 package org.deskfarm.net;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 
 /** Keys and certificates as PEM text (RFC 7468). Text around the blocks is ignored. */
@@ -22,16 +21,23 @@ final class Pem {
   }
 
   static String of(X509Certificate certificate) {
+    return encode(CERTIFICATE, der(certificate).toByteArray());
+  }
+
+  static int countCertificates(String text) {
+    return text.split("-----BEGIN " + CERTIFICATE + "-----", -1).length - 1;
+  }
+
+  static ByteString der(X509Certificate certificate) {
     try {
-      return encode(CERTIFICATE, certificate.getEncoded());
+      return ByteString.copyFrom(certificate.getEncoded());
     } catch (CertificateEncodingException e) {
       throw new IllegalStateException("a certificate that was parsed can be encoded", e);
     }
   }
 
   static PrivateKey key(String text) throws GeneralSecurityException {
-    return KeyFactory.getInstance("EC")
-        .generatePrivate(new PKCS8EncodedKeySpec(decode(text, KEY, 0)));
+    return Keys.decodePrivate(decode(text, KEY, 0));
   }
 
   /** The certificate at a position, counting from 0. */

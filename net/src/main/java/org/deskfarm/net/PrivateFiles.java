@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,6 +12,14 @@ import java.nio.file.Path;
 /** Writes keys and settings: whole or not at all, and for their owner's eyes only. */
 public final class PrivateFiles {
   private PrivateFiles() {}
+
+  /** Creates the folder if need be, and closes it to other accounts where the system can. */
+  public static void makeFolder(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
+  }
 
   /** Creates or replaces {@code file}. On Windows it gets the access rights of its folder. */
   public static void write(Path file, String text) throws IOException {

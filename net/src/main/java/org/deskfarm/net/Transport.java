@@ -1,13 +1,17 @@
 package org.deskfarm.net;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Network.Receiver;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
 import org.deskfarm.net.Connector.Protocol;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +28,8 @@ public final class Transport implements Network, AutoCloseable {
   private final Loop loop;
   private final Connector connector;
   private final Streams streams;
+  private final Gossip gossip;
+  private final Receiver sorter = new Sorter();
   // Keyed by address too: a stale and a fresh contact of one peer must not evict each other.
   private final Map<Contact, ControlLink> links = new HashMap<>();
   private volatile @Nullable Receiver receiver;
@@ -32,11 +38,32 @@ public final class Transport implements Network, AutoCloseable {
     this.loop = loop;
     this.connector = new Connector(credentials);
     this.streams = new Streams(connector);
+    this.gossip = new Gossip(credentials, loop, connector);
   }
 
   /** Names who takes control messages. Those that reach the loop before this call are dropped. */
   public void receiveWith(Receiver receiver) {
     this.receiver = receiver;
+  }
+
+  /** Keeps revocations in a file, so that they hold from the start of the next process. */
+  public void rememberRevocations(Path file) {
+    gossip.rememberIn(file);
+  }
+
+  /** Runs the action once, on the loop, if this process learns that it has itself been revoked. */
+  public void whenRevoked(Runnable action) {
+    var _ = gossip.ownRevocation.thenRunAsync(action, loop);
+  }
+
+  /** New connections show this certificate, which must be for the same key. */
+  public void renew(Credentials renewed) {
+    connector.key.renew(renewed);
+  }
+
+  @Override
+  public Notary notary() {
+    return gossip;
   }
 
   public Streams streams() {
@@ -51,7 +78,12 @@ public final class Transport implements Network, AutoCloseable {
         (protocol, remote) ->
             switch (protocol) {
               case CONTROL -> newLink(remote);
-              case BULK -> streams.accept(remote);
+              case BULK -> {
+                if (remote.role() == Identity.Role.GUEST) {
+                  throw new IOException("an invitation gives no access to data");
+                }
+                yield streams.accept(remote);
+              }
             });
   }
 
@@ -92,6 +124,30 @@ public final class Transport implements Network, AutoCloseable {
   }
 
   private ControlLink newLink(Identity remote) {
-    return new ControlLink(remote, loop, () -> receiver);
+    var link = new ControlLink(remote, loop, () -> sorter);
+    gossip.opened(link);
+    return link;
+  }
+
+  /** Keeps talk of revocations from the process's own receiver. */
+  private final class Sorter implements Receiver {
+    @Override
+    public void receive(Link from, Message message) {
+      Receiver next = receiver;
+      if (message.hasRevocations()) {
+        gossip.receive(from, message.getRevocations());
+      } else if (next != null) {
+        next.receive(from, message);
+      }
+    }
+
+    @Override
+    public void broken(Link link) {
+      gossip.broken(link);
+      Receiver next = receiver;
+      if (next != null) {
+        next.broken(link);
+      }
+    }
   }
 }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.DecoderException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
@@ -125,7 +126,8 @@ class ControlTest {
     // She trusts our authority, so any refusal is ours.
     var trusting =
         new Credentials(
-            foreign.key, foreign.certificate, office.authority.issue(foreign.identity()).authority);
+            foreign.key,
+            List.of(foreign.certificate, office.authority.issue(foreign.identity()).authority));
     Node eve = office.node(trusting);
 
     eve.transport.to(ann.contact).send(message(1, 0));

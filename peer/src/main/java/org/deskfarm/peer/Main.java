@@ -21,10 +21,16 @@ public final class Main {
     try {
       var peer = new Peer(folder, limits);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> giveNotice(peer), "notice"));
+      peer.whenRevoked(() -> Thread.ofPlatform().start(Main::stopAsRevoked));
     } catch (IOException e) {
       System.err.println("The peer can't start: " + e);
       System.exit(1);
     }
+  }
+
+  private static void stopAsRevoked() {
+    System.err.println("This peer has been revoked.");
+    System.exit(1);
   }
 
   private static void giveNotice(Peer peer) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
@@ -40,6 +41,7 @@ public final class Peer implements Closeable {
   private final DirectoryFile memory;
   private final SeatFiles seatFiles;
   private final Workers workers;
+  private final Thread renewal;
   private volatile @Nullable Node node;
 
   /** Starts the peer whose settings, keys and data are in this folder. */
@@ -47,9 +49,11 @@ public final class Peer implements Closeable {
     Path folder = peerFolder.toAbsolutePath();
     PeerConfig config = PeerConfig.read(folder);
     Credentials credentials = Credentials.read(folder);
+    credentials.requireUnexpired();
     transport = new Transport(credentials, loop);
     // Opening the store locks the folder, so it comes before anything else there is touched.
     storage = PeerStorage.open(folder.resolve("store"), config, transport.streams(), this::tell);
+    transport.rememberRevocations(folder.resolve("revocations"));
     memory = new DirectoryFile(folder.resolve("directory"));
     seatFiles = new SeatFiles(folder.resolve("seat"), loop, config.founder());
     int slots = Math.min(config.slots(), limits.slots());
@@ -76,6 +80,16 @@ public final class Peer implements Closeable {
           transport.receiveWith(started);
           started.start();
         });
+    renewal =
+        Thread.startVirtualThread(() -> Renewal.keepUp(folder, credentials, transport, requests));
+  }
+
+  /**
+   * Runs the action on the loop once this peer has seen the cluster's signed word that it is
+   * revoked.
+   */
+  public void whenRevoked(Runnable action) {
+    transport.whenRevoked(action);
   }
 
   /** Says that this peer is going, kills its tasks and hands over any seat, in about a second. */
@@ -91,6 +105,7 @@ public final class Peer implements Closeable {
 
   @Override
   public void close() throws IOException {
+    renewal.interrupt();
     loop.close();
     transport.close();
     workers.close();
@@ -110,6 +125,7 @@ public final class Peer implements Closeable {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
         .setDisk(disk)
+        .setRelease(Releases.own())
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
         .setSlots(slots)

@@ -48,6 +48,9 @@ public final class Root {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
   public Root(Terminal terminal, EarlyConnection connection) {
     this.terminal = terminal;
     this.connection = connection;

@@ -28,8 +28,11 @@ public abstract class Subcommand {
 
   /** Connects with this patience, unless the user gave {@code --timeout}. */
   protected final Cluster connect(Duration patience) throws IOException {
-    return new Cluster(
-        root().connection.take(profile()), Objects.requireNonNullElse(root().timeout, patience));
+    return new Cluster(root().connection.take(profile()), timeoutOr(patience));
+  }
+
+  protected final Duration timeoutOr(Duration patience) {
+    return Objects.requireNonNullElse(root().timeout, patience);
   }
 
   protected final Path profile() {

@@ -1,11 +1,97 @@
 package org.deskfarm.cli.office;
 
-import org.deskfarm.cli.command.Subcommand;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.format.wire.RecordedChange;
+import org.deskfarm.net.Profile;
+import org.deskfarm.net.Tokens;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm admin}. */
 @Command(
     name = "admin",
-    description = "Look after the cluster itself.",
+    description = "Invite PCs, see who changed what, or recover the cluster.",
     subcommands = RecoverCommand.class)
-public final class AdminCommand extends Subcommand {}
+public final class AdminCommand extends AccessCommand {
+  @Command(name = "invite", description = "Print a token with which PCs can join. Keep it secret.")
+  void invite(
+      @Option(
+              names = "--expires",
+              paramLabel = "TIME",
+              defaultValue = "24h",
+              description = "Default: 24h.")
+          Duration lifetime,
+      @Option(
+              names = "--uses",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "How many PCs may join with it. Default: 1.")
+          int uses,
+      @Option(
+              names = "--no-seats",
+              description = "None of them may hold a seat, whatever it asks for.")
+          boolean noSeats)
+      throws IOException, InterruptedException {
+    require(uses > 0, "--uses must be at least 1");
+    withAccess(
+        access -> {
+          Profile guest = access.invite(lifetime, uses, !noSeats);
+          terminal().result(Tokens.encode(guest));
+          terminal()
+              .message(
+                  "This is %s, for %s until %s."
+                      .formatted(
+                          guest.credentials().identity().name(),
+                          Units.count(uses, "PC"),
+                          Units.date(guest.credentials().expires().toEpochMilli())));
+        });
+  }
+
+  @Command(name = "uninvite", description = "Cancel a token. PCs that joined with it stay.")
+  void uninvite(
+      @Parameters(paramLabel = "INVITATION", description = "As in `user list`.") String name)
+      throws IOException, InterruptedException {
+    withAccess(access -> access.revoke(name));
+  }
+
+  @Command(name = "changes", description = "List the latest changes, and who asked for them.")
+  void changes(@Mixin JsonOption format) throws IOException, InterruptedException {
+    withAccess(
+        access -> {
+          List<RecordedChange> changes = access.changes();
+          format.print(
+              terminal(),
+              () -> JsonOption.array(changes, AdminCommand::json),
+              () -> table(changes));
+        });
+  }
+
+  private static JsonElement json(RecordedChange change) {
+    var json = new JsonObject();
+    json.addProperty("time", Instant.ofEpochMilli(change.getTimeMillis()).toString());
+    json.addProperty("who", change.getWho());
+    json.addProperty("what", change.getWhat());
+    json.addProperty("refused", change.getRefused());
+    return json;
+  }
+
+  private static Table table(List<RecordedChange> changes) {
+    var table = new Table("llll");
+    table.row("TIME", "WHO", "RESULT", "WHAT");
+    for (RecordedChange change : changes) {
+      String result = change.getRefused() ? "refused" : "done";
+      table.row(Units.date(change.getTimeMillis()), change.getWho(), result, change.getWhat());
+    }
+    return table;
+  }
+}

@@ -14,6 +14,7 @@ import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.seats.Recovery.Source;
 import org.deskfarm.core.seats.Recovery.Survey;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.net.Authority;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,7 +61,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       terminal().result(describe(survey, source));
       if (!dryRun) {
         rescue.refound(
-            source, authority != null ? authority : profile().resolveSibling("authority.pem"));
+            source, authority != null ? authority : profile().resolveSibling(Authority.FILE));
         terminal()
             .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
       }

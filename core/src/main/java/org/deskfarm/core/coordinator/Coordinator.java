@@ -4,12 +4,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.access.Changes;
+import org.deskfarm.core.access.Porter;
+import org.deskfarm.core.access.Register;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.jobs.JobTable;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Reply;
@@ -21,20 +26,28 @@ public final class Coordinator implements Replica {
   private static final int PART_BYTES = 1 << 20;
 
   private final Loop loop;
+  private final Notary notary;
   private Catalogue catalogue = new Catalogue();
   private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
   private Answers answers = new Answers(List.of());
+  private Register register = new Register(catalogue, AccessImage.getDefaultInstance());
+  private Changes changes = new Changes(AccessImage.getDefaultInstance());
   private long time;
 
   public Coordinator(Loop loop) {
+    this(loop, Notary.NONE);
+  }
+
+  public Coordinator(Loop loop, Notary notary) {
     this.loop = loop;
+    this.notary = notary;
   }
 
   @Override
   public Reply apply(LogRecord record) {
     time = Math.max(time, record.getTimeMillis());
     return record.hasRequest()
-        ? answers.once(record.getRequest(), () -> change(record))
+        ? answers.once(record.getRequest(), () -> recordedChange(record))
         : change(record).build();
   }
 
@@ -44,6 +57,8 @@ public final class Coordinator implements Replica {
     var head = SnapshotHead.newBuilder().setVersion(SNAPSHOT_VERSION).setStoreParts(store.size());
     var image = CoordinatorImage.newBuilder().setTimeMillis(time).addAllCallers(answers.images());
     jobs.save(image);
+    register.save(image.getAccessBuilder());
+    changes.save(image.getAccessBuilder());
 
     List<ByteString> parts = new ArrayList<>();
     parts.add(head.build().toByteString());
@@ -69,6 +84,8 @@ public final class Coordinator implements Replica {
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
       jobs = new JobTable(catalogue, image);
       answers = new Answers(image.getCallersList());
+      register = new Register(catalogue, image.getAccess());
+      changes = new Changes(image.getAccess());
       time = image.getTimeMillis();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the catalogue's snapshot can't be read", e);
@@ -83,7 +100,13 @@ public final class Coordinator implements Replica {
 
   @Override
   public Leadership lead(Log log) {
-    return new Leader(loop, log, catalogue, jobs);
+    return new Leader(loop, log, notary, new Porter.Books(register, changes, catalogue), jobs);
+  }
+
+  private Reply.Builder recordedChange(LogRecord record) {
+    Reply.Builder outcome = change(record);
+    changes.note(record, outcome);
+    return outcome;
   }
 
   private Reply.Builder change(LogRecord record) {
@@ -94,6 +117,8 @@ public final class Coordinator implements Replica {
             switch (record.getKindCase()) {
               case STORE -> catalogue.apply(record.getStore(), user, time);
               case JOB -> jobs.apply(record.getJob(), user, time);
+              case ACCESS ->
+                  register.apply(record.getAccess(), user.name(), record.getTimeMillis());
               case KIND_NOT_SET -> Reply.newBuilder();
             });
   }

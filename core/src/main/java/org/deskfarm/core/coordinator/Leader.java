@@ -1,11 +1,14 @@
 package org.deskfarm.core.coordinator;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.deskfarm.core.access.Porter;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.JobLeader;
 import org.deskfarm.core.jobs.JobTable;
@@ -13,10 +16,10 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.seats.Replica;
-import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
@@ -35,14 +38,16 @@ final class Leader implements Replica.Leadership, Roster.Listener {
   private final Roster roster;
   private final StoreLeader store;
   private final JobLeader jobs;
+  private final Porter porter;
   private boolean deposed;
 
-  Leader(Loop loop, Replica.Log log, Catalogue catalogue, JobTable jobTable) {
+  Leader(Loop loop, Replica.Log log, Notary notary, Porter.Books books, JobTable jobTable) {
     this.loop = loop;
     this.log = log;
     roster = new Roster(loop, log, this);
-    store = new StoreLeader(loop, catalogue, roster, log);
+    store = new StoreLeader(loop, books.catalogue(), roster, log);
     jobs = new JobLeader(loop, jobTable, roster, store, log);
+    porter = new Porter(loop, log, roster, notary, books);
     loop.execute(this::tick);
   }
 
@@ -52,7 +57,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
     if (message.hasRequest()) {
       new Pending(from, message.getRequest()).handle();
     } else if (message.hasHello() && fromPeer) {
-      roster.hello(from, message.getHello());
+      greet(from, message.getHello());
     } else if (message.hasReport() && fromPeer) {
       roster.report(from, message.getReport());
     }
@@ -99,6 +104,14 @@ final class Leader implements Replica.Leadership, Roster.Listener {
     jobs.left(peer);
   }
 
+  private void greet(Link from, Hello hello) {
+    try {
+      roster.hello(from, porter.screen(from.remote(), hello));
+    } catch (Refused refused) {
+      Roster.dismiss(from, hello.getBoot(), hello.getSession(), refused.toMessage().getMessage());
+    }
+  }
+
   private void tick() {
     if (!deposed) {
       roster.tick();
@@ -132,9 +145,16 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
     void handle() {
       try {
+        porter.screen(caller(), request);
         switch (request.getKindCase()) {
           case STORE -> store.handle(request.getStore(), this);
           case JOB -> jobs.handle(request.getJob(), this);
+          case ACCESS ->
+              porter.handle(
+                  request.getAccess(),
+                  this,
+                  applied ->
+                      append(LogRecord.newBuilder().setAccess(request.getAccess()), applied));
           case STATUS -> read(Leader.this::status);
           case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
         }
@@ -161,19 +181,23 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
     @Override
     public void change(LogRecord.Builder record) {
-      record
-          .setTimeMillis(loop.wallClock())
-          .setRequest(request.getId())
-          .setUser(caller().name())
-          .setAdmin(caller().role() == Role.ADMIN);
-      log.append(
-          record.build(),
+      append(
+          record,
           reply -> {
             if (request.hasJob()) {
               jobs.follow();
             }
             answer(reply.toBuilder());
           });
+    }
+
+    private void append(LogRecord.Builder record, Consumer<Reply> applied) {
+      record
+          .setTimeMillis(loop.wallClock())
+          .setRequest(request.getId())
+          .setUser(caller().name())
+          .setAdmin(caller().role() == Role.ADMIN);
+      log.append(record.build(), applied);
     }
   }
 }

@@ -8,6 +8,11 @@ public interface Network {
   /** The link to a peer: an open one if there is one, else a new one that connects by itself. */
   Link to(Contact peer);
 
+  /** Signs the certificates and revocations that this network honours. */
+  default Notary notary() {
+    return Notary.NONE;
+  }
+
   /** Takes what arrives. It is called on the {@link Loop}. */
   interface Receiver {
     void receive(Link from, Message message);

@@ -50,7 +50,7 @@ public final class Node implements Network.Receiver {
             self,
             ports.seatDisk,
             ports.copyShelf,
-            () -> observer.apply(new Coordinator(loop)),
+            () -> observer.apply(new Coordinator(loop, ports.network.notary())),
             directory);
     attendance = new Attendance(loop, ports.network, directory, self, ports.storage, ports.work);
     receivers = List.of(directory, seats, caller, attendance);

@@ -188,7 +188,8 @@ public final class Roster {
     }
   }
 
-  private void evict(Session session, String why) {
+  /** Ends the session. The peer may open another. */
+  public void evict(Session session, String why) {
     dismiss(session.link, session.boot, session.number, "");
     end(session, why);
   }
@@ -200,7 +201,8 @@ public final class Roster {
     listener.left(session);
   }
 
-  private static void dismiss(Link link, long boot, long session, String reason) {
+  /** Tells a peer that it has no session, and why if another would be refused too. */
+  public static void dismiss(Link link, long boot, long session, String reason) {
     var dismissal = Dismissal.newBuilder().setBoot(boot).setSession(session).setReason(reason);
     link.send(Message.newBuilder().setDismissal(dismissal).build());
   }

@@ -8,6 +8,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Reply;
@@ -32,6 +33,7 @@ public final class Caller implements Network.Receiver {
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private long serial;
   private boolean ticking;
+  private @Nullable Reply verdict;
 
   private static final class Pending {
     final Request request;
@@ -65,6 +67,10 @@ public final class Caller implements Network.Receiver {
    */
   public void ask(
       Request.Builder request, long patienceMillis, Consumer<Reply> answered, Runnable expired) {
+    if (verdict != null) {
+      answered.accept(verdict);
+      return;
+    }
     request.setId(RequestId.newBuilder().setCaller(id).setSerial(++serial));
     var call = new Pending(request.build(), patienceMillis, answered, expired);
     pending.put(serial, call);
@@ -73,6 +79,15 @@ public final class Caller implements Network.Receiver {
       ticking = true;
       loop.after(TICK_MILLIS, this::tick);
     }
+  }
+
+  /** Answers every request with this, now and from now on, since no leader will hear them. */
+  public void refuseAll(Refused refused) {
+    Reply reply = Reply.newBuilder().setRefusal(refused.toMessage()).build();
+    verdict = reply;
+    List<Pending> calls = List.copyOf(pending.values());
+    pending.clear();
+    calls.forEach(call -> call.answered.accept(reply));
   }
 
   @Override

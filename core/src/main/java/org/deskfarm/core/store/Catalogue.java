@@ -68,6 +68,10 @@ public final class Catalogue implements JobStorage {
     leases.recovered();
   }
 
+  public Departures departures() {
+    return new Departures(this);
+  }
+
   /** Sets the date that new files get. {@link #apply} does so itself. */
   public void setDate(long timeMillis) {
     clock.date = timeMillis;

@@ -90,6 +90,12 @@ final class Inspector {
     if (table.holds(id) == 0) {
       return null;
     }
+    if (!holders.stream().allMatch(Peer::stays)) {
+      // A draining peer's copy is a source, and otherwise as good as gone.
+      holders = holders.stream().filter(Peer::stays).toList();
+      present =
+          Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
+    }
     boolean rebuildable = present <= 1 && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
     if ((kind == Kind.PUT || kind == Kind.OUTPUT) && members.confined(holders)) {

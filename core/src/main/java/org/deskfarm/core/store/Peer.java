@@ -30,6 +30,11 @@ final class Peer {
     return info.getContact().getFloor();
   }
 
+  /** False once it is being drained. */
+  boolean stays() {
+    return !info.getDraining();
+  }
+
   /** The share of its time in the cluster for which it was away. */
   double absence(long now) {
     return (double) awayMillis / Math.max(1, now - knownSince);

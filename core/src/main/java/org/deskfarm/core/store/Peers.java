@@ -85,8 +85,7 @@ final class Peers {
       if (peer.away) {
         peer.awayMillis += passed.getMillis();
         if (!peer.lost && clock.elapsed - peer.awaySince >= LOST_AFTER_MILLIS) {
-          count(peer, -1);
-          peer.lost = true;
+          lose(peer);
           lost.add(peer);
         }
       }
@@ -99,6 +98,11 @@ final class Peers {
       }
     }
     return lost;
+  }
+
+  void lose(Peer peer) {
+    count(peer, -1);
+    peer.lost = true;
   }
 
   void save(Snapshot.Writer out) {

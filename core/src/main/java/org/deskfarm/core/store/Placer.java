@@ -58,7 +58,8 @@ final class Placer {
    */
   @Nullable Member choose(
       long size, Predicate<Member> eligible, ToLongFunction<Member> rank, Member.Load load) {
-    Predicate<Member> fits = member -> member.freeBytes() > size && eligible.test(member);
+    Predicate<Member> fits =
+        member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
     Member best = best(members.sample(), fits, rank, load);
     return best != null ? best : best(members.everyReconciled(), fits, rank, load);
   }

@@ -138,7 +138,8 @@ final class Repairer {
 
   private Outcome acquire(long id, RepairQueue.Need need) {
     boolean parity = table.kind(id) == Kind.PARITY;
-    boolean required = !parity && table.copies(id) < Layout.COPIES;
+    boolean required =
+        !parity && table.holders(id).stream().filter(Peer::stays).count() < Layout.COPIES;
     boolean rescue = !required && !need.protection();
     boolean rationed = rescue && mostlyAway() && !inspector.awaited(id);
     if ((!required && !hasRoom(id, need))
@@ -222,6 +223,7 @@ final class Repairer {
 
   private Outcome trim(long id) {
     var keepers = new ArrayList<>(locator.present(id));
+    keepers.removeIf(keeper -> !keeper.peer.stays());
     if (keepers.size() <= catalogue.holdings.wantedCopies(id)) {
       return Outcome.NOT_POSSIBLE;
     }

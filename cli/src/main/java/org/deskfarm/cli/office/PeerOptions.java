@@ -1,0 +1,128 @@
+package org.deskfarm.cli.office;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.net.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What a PC says of itself when it founds or joins a cluster. */
+final class PeerOptions {
+  private static final long DISK_RESERVE_BYTES = 10_000_000_000L;
+  private static final long PORT_BITS_PER_SECOND = 1_000_000_000L;
+  private static final long TRUNK_BITS_PER_SECOND = 20_000_000_000L;
+
+  @Mixin final PeerFolder folder = new PeerFolder();
+
+  @Option(names = "--floor", required = true, paramLabel = "NAME", description = "Its floor.")
+  private String floor = "";
+
+  @Option(
+      names = "--switch",
+      required = true,
+      paramLabel = "NAME",
+      description = "The network switch that it is plugged into.")
+  private String switchName = "";
+
+  @Option(
+      names = "--disk",
+      required = true,
+      paramLabel = "SIZE",
+      description = "The most that it may store, such as 200GB.")
+  private Size disk = new Size(0);
+
+  @Option(names = "--name", paramLabel = "NAME", description = "Default: the PC's host name.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "The DNS name or address at which others reach it. Default: its address at each start.")
+  private String host = "";
+
+  @Option(names = "--port", paramLabel = "PORT", description = "Default: 7420.")
+  private int port = 7420;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description = "Default: all of its addresses.")
+  private String listenHost = "0.0.0.0";
+
+  @Option(
+      names = "--slots",
+      paramLabel = "N",
+      description = "Tasks at once. Default: its cores but one.")
+  private int slots = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+
+  @Option(names = "--no-owner", description = "Nobody works at it, so it never stands aside.")
+  private boolean noOwner;
+
+  /** Finds what would stop the peer from starting, while nothing has yet been changed. */
+  void check(Subcommand command) throws IOException {
+    command.require(
+        Identity.NAME.matcher(name()).matches(), "--name is 1 to 64 letters, digits and . _ @ -");
+    command.require(
+        !floor.isBlank() && !switchName.isBlank(), "--floor and --switch can't be empty");
+    command.require(host.matches("[^@,\\s]*"), "--host is not a host name or an address");
+    command.require(port >= 1 && port <= 0xFFFF, "--port goes from 1 to 65535");
+    command.require(slots >= 0 && slots <= 1024, "--slots goes from 0 to 1024");
+    folder.claim();
+    try (var socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(listenHost, port));
+    } catch (IOException e) {
+      throw new IOException(
+          "can't listen on " + listenHost + ":" + port + ": " + e.getMessage(), e);
+    }
+  }
+
+  String name() throws IOException {
+    return name != null ? name : hostName();
+  }
+
+  Contact contact() throws IOException {
+    return Contact.newBuilder().setName(name()).setHost(host).setPort(port).setFloor(floor).build();
+  }
+
+  void write(List<Contact> peers, boolean mayHoldSeat, boolean founder) throws IOException {
+    new PeerConfig(
+            contact(),
+            listenHost,
+            switchName,
+            name(),
+            slots,
+            mayHoldSeat,
+            disk.bytes(),
+            DISK_RESERVE_BYTES,
+            PORT_BITS_PER_SECOND,
+            TRUNK_BITS_PER_SECOND,
+            peers,
+            founder)
+        .write(folder.path());
+    if (noOwner) {
+      Path file = folder.path().resolve(PeerConfig.FILE);
+      PrivateFiles.write(file, Files.readString(file) + "owner = none\n");
+    }
+  }
+
+  private static String hostName() throws IOException {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      throw new IOException("this PC's host name doesn't resolve; give it a --name", e);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.deskfarm.cli.office;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.format.wire.Holder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code deskfarm user}. */
+@Command(name = "user", description = "Add, list or revoke analysts and administrators.")
+public final class UserCommand extends AccessCommand {
+  @Command(name = "add", description = "Write a profile, to be handed to that person alone.")
+  void add(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--out", paramLabel = "FILE", description = "Default: NAME.profile.")
+          @Nullable Path out,
+      @Option(
+              names = "--admin",
+              description = "An administrator. Needs authority.pem beside your own profile.")
+          boolean admin)
+      throws IOException, InterruptedException {
+    require(Identity.NAME.matcher(name).matches(), "NAME is 1 to 64 letters, digits and . _ @ -");
+    Path file = out != null ? out : Path.of(name + ".profile");
+    // Made first, so that a file which exists or can't be written doesn't cost the name.
+    Files.createFile(file);
+    try {
+      withAccess(access -> access.addUser(name, admin).write(file));
+    } finally {
+      if (Files.size(file) == 0) {
+        Files.delete(file);
+      }
+    }
+    terminal().message("Wrote " + file + ". Whoever has it is " + name + ", so delete your copy.");
+  }
+
+  @Command(name = "revoke", description = "Shut someone out. Their files and running jobs stay.")
+  void revoke(@Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    withAccess(access -> access.revoke(name));
+  }
+
+  @Command(name = "list", description = "List users, administrators and invitations.")
+  void list(@Mixin JsonOption format) throws IOException, InterruptedException {
+    withAccess(
+        access -> {
+          List<Holder> people =
+              access.holders().stream()
+                  .filter(holder -> !holder.getRole().equals(Role.PEER.name()))
+                  .toList();
+          format.print(
+              terminal(), () -> JsonOption.array(people, UserCommand::json), () -> table(people));
+        });
+  }
+
+  private static JsonElement json(Holder holder) {
+    var json = new JsonObject();
+    json.addProperty("name", holder.getName());
+    json.addProperty("role", role(holder));
+    return json;
+  }
+
+  private static Table table(List<Holder> holders) {
+    var table = new Table("lll");
+    table.row("NAME", "ROLE", "LIMIT");
+    for (Holder holder : holders) {
+      String limit =
+          holder.getExpiresMillis() == 0
+              ? "none"
+              : Units.count(holder.getUsesLeft(), "more PC")
+                  + " until "
+                  + Units.date(holder.getExpiresMillis());
+      table.row(holder.getName(), role(holder), limit);
+    }
+    return table;
+  }
+
+  private static String role(Holder holder) {
+    return holder.getRole().toLowerCase(Locale.ROOT);
+  }
+}

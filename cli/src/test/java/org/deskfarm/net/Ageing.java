@@ -1,0 +1,21 @@
+package org.deskfarm.net;
+
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Makes months pass for one certificate. */
+public final class Ageing {
+  private Ageing() {}
+
+  public static Credentials nearlyExpired(Credentials fresh, Authority authority) throws Exception {
+    X509Certificate old =
+        authority.certify(
+            fresh.identity(),
+            fresh.certificate.getPublicKey(),
+            Credentials.generationOf(fresh.certificate),
+            Instant.now().plus(Duration.ofDays(10)));
+    return new Credentials(fresh.key, List.of(old, fresh.authority));
+  }
+}

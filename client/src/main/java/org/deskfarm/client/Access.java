@@ -1,0 +1,138 @@
+package org.deskfarm.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.AccessReply;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.AddUser;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Holder;
+import org.deskfarm.format.wire.Invite;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.RecordedChange;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.net.Authority;
+import org.deskfarm.net.Credentials;
+import org.deskfarm.net.Keys;
+import org.deskfarm.net.Profile;
+
+/** An administrator's say over who belongs to the cluster. */
+public final class Access {
+  private static final int PEERS_IN_A_TOKEN = 8;
+  private static final int PEERS_IN_A_PROFILE = 32;
+
+  private final Requests requests;
+  private final Credentials own;
+  private final Path authorityFile;
+
+  Access(Requests requests, Credentials own, Path authorityFile) {
+    this.requests = requests;
+    this.own = own;
+    this.authorityFile = authorityFile;
+  }
+
+  /** Gives the coordinator a key to sign with, unless it has one. */
+  public void appointIssuer() throws IOException, InterruptedException {
+    send(AccessRequest.newBuilder().setAppoint(authority().appoint()));
+  }
+
+  /** A guest's profile, for {@link Tokens}. */
+  public Profile invite(Duration lifetime, int uses, boolean mayHoldSeat)
+      throws IOException, InterruptedException {
+    KeyPair keys = Keys.generate();
+    var invite =
+        Invite.newBuilder()
+            .setPublicKey(Keys.publicPart(keys))
+            .setLifetimeMillis(lifetime.toMillis())
+            .setUses(uses)
+            .setMayHoldSeat(mayHoldSeat);
+    AccessReply grant = ask(AccessRequest.newBuilder().setInvite(invite));
+    return new Profile(own.granted(keys.getPrivate(), grant), peers(PEERS_IN_A_TOKEN));
+  }
+
+  public Profile addUser(String name, boolean admin) throws IOException, InterruptedException {
+    KeyPair keys = Keys.generate();
+    // Whatever can fail comes before the name is taken.
+    Authority signer = admin ? authority() : null;
+    List<Contact> peers = peers(PEERS_IN_A_PROFILE);
+    var user =
+        AddUser.newBuilder().setName(name).setPublicKey(Keys.publicPart(keys)).setAdmin(admin);
+    AccessReply grant = ask(AccessRequest.newBuilder().setAddUser(user));
+    return new Profile(
+        signer == null
+            ? own.granted(keys.getPrivate(), grant)
+            : signer.issue(new Identity(Role.ADMIN, name), keys, grant.getHolder().getGeneration()),
+        peers);
+  }
+
+  /** A user, an administrator or an invitation. */
+  public void revoke(String name) throws IOException, InterruptedException {
+    ask(AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName(name)));
+  }
+
+  public void revokePeer(String name, boolean force) throws IOException, InterruptedException {
+    var revoke = Revoke.newBuilder().setPeer(true).setName(name).setForce(force);
+    ask(AccessRequest.newBuilder().setRevoke(revoke));
+  }
+
+  /** Starts to copy the peer's data elsewhere. */
+  public void drain(String peer) throws IOException, InterruptedException {
+    ask(AccessRequest.newBuilder().setDrain(peer));
+  }
+
+  /** How many of the peer's objects don't yet have three copies on peers that stay. */
+  public long stillNeeded(String peer) throws IOException, InterruptedException {
+    return ask(AccessRequest.newBuilder().setRelianceOn(peer)).getReliance().getShortOfCopies();
+  }
+
+  public List<Holder> holders() throws IOException, InterruptedException {
+    return ask(AccessRequest.newBuilder().setListHolders(true)).getHoldersList();
+  }
+
+  public List<RecordedChange> changes() throws IOException, InterruptedException {
+    return ask(AccessRequest.newBuilder().setListChanges(true)).getChangesList();
+  }
+
+  /** A local cluster gets its issuer only when one is first needed. */
+  private AccessReply ask(AccessRequest.Builder request) throws IOException, InterruptedException {
+    AccessReply reply = send(request);
+    if (reply.getNoIssuer()) {
+      appointIssuer();
+      return send(request);
+    }
+    return reply;
+  }
+
+  private AccessReply send(AccessRequest.Builder request) throws IOException, InterruptedException {
+    return requests.ask(Request.newBuilder().setAccess(request)).getAccess();
+  }
+
+  private Authority authority() throws IOException {
+    Authority authority = Authority.read(authorityFile);
+    if (!authority.vouchesFor(own)) {
+      throw new IOException(authorityFile + " belongs to another cluster");
+    }
+    return authority;
+  }
+
+  /** Those most likely to answer later: seats, then others that are present. */
+  private List<Contact> peers(int count) throws IOException, InterruptedException {
+    ClusterStatus status = Cluster.status(requests);
+    return status.getPeersList().stream()
+        .filter(peer -> peer.getPresence() != Presence.LOST)
+        .sorted(Comparator.comparing(peer -> peer.getPresence() != Presence.PRESENT))
+        .map(peer -> peer.getInfo().getContact().toBuilder().clearFloor().build())
+        .sorted(Comparator.comparing(peer -> !status.getSeatsList().contains(peer.getName())))
+        .limit(count)
+        .toList();
+  }
+}

@@ -1,0 +1,30 @@
+package org.deskfarm.core.env;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.format.wire.Holder;
+import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.Revocation;
+
+/** Signs for the leader, in the background. */
+public interface Notary {
+  /** For a process that has no keys, such as a simulated one. */
+  Notary NONE =
+      new Notary() {
+        @Override
+        public void certify(
+            Issuer issuer, Holder holder, long expiresMillis, Consumer<ByteString> done) {
+          done.accept(ByteString.EMPTY);
+        }
+
+        @Override
+        public void publish(Issuer issuer, List<Revocation> revocations) {}
+      };
+
+  /** Calls back on the {@link Loop} with a certificate, which is empty if none could be made. */
+  void certify(Issuer issuer, Holder holder, long expiresMillis, Consumer<ByteString> done);
+
+  /** Signs these revocations, and spreads them to everyone. */
+  void publish(Issuer issuer, List<Revocation> revocations);
+}

@@ -1,0 +1,75 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Reliance;
+
+/** Takes peers out of the store for good. */
+public final class Departures {
+  private final Catalogue catalogue;
+
+  Departures(Catalogue catalogue) {
+    this.catalogue = catalogue;
+  }
+
+  public boolean knows(String name) {
+    return catalogue.peers.named(name) != null;
+  }
+
+  public boolean isDraining(String name) {
+    Peer peer = catalogue.peers.named(name);
+    return peer != null && !peer.stays();
+  }
+
+  /** From now on the peer is given nothing, and repair doesn't count its copies. */
+  public void drain(String name) {
+    Peer peer = catalogue.peers.named(name);
+    if (peer == null) {
+      throw new Refused(NOT_FOUND, "no peer named " + name + " has ever been present");
+    }
+    Stream<Peer> others = catalogue.peers.all().stream().filter(other -> !other.equals(peer));
+    if (others.filter(other -> other.stays() && !other.lost).count() < Layout.COPIES) {
+      throw new Refused(UNAVAILABLE, "three copies need three other peers; join more first");
+    }
+    peer.info = peer.info.toBuilder().setDraining(true).build();
+  }
+
+  /** Parity isn't counted: it is rebuilt once the peer has gone. */
+  public Reliance reliance(String name) {
+    var reliance = Reliance.newBuilder();
+    Peer peer = catalogue.peers.named(name);
+    ObjectTable table = catalogue.objects;
+    for (long id : peer == null ? new long[0] : table.objectsOf(peer)) {
+      if (table.kind(id) != Kind.PARITY && table.holds(id) > 0) {
+        List<Peer> holders = table.holders(id);
+        if (holders.stream().filter(Peer::stays).count() < Layout.COPIES) {
+          reliance.setShortOfCopies(reliance.getShortOfCopies() + 1);
+        }
+        if (holders.size() == 1) {
+          reliance.setOnlyCopies(reliance.getOnlyCopies() + 1);
+        }
+      }
+    }
+    return reliance.build();
+  }
+
+  /** Counts the peer's copies as lost, so that repair begins at once. */
+  public void dismiss(String name, boolean force) {
+    long only = reliance(name).getOnlyCopies();
+    if (only > 0 && !force) {
+      throw new Refused(
+          UNAVAILABLE,
+          name + " has the only copy of " + only + " objects; drain it, or lose them with --force");
+    }
+    Peer peer = catalogue.peers.named(name);
+    if (peer != null) {
+      peer.info = peer.info.toBuilder().clearDraining().build();
+      catalogue.peers.lose(peer);
+      catalogue.holdings.lose(peer);
+    }
+  }
+}

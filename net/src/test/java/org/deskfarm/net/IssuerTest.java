@@ -1,0 +1,129 @@
+package org.deskfarm.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.net.Office.next;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.format.wire.AccessReply;
+import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Revocation;
+import org.deskfarm.format.wire.WhoLeads;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the issuer's key can sign, and how its revocations travel. */
+class IssuerTest {
+  private static final Message PING =
+      Message.newBuilder().setWhoLeads(WhoLeads.getDefaultInstance()).build();
+
+  private final Office office = new Office();
+  private final Issuer issuer = office.authority.appoint();
+  private final Credentials anyone = office.authority.issue(new Identity(Role.USER, "anyone"));
+
+  @AfterEach
+  void stop() throws Exception {
+    office.close();
+  }
+
+  @Test
+  void itCertifiesUsersButNotAdministrators() throws Exception {
+    Office.Node peer = office.peer("peer");
+    Office.Node admin = office.node(certified(Role.ADMIN, "eve", 1));
+    admin.transport.to(peer.contact).send(PING);
+    next(admin.broken);
+    office.node(certified(Role.USER, "ann", 1)).transport.to(peer.contact).send(PING);
+    assertThat(next(peer.arrivals).from().remote()).isEqualTo(new Identity(Role.USER, "ann"));
+  }
+
+  @Test
+  void aRevocationIsPassedOnAndSparesALaterHolderOfTheName() throws Exception {
+    Office.Node leader = office.peer("leader");
+    Office.Node middle = office.peer("middle");
+    Office.Node far = office.peer("far");
+    Office.Node ann = office.node(certified(Role.USER, "ann", 1));
+    var told = new CountDownLatch(1);
+    ann.transport.whenRevoked(told::countDown);
+    ann.transport.to(far.contact).send(PING);
+    next(far.arrivals);
+    middle.transport.to(leader.contact);
+
+    leader.transport.notary().publish(issuer, List.of(revocation("ann", 2)));
+    far.transport.to(middle.contact);
+
+    next(ann.broken);
+    ann.transport.to(far.contact).send(PING);
+    assertThat(told.await(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(far.arrivals).isEmpty();
+    office.node(certified(Role.USER, "ann", 3)).transport.to(far.contact).send(PING);
+    next(far.arrivals);
+  }
+
+  @Test
+  void aListCountsOnlyIfTheIssuerSignedItAndOutlastsARestart(@TempDir Path folder)
+      throws Exception {
+    var list = new RevocationList(anyone.authority);
+    List<Revocation> ann = List.of(revocation("ann", 2));
+    Issuer pretender =
+        Issuer.newBuilder()
+            .setKey(ByteString.copyFrom(anyone.key.getEncoded()))
+            .setCertificate(Pem.der(anyone.certificate))
+            .build();
+    assertThat(list.adopt(list.sign(pretender, ann))).isFalse();
+    assertThat(list.adopt(list.sign(Authority.create().appoint(), ann))).isFalse();
+    assertThat(list.adopt(list.sign(issuer, ann).toBuilder().setVersion(99).build())).isFalse();
+    assertThat(list.adopt(list.sign(issuer, ann))).isTrue();
+    // As from a catalogue that was recovered without the first.
+    assertThat(list.adopt(list.sign(issuer, List.of(revocation("bob", 5))))).isTrue();
+
+    list.save(folder.resolve("list"));
+    var restarted = new RevocationList(anyone.authority);
+    restarted.load(folder.resolve("list"));
+    Credentials old = certified(Role.USER, "ann", 1);
+    assertThat(restarted.bars(old.identity(), old.certificate)).isTrue();
+  }
+
+  @Test
+  void aRunningPeerShowsItsRenewedCertificate() throws Exception {
+    KeyPair keys = Keys.generate();
+    var identity = new Identity(Role.PEER, "peer");
+    Office.Node peer = office.node(certified(identity, keys, 1, Instant.now().minusSeconds(5)));
+    Office.Node ann = office.node(anyone);
+    ann.transport.to(peer.contact).send(PING);
+    next(ann.broken);
+
+    peer.transport.renew(certified(identity, keys, 1, Instant.now().plusSeconds(600)));
+    ann.transport.to(peer.contact).send(PING);
+    assertThat(next(peer.arrivals).message()).isEqualTo(PING);
+  }
+
+  private Credentials certified(Role role, String name, long generation) throws Exception {
+    return certified(
+        new Identity(role, name), Keys.generate(), generation, Instant.now().plusSeconds(600));
+  }
+
+  private Credentials certified(Identity identity, KeyPair keys, long generation, Instant expires)
+      throws Exception {
+    X509Certificate certificate =
+        Authority.of(issuer).certify(identity, keys.getPublic(), generation, expires);
+    var grant =
+        AccessReply.newBuilder()
+            .setCertificate(Pem.der(certificate))
+            .setIssuer(issuer.getCertificate());
+    return anyone.granted(keys.getPrivate(), grant.build());
+  }
+
+  static Revocation revocation(String user, long generation) {
+    return Revocation.newBuilder().setRole("USER").setName(user).setGeneration(generation).build();
+  }
+}
