@@ -1,0 +1,32 @@
+# Who signs certificates, and how a revocation travels
+
+The first design had one authority key, certificates of 20 years, and no revocation. An office needs PCs that join with one command, certificates that renew unattended, and a stolen laptop shut out everywhere, with no server to do any of it. These choices were reasoned, and only the chosen ones were built.
+
+## Who signs
+
+| Option | Why not, or why |
+|---|---|
+| The authority, on an administrator's PC | Joining and renewing would wait for that PC. |
+| The authority, in the catalogue | It also opens the sealed copies, and a seat's disk would make administrators for ever. |
+| A signing key inside each token | A token could then admit any number of PCs under any names, and nothing could renew. |
+| **An issuer in the catalogue, certified by an offline authority** | Chosen. A seat's disk already has every file's key, so the issuer adds little to that theft. Handshakes insist that the authority itself signed an administrator. |
+
+A renewal certifies the key that was registered, and takes no key from the caller. So it changes nothing in the log, and is of no use to a thief who lacks the key.
+
+## The token
+
+A short token (a hash and a secret) needs a listener that talks to strangers, and a second way to find the leader. Ours is a whole profile with the role `GUEST`, so joining uses the ordinary handshake, directory and retries, and TLS enforces the expiry. The price is length: 1,132 characters with one peer's address. The other price was a new role in code that had said "not a peer" for "a user". One check at the leader's door now confines it.
+
+## Revocation
+
+Sending the list with the leader's orders would miss clients, and peers with no session. So the issuer signs it, and any two processes compare versions when they connect. The version is the sum of the entries' admission times. A counter would let two leaders give one number to different lists; a sum always rises when a list bars more.
+
+An entry bars a name's certificates up to a time, and not the name, because a re-imaged PC comes back under its old host name.
+
+## Founding
+
+A setting that says "found if your disk is empty" begins a second history when the data is wiped and the settings are restored. So `cluster init` runs the peer itself until the first commit, and `peer run` never founds.
+
+## What went wrong
+
+The first revocation stopped the whole cluster, with nothing in any log. Connections were closed with Netty's `ChannelGroup.close(matcher)`, and a group made with `stayClosed` treats that as closing the group: every later connection was shut as it was made. We first blamed a flush during the TLS handshake, which was innocent.
