@@ -99,6 +99,8 @@ class PackageIT {
       assertThat(office.refused("peer", "run", "--folder", "first")).contains("peer join");
       assertThat(office.refused(office.withPlace("first", "cluster", "init", "admin")))
           .contains("has been founded");
+      // The first token names only the founder.
+      token = office.invite();
       office.add("first", token, "--desktop");
       office.awaitPresent(5);
       assertThat(office.join("sixth", token, "--desktop").expect(1).err()).contains("used up");

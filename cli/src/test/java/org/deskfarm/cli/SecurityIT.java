@@ -3,6 +3,7 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.BufferedOutputStream;
@@ -32,6 +33,7 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
 import org.deskfarm.format.wire.Contact;
@@ -278,6 +280,40 @@ class SecurityIT {
           "the leader says why",
           () -> reasons.stream().anyMatch(why -> why.contains("deskfarm 9.9")));
     }
+  }
+
+  @Test
+  void aJobCantOpenItsPeersKeySettingsOrSeat() throws Exception {
+    assumeTrue(
+        Platform.CURRENT.confining(new Platform.Enclosure(folder, folder, List.of())).isPresent(),
+        "this kernel has Landlock");
+    Files.writeString(
+        folder.resolve("look.sh"),
+        """
+        peer=${PWD%/workers/*}
+        peer=${peer%/scratch/*}
+        for file in credentials.pem peer.properties directory; do
+          [ -f "$peer/$file" ] || echo "missing $file"
+          head -c 1 "$peer/$file" >/dev/null && echo "read $file"
+          true >>"$peer/$file" && echo "wrote $file"
+        done
+        head -c 1 "$peer/seat/log" >/dev/null && echo "read the log"
+        mkdir a b && echo done >a/file && mv a/file b && cat b/file
+        """);
+    office.ok(
+        ANN,
+        "stream",
+        "--mapper",
+        "sh look.sh",
+        "--files",
+        "look.sh",
+        "--reducers",
+        0,
+        "--input",
+        "/ann/notes",
+        "--output",
+        "/ann/look");
+    assertThat(office.ok(ANN, "cat", "/ann/look").out().strip()).isEqualTo("done");
   }
 
   /** The records are random bytes, so that mere compression would leave them as they are. */

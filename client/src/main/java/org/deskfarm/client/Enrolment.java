@@ -3,9 +3,12 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.security.KeyPair;
 import java.time.Duration;
+import java.util.stream.Collectors;
 import org.deskfarm.core.access.Releases;
+import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.net.Credentials;
@@ -35,6 +38,11 @@ public final class Enrolment {
       return new Admitted(
           guest.credentials().granted(keys.getPrivate(), grant),
           grant.getHolder().getMayHoldSeat());
+    } catch (Requests.Unreachable _) {
+      throw new Requests.Unreachable(
+          "no leader was found through the token's peers (%s); start one, or ask for a new token"
+              .formatted(
+                  guest.peers().stream().map(Contact::getName).collect(Collectors.joining(", "))));
     }
   }
 }

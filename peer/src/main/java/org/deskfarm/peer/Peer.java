@@ -57,7 +57,8 @@ public final class Peer implements Closeable {
     memory = new DirectoryFile(folder.resolve("directory"));
     seatFiles = new SeatFiles(folder.resolve("seat"), loop, config.founder());
     int slots = Math.min(config.slots(), limits.slots());
-    workers = new Workers(folder.resolve("workers"), slots, limits.memoryBytes());
+    workers =
+        new Workers(Confinement.of(folder), folder.resolve("workers"), slots, limits.memoryBytes());
 
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);

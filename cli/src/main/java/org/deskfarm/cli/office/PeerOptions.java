@@ -112,10 +112,10 @@ final class PeerOptions {
             peers,
             founder)
         .write(folder.path());
-    if (noOwner) {
-      Path file = folder.path().resolve(PeerConfig.FILE);
-      PrivateFiles.write(file, Files.readString(file) + "owner = none\n");
-    }
+    Path file = folder.path().resolve(PeerConfig.FILE);
+    String owner = noOwner ? "none" : "desktop";
+    PrivateFiles.write(
+        file, Files.readString(file) + "owner = " + owner + "\nconfine_jobs = true\n");
   }
 
   private static String hostName() throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringTokenizer;
 
 /** Reads /proc, and makes two calls into the C library. */
@@ -22,6 +23,11 @@ final class LinuxPlatform implements Platform {
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
   private final OtherPlatform portable = new OtherPlatform();
+
+  @Override
+  public Optional<Launcher> confining(Enclosure enclosure) {
+    return Landlock.ifAvailable(enclosure);
+  }
 
   @Override
   public List<String> atLowPriority(List<String> command) {

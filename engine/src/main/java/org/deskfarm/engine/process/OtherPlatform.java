@@ -2,10 +2,16 @@ package org.deskfarm.engine.process;
 
 import java.io.File;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What the JDK alone can do: orphans escape, and a script's memory isn't measured. */
 final class OtherPlatform implements Platform {
+  @Override
+  public Optional<Launcher> confining(Enclosure enclosure) {
+    return Optional.empty();
+  }
+
   @Override
   public List<String> atLowPriority(List<String> command) {
     boolean windows = File.separatorChar == '\\';

@@ -1,6 +1,8 @@
 package org.deskfarm.engine.process;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** What running other people's programs needs from the operating system. */
 public interface Platform {
@@ -9,6 +11,12 @@ public interface Platform {
 
   /** A command that runs the given one, and whatever it starts, below the owner's programs. */
   List<String> atLowPriority(List<String> command);
+
+  /** A folder that is closed to a process, but for some parts of it. */
+  record Enclosure(Path closed, Path readable, List<Path> writable) {}
+
+  /** Empty if this system can't keep a process out of a folder of its own account. */
+  Optional<Launcher> confining(Enclosure enclosure);
 
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Task;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class WorkerPool {
   /** A spare's heap suits jobs whose memory cap is at most this. */
   private static final long SPARE_TASK_BYTES = 2L << 30;
 
+  private final Launcher launcher;
   private final Path folder;
   private final int slots;
   private final Duration idleLimit;
@@ -54,7 +56,8 @@ final class WorkerPool {
   private boolean sweepScheduled;
   private boolean closed;
 
-  WorkerPool(Path folder, int slots, Duration idleLimit) {
+  WorkerPool(Launcher launcher, Path folder, int slots, Duration idleLimit) {
+    this.launcher = launcher;
     this.folder = folder;
     this.slots = slots;
     this.idleLimit = idleLimit;
@@ -134,7 +137,7 @@ final class WorkerPool {
     if (closed) {
       throw new IOException("the peer is stopping");
     }
-    Member member = new Member(WorkerProcess.start(folder, tasks, taskBytes));
+    Member member = new Member(WorkerProcess.start(launcher, folder, tasks, taskBytes));
     members.add(member);
     return member;
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.WorkerOrder;
@@ -53,7 +54,8 @@ final class WorkerProcess {
     this.folder = folder;
   }
 
-  static WorkerProcess start(Path parentFolder, int tasks, long taskBytes) throws IOException {
+  static WorkerProcess start(Launcher launcher, Path parentFolder, int tasks, long taskBytes)
+      throws IOException {
     Path folder = Files.createTempDirectory(Files.createDirectories(parentFolder), "worker-");
     ProcessBuilder builder = new ProcessBuilder(WorkerCommand.of(folder, tasks, taskBytes));
     // The path of the user's credentials is no business of a job's.
@@ -61,7 +63,8 @@ final class WorkerProcess {
     // File names and arguments must not depend on how the PC was set up.
     builder.environment().put("LC_ALL", "C.UTF-8");
     try {
-      WorkerProcess worker = new WorkerProcess(builder.directory(folder.toFile()).start(), folder);
+      WorkerProcess worker =
+          new WorkerProcess(launcher.start(builder.directory(folder.toFile())), folder);
       worker.reader.start();
       worker.undertaker.start();
       return worker;

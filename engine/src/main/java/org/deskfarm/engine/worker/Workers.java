@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.engine.worker.WorkerPool.Member;
@@ -54,14 +55,15 @@ public final class Workers implements AutoCloseable {
   private volatile long suspectJob = -1;
 
   /** The folder is for workers alone: whatever an earlier run left there is deleted. */
-  public Workers(Path folder, int slots, long memoryAllowanceBytes) {
-    this(folder, slots, memoryAllowanceBytes, IDLE_LIMIT);
+  public Workers(Launcher launcher, Path folder, int slots, long memoryAllowanceBytes) {
+    this(launcher, folder, slots, memoryAllowanceBytes, IDLE_LIMIT);
   }
 
-  Workers(Path folder, int slots, long memoryAllowanceBytes, Duration idleLimit) {
+  Workers(
+      Launcher launcher, Path folder, int slots, long memoryAllowanceBytes, Duration idleLimit) {
     memory = new MemoryAllowance(memoryAllowanceBytes);
     Folders.delete(folder);
-    pool = new WorkerPool(folder.toAbsolutePath(), slots, idleLimit);
+    pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
   }
 
   /**

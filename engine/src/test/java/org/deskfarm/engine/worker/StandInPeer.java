@@ -2,6 +2,7 @@ package org.deskfarm.engine.worker;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Workload;
 
 /** Runs the workload in a file and prints each status line, in a process that a test can signal. */
@@ -10,7 +11,8 @@ final class StandInPeer {
 
   public static void main(String[] arguments) throws Exception {
     Path file = Path.of(arguments[0]);
-    try (Workers workers = new Workers(file.resolveSibling("stand-in"), 1, Long.MAX_VALUE)) {
+    try (Workers workers =
+        new Workers(Launcher.PLAIN, file.resolveSibling("stand-in"), 1, Long.MAX_VALUE)) {
       var result =
           workers.run(
               Workload.parseFrom(Files.readAllBytes(file)),

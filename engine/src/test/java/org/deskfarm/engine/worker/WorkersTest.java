@@ -20,6 +20,7 @@ import java.util.jar.JarOutputStream;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.Program;
@@ -53,7 +54,7 @@ class WorkersTest {
     workloads = new LocalWorkloads(folder);
     shipment =
         new Shipment(folder, 1000).add("job.jar", jar(Antics.class)).add("rates.txt", bytes("4%"));
-    workers = new Workers(folder.resolve("workers"), 2, Long.MAX_VALUE);
+    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, Long.MAX_VALUE);
   }
 
   @AfterEach
@@ -79,7 +80,7 @@ class WorkersTest {
 
   @Test
   void tasksKeepToTheMemoryAllowance() throws Exception {
-    workers = new Workers(folder.resolve("workers"), 2, 150_000_000);
+    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, 150_000_000);
     long start = System.nanoTime();
     Running neighbour = new Running(antic(Antics.WORK_FOR_A_SECOND));
     assertThat(run(antic(Antics.WORK_FOR_A_SECOND)).hasOutput()).isTrue();
@@ -94,7 +95,9 @@ class WorkersTest {
 
   @Test
   void anIdleWorkerGoesWithItsFiles() throws Exception {
-    workers = new Workers(folder.resolve("workers"), 2, Long.MAX_VALUE, Duration.ofMillis(300));
+    workers =
+        new Workers(
+            Launcher.PLAIN, folder.resolve("workers"), 2, Long.MAX_VALUE, Duration.ofMillis(300));
     awaitEnd(Long.parseLong(output(run(antic(Antics.PLAIN)))));
     while (folder.resolve("workers").toFile().list().length > 0) {
       Thread.sleep(20);

@@ -1,0 +1,10 @@
+package org.deskfarm.engine.process;
+
+import java.io.IOException;
+
+/** Starts a process, perhaps with fewer rights than this one has. */
+public interface Launcher {
+  Launcher PLAIN = ProcessBuilder::start;
+
+  Process start(ProcessBuilder command) throws IOException;
+}

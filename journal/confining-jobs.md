@@ -1,0 +1,15 @@
+# Keeping jobs from the peer's key
+
+Once the issuer's key was in the catalogue, a job on a seat could read it from the seat's log and make itself any analyst. The plan had been a second account for job code. We compared the options on paper, and built one.
+
+| Option | What it needs |
+|---|---|
+| A second account | A peer that runs as root or has a `sudo` rule, and a group and modes for every file that the two pass back and forth. The peer could no longer kill its own tasks when the owner returns. |
+| A mount namespace | Unprivileged user namespaces, which sites often switch off. |
+| **Landlock** | Linux 5.19, and no rights at all. Chosen. |
+
+Landlock binds a thread and its descendants, and a JVM has many threads before `main` runs, so a worker can't confine itself. The peer confines a throwaway thread, which starts the worker and ends.
+
+It has only rules that allow. To close one folder we allow every sibling of each step of its path. The price is that a job can't make files directly in those steps. That is harmless for `/var/lib/deskfarm`, but would break jobs on a local cluster under `/tmp`, so local clusters don't confine.
+
+Windows has no counterpart here yet, and the threat model says so.
