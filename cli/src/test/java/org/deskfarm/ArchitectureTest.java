@@ -103,7 +103,7 @@ class ArchitectureTest {
   void onlyTheAuthorityLoadsBouncyCastle() {
     noClasses()
         .that()
-        .doNotHaveFullyQualifiedName("org.deskfarm.net.Authority")
+        .haveNameNotMatching("org.deskfarm.net.Authority(\\$.*)?")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.bouncycastle..")
