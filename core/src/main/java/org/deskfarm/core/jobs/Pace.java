@@ -29,8 +29,11 @@ final class Pace {
 
   /** Whether a fresh attempt would probably finish before this one. */
   boolean straggles(Attempt attempt, long taskBytes, long now) {
+    if (stuckInTransfer(attempt, now)) {
+      return true;
+    }
     if (!known()) {
-      return stuckInTransfer(attempt, now);
+      return false;
     }
     double usual =
         Math.max((double) meanMillis(), (double) millis * taskBytes / Math.max(1, bytes));
@@ -47,7 +50,7 @@ final class Pace {
         && remaining > usual + SLACK_MILLIS;
   }
 
-  /** With no other task to go by, all that shows is a transfer that has stood still for long. */
+  /** This needs no other task to go by: there may be none, or only empty ones. */
   private static boolean stuckInTransfer(Attempt attempt, long now) {
     long patience = Math.max(STUCK_MILLIS, attempt.stageSince - attempt.startedAt);
     return (attempt.stage == Stage.FETCHING || attempt.stage == Stage.STORING)
