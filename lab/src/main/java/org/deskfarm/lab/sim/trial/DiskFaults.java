@@ -128,6 +128,7 @@ final class DiskFaults {
 
   private boolean expendable(Pc pc, long object) {
     return !office.contents.precious(object)
-        || office.contents.holders(object).stream().anyMatch(other -> !other.equals(pc));
+        || office.contents.holders(object).stream()
+            .anyMatch(other -> !other.equals(pc) && !office.dropsStreams(other.name()));
   }
 }
