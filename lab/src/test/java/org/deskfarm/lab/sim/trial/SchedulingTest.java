@@ -8,6 +8,7 @@ import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Stall;
+import org.junit.jupiter.api.Test;
 
 /** Who gets the slots, and what a job does about PCs that are bad, slow or away. */
 class SchedulingTest {
@@ -44,6 +45,20 @@ class SchedulingTest {
     long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 0).setMaps(1));
 
     assertThat(scene.awaitEnd(job).getMapsDone()).isOne();
+  }
+
+  @Test
+  void aLargeOfficeRunsFewMapsUntilTheJobHasItsRanges() {
+    var scene = new Scene(1, 240);
+
+    long job = scene.submit(scene.generator(4_000, 300).setReducers(1).setIndependentKeys(true));
+
+    scene.awaitCommit(job);
+    assertThat(
+            scene.office.attempts.stream()
+                .filter(a -> a.task.getMap().getWantedRanges() > 0)
+                .count())
+        .isBetween(16L, 200L);
   }
 
   @EverySeed
