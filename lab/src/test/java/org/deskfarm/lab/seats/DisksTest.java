@@ -31,6 +31,23 @@ class DisksTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300, 3_000})
+  void twoIntactLogsOfThreeCarryOnWhenOneRestartsAfterTheThirdIsDestroyed(long gapMillis) {
+    var office = new Office(1, 3);
+    Client client = office.client();
+    client.change();
+    List<Pc> followers = office.followers();
+
+    followers.getFirst().cutPower();
+    office.timeline.runFor(gapMillis);
+    followers.getLast().crash();
+    followers.getLast().start();
+    office.timeline.runFor(5_000);
+
+    assertThat(client.change()).isEqualTo(2);
+  }
+
   @Test
   void seatsFindEachOtherWhenAllButOnePeerChangedAddressOvernight() {
     var office = new Office(1, 12);
