@@ -102,11 +102,17 @@ class Bed:
                 # Told only now, since repair keeps to its share of the trunk, and would load slowly.
                 farm.restart(trunk_bits_per_second=TRUNK_BITS_PER_SECOND)
             self._calm(farm, name)
+            jobs = self.jobs
             rows = [self._storm(farm, Storm(len(self.office.pcs), self.span, seed)) for seed in self.options.seeds]
             if rows:
-                slowdowns, losses = zip(*rows)
+                # A machine's speed drifts, and a slow calm run would flatter every storm.
+                span = self.span
+                self._calm(farm, "after the storms,")
+                drift = span / min(span, self.span / self.jobs * jobs)
+                self.jobs, self.span = jobs, span
+                slowdowns, losses = ([drift * figure for figure in column] for column in zip(*rows))
                 print(
-                    f"storm over calm: median {statistics.median(slowdowns):.2f}, worst {max(slowdowns):.2f}; "
+                    f"storm over the faster calm: median {statistics.median(slowdowns):.2f}, worst {max(slowdowns):.2f}; "
                     f"x share present: median {statistics.median(losses):.2f}; disk x{self._disk(farm) / loaded:.2f}"
                 )
 
@@ -227,8 +233,9 @@ class Bed:
                 while done < self.jobs:
                     elapsed = time.monotonic() - start
                     # A job that starts after its input has gone home can only wait for morning.
-                    doomed = stranded and elapsed > storm.exodus_over
-                    spark.risk(f"/out{done}", 3 * calm_job if doomed else storm.morning - elapsed)
+                    doomed = stranded and (elapsed > storm.exodus_over or done + 1 < self.jobs)
+                    cut_off = max(elapsed, storm.exodus_over) + 3 * calm_job if doomed else storm.morning
+                    spark.risk(f"/out{done}", cut_off - elapsed)
                     done += 1
             except TimeoutError:
                 outcome = "STALLED, cut off"

@@ -30,7 +30,7 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
     chosen = options.systems.split(",")
     if unknown := set(chosen) - {"duckdb", "hadoop", *OURS, *SPARKS}:
         parser.error(f"no such system: {', '.join(unknown)}")
-    sparks = [name for name in SPARKS if name in chosen]
+    sparks = [name for name in chosen if name in SPARKS]
     rivals = {"hadoop", "spark"} if sparks else {"hadoop"} & set(chosen)
 
     scratch = isolate(lambda: install(rivals))

@@ -30,8 +30,11 @@ def isolate(install: Callable[[], None]) -> Path:
         unshare = ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child"]
         # The shell stays as process 1, to reap orphans.
         reaper = ["bash", "-c", '"$@"; exit', "bed", sys.executable, "-u"]
-        done = subprocess.run([*unshare, *reaper, *sys.argv], env={**os.environ, "DESKFARM_BED": scratch}, check=False)
-    raise SystemExit(done.returncode)
+        try:
+            status = subprocess.call([*unshare, *reaper, *sys.argv], env={**os.environ, "DESKFARM_BED": scratch})
+        except KeyboardInterrupt:
+            raise SystemExit("Interrupted.") from None
+    raise SystemExit(status)
 
 
 def run(command: str) -> str:
