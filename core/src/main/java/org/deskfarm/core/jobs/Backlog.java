@@ -76,6 +76,10 @@ final class Backlog {
     warm.add(peer);
   }
 
+  boolean warm(Session peer) {
+    return warm.contains(peer);
+  }
+
   void claim(TaskName task) {
     for (int split : task.getSplitsList()) {
       claims[split]++;

@@ -174,6 +174,7 @@ final class Planner {
       boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
       boolean late =
           attempt.hand.session.quiet(now)
+              || (!excused && startingCold(attempt, now))
               || (!excused && pace(attempt.task).straggles(attempt, bytes(attempt.task), now));
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
       if (late && wanted && !attempt.reported && !contested(attempt.task)) {
@@ -278,6 +279,16 @@ final class Planner {
       }
     }
     return null;
+  }
+
+  /** A peer that has just joined spends longer starting its worker than a short task takes. */
+  private boolean startingCold(Attempt attempt, long now) {
+    Pace pace = pace(attempt.task);
+    return attempt.stage == Stage.COMPUTING
+        && !backlog.warm(attempt.hand.session)
+        && pace.known()
+        && pace.meanMillis() < SHORT_TASK_MILLIS / 2
+        && now - attempt.stageSince > pace.meanMillis();
   }
 
   private Pace pace(TaskName task) {
