@@ -1,8 +1,8 @@
 /**
  * Parses a line of the claims without allocating, for both rivals.
  *
- * <p>It takes short cuts that deskfarm may not: it checks nothing, and it knows a note's second line
- * only by its having fewer than ten commas, which holds for generated claims.
+ * <p>It takes short cuts that deskfarm may not: it checks nothing, and it knows a note's second
+ * line only by its having fewer than ten commas, which holds for generated claims.
  */
 final class Transaction {
   /** Ids must fit in this many bits, so that one number orders a claim's transactions. */

@@ -1,6 +1,5 @@
 package org.deskfarm.net;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes keys and settings: whole or not at all, and for their owner's eyes only. */
 public final class PrivateFiles {
