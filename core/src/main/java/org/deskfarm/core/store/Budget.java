@@ -3,6 +3,7 @@ package org.deskfarm.core.store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A share of every port and of every link between floors. Each link is booked for as long as a
@@ -20,6 +21,9 @@ final class Budget {
   /** Further for senders, or a rebuild would seldom find all of its many sources free at once. */
   private static final long SENDER_LOOKAHEAD_MILLIS = 1_000;
 
+  /** For the same reason, further still for large objects: this many reads at full speed. */
+  private static final int SENDER_LOOKAHEAD_READS = 16;
+
   private enum Part {
     IN,
     OUT,
@@ -32,11 +36,13 @@ final class Budget {
   private final Map<Lane, Double> bookedUntil = new HashMap<>();
 
   boolean canReceive(Member target, long now) {
-    return free(new Lane(Part.IN, target.name()), now);
+    return free(new Lane(Part.IN, target.name()), 0, now);
   }
 
   boolean allows(Member target, List<Read> reads, long now) {
-    return fullSpeedMillis(target, reads).keySet().stream().allMatch(lane -> free(lane, now));
+    double oneRead = reads.getFirst().bytes * 8_000.0 / port(reads.getFirst().from);
+    return fullSpeedMillis(target, reads).keySet().stream()
+        .allMatch(lane -> free(lane, oneRead, now));
   }
 
   /**
@@ -53,24 +59,30 @@ final class Budget {
     return longest;
   }
 
-  private boolean free(Lane lane, long now) {
-    long lookahead = lane.part == Part.OUT ? SENDER_LOOKAHEAD_MILLIS : LOOKAHEAD_MILLIS;
+  private boolean free(Lane lane, double readMillis, long now) {
+    double lookahead =
+        lane.part == Part.OUT
+            ? Math.max(SENDER_LOOKAHEAD_MILLIS, SENDER_LOOKAHEAD_READS * readMillis)
+            : LOOKAHEAD_MILLIS;
     return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
   }
 
   private static Map<Lane, Double> fullSpeedMillis(Member target, List<Read> reads) {
     var uses = new HashMap<Lane, Double>();
+    var arriving = new TreeMap<String, Double>();
     for (Read read : reads) {
       Member from = read.from;
       double millibits = read.bytes * 8_000.0;
       uses.merge(new Lane(Part.OUT, from.name()), millibits / port(from), Double::sum);
       uses.merge(new Lane(Part.IN, target.name()), millibits / port(target), Double::sum);
       if (!from.floor().equals(target.floor())) {
-        uses.merge(
-            new Lane(Part.LEAVING_FLOOR, from.floor()), millibits / trunk(from), Double::sum);
-        uses.merge(
-            new Lane(Part.ENTERING_FLOOR, target.floor()), millibits / trunk(target), Double::sum);
+        // Another floor adds up its terms of a recipe, and sends only their sum.
+        uses.merge(new Lane(Part.LEAVING_FLOOR, from.floor()), millibits / trunk(from), Math::max);
+        arriving.merge(from.floor(), millibits / trunk(target), Math::max);
       }
+    }
+    for (double millis : arriving.values()) {
+      uses.merge(new Lane(Part.ENTERING_FLOOR, target.floor()), millis, Double::sum);
     }
     return uses;
   }

@@ -72,6 +72,11 @@ public final class Catalogue implements JobStorage {
     return new Departures(this);
   }
 
+  /** The stored size of one copy of everything but parity. */
+  public long dataBytes() {
+    return objects.dataBytes();
+  }
+
   /** Sets the date that new files get. {@link #apply} does so itself. */
   public void setDate(long timeMillis) {
     clock.date = timeMillis;

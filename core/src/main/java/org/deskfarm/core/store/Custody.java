@@ -25,6 +25,9 @@ final class Custody implements Roster.Listener, Holdings.Watcher {
 
   private static final int DELETES_PER_TICK = 20_000;
 
+  /** So few peers can finish a tick's orders early. With more, a pass for each would be waste. */
+  private static final int FEW_PEERS = 32;
+
   private final Catalogue catalogue;
   private final Roster roster;
   private final Recorder recorder;
@@ -159,7 +162,9 @@ final class Custody implements Roster.Listener, Holdings.Watcher {
             repairBytes,
             () -> {
               repairer.underway.acquired(member, object.getId());
-              if (member.acquiring == 0 && roster.settled()) {
+              if (member.acquiring == 0
+                  && roster.settled()
+                  && members.reconciledCount() <= FEW_PEERS) {
                 repairer.pass();
               }
             });

@@ -42,19 +42,20 @@ final class Locator {
   }
 
   boolean readable(long id) {
-    return table.contains(id) && (!present(id).isEmpty() || rebuildable(id));
+    return table.contains(id) && (anyPresent(id) || rebuildable(id));
   }
 
   /** Whether parity could rebuild it now without using any of its own copies. */
   boolean rebuildable(long id) {
     Group group = table.group(id);
-    return group != null
-        && group
-                .all()
-                .filter(other -> other != id && !present(other).isEmpty())
-                .limit(group.width())
-                .count()
-            == group.width();
+    if (group == null) {
+      return false;
+    }
+    int lacking = group.width();
+    for (int block = 0; block < group.blocks() && lacking > 0; block++) {
+      lacking -= group.id(block) != id && anyPresent(group.id(block)) ? 1 : 0;
+    }
+    return lacking == 0;
   }
 
   /** Present holders, nearest first, and otherwise in an order that shares out the readers. */
@@ -124,6 +125,10 @@ final class Locator {
       locations.addLocations(location);
     }
     return locations.build();
+  }
+
+  private boolean anyPresent(long id) {
+    return table.anyHolder(id, peer -> members.reconciled(peer) != null);
   }
 
   private int distance(Member holder, Reader reader) {

@@ -16,14 +16,22 @@ final class Members {
   /** A peer that has only lost its connection is back within this time, so repair waits as long. */
   static final long GRACE_MILLIS = 1_000;
 
-  /** How many peers of each floor compete for one copy. */
-  private static final int SAMPLE = 32;
+  /** On a floor of up to this many, all peers compete for each copy; on a larger, a sample does. */
+  private static final int SMALL_FLOOR = 32;
+
+  private static final int SAMPLE = 12;
+
+  /** What is known of one peer. */
+  private static final class Place {
+    @Nullable Member member;
+    long graceUntil = Long.MIN_VALUE;
+  }
 
   private final Loop loop;
   private final Roster roster;
   private final Map<String, Member> byName = new HashMap<>();
   private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
-  private final Map<String, Long> leftAt = new HashMap<>();
+  private final List<Place> byNumber = new ArrayList<>();
   private int reconciledCount;
 
   Members(Loop loop, Roster roster) {
@@ -36,7 +44,7 @@ final class Members {
   }
 
   @Nullable Member reconciled(Peer peer) {
-    Member member = byName.get(peer.name());
+    Member member = place(peer).member;
     return member != null && member.reconciled ? member : null;
   }
 
@@ -56,13 +64,13 @@ final class Members {
     return reconciledCount;
   }
 
+  boolean here(Peer peer) {
+    return place(peer).member != null;
+  }
+
   /** Whether the peer is here, or left only a moment ago. */
   boolean around(Peer peer) {
-    if (byName.containsKey(peer.name())) {
-      return true;
-    }
-    Long left = leftAt.get(peer.name());
-    return left != null && loop.now() - left < GRACE_MILLIS;
+    return here(peer) || loop.now() < place(peer).graceUntil;
   }
 
   /** Whether there is no reason to think that more copies are about to count. */
@@ -76,15 +84,19 @@ final class Members {
       return false;
     }
     String floor = peers.getFirst().floor();
-    return peers.stream().allMatch(peer -> peer.floor().equals(floor))
-        && reconciledByFloor.getOrDefault(floor, List.of()).size() < reconciledCount;
+    for (Peer peer : peers) {
+      if (!peer.floor().equals(floor)) {
+        return false;
+      }
+    }
+    return reconciledByFloor.getOrDefault(floor, List.of()).size() < reconciledCount;
   }
 
   /** Every reconciled peer of a small floor, and a random few of a large one. */
   List<Member> sample() {
     var sample = new ArrayList<Member>();
     for (List<Member> floor : reconciledByFloor.values()) {
-      if (floor.size() <= SAMPLE) {
+      if (floor.size() <= SMALL_FLOOR) {
         sample.addAll(floor);
       } else {
         for (int i = 0; i < SAMPLE; i++) {
@@ -102,6 +114,7 @@ final class Members {
 
   void add(Member member) {
     byName.put(member.name(), member);
+    place(member.peer).member = member;
   }
 
   void markReconciled(Member member) {
@@ -117,12 +130,20 @@ final class Members {
 
   void remove(Member member) {
     byName.remove(member.name());
-    leftAt.put(member.name(), loop.now());
+    place(member.peer).member = null;
+    place(member.peer).graceUntil = loop.now() + GRACE_MILLIS;
     if (member.reconciled) {
       requireNonNull(reconciledByFloor.get(member.floor())).remove(member);
       member.reconciled = false;
       reconciledCount--;
     }
+  }
+
+  private Place place(Peer peer) {
+    while (byNumber.size() <= peer.number) {
+      byNumber.add(new Place());
+    }
+    return byNumber.get(peer.number);
   }
 
   private Member any(List<Member> floor) {

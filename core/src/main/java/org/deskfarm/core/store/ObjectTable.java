@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectFact;
@@ -42,6 +43,7 @@ final class ObjectTable {
 
   private long dataBytes;
   private long storedBytes;
+  private long pinnedBytes;
 
   ObjectTable(Peers peers) {
     this.peers = peers;
@@ -59,6 +61,11 @@ final class ObjectTable {
   /** The size of every copy that isn't lost, parity included. */
   long storedBytes() {
     return storedBytes;
+  }
+
+  /** The size of what running jobs read: whatever has a hold besides its file's. */
+  long pinnedBytes() {
+    return pinnedBytes;
   }
 
   /** For a sweep over the table in small steps, with {@link #idAt}. */
@@ -126,7 +133,10 @@ final class ObjectTable {
   }
 
   void addHolds(long id, int change) {
-    holds[row(id)] += change;
+    int row = row(id);
+    pinnedBytes -= holds[row] > 1 ? sizes[row] : 0;
+    holds[row] += change;
+    pinnedBytes += holds[row] > 1 ? sizes[row] : 0;
   }
 
   @Nullable Group group(long id) {
@@ -158,6 +168,16 @@ final class ObjectTable {
       found.add(peers.numbered(holders[row * MAX_HOLDERS + i] - 1));
     }
     return found;
+  }
+
+  boolean anyHolder(long id, Predicate<Peer> wanted) {
+    int first = row(id) * MAX_HOLDERS;
+    for (int place = first; place < first + MAX_HOLDERS && holders[place] != 0; place++) {
+      if (wanted.test(peers.numbered(holders[place] - 1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** False too if there is no such object. */
@@ -205,7 +225,11 @@ final class ObjectTable {
   /** In ascending order. */
   long[] objectsOf(Peer peer) {
     tidy(peer);
-    return shelf(peer).rows.intStream().mapToLong(index::id).sorted().toArray();
+    IntArrayList rows = shelf(peer).rows;
+    long[] ids = new long[rows.size()];
+    Arrays.setAll(ids, i -> index.id(rows.getInt(i)));
+    Arrays.sort(ids);
+    return ids;
   }
 
   void save(Snapshot.Writer out) {

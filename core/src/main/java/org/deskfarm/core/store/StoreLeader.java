@@ -132,7 +132,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     }
     if (!everSettled) {
       everSettled = true;
-      absent().forEach(custody.repairer.inspector::suspect);
+      absent(catalogue.peers.all().stream()).forEach(custody.repairer.inspector::suspect);
     }
     custody.repairer.tick();
     unloggedMillis += passed;
@@ -296,7 +296,8 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   }
 
   private void logTime() {
-    var away = absent().filter(peer -> !peer.away).map(Peer::name).toList();
+    var unsure = catalogue.peers.all().stream().filter(peer -> !peer.away && !members.here(peer));
+    var away = absent(unsure).map(Peer::name).toList();
     var passed = TimePassed.newBuilder().setMillis(unloggedMillis).addAllAway(away);
     unloggedMillis = 0;
     // One of them may be back before the record is applied.
@@ -304,8 +305,8 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
         StoreRecord.newBuilder().setTimePassed(passed), () -> away.forEach(custody::logIfChanged));
   }
 
-  private Stream<Peer> absent() {
-    return catalogue.peers.all().stream().filter(peer -> roster.session(peer.name()) == null);
+  private Stream<Peer> absent(Stream<Peer> peers) {
+    return peers.filter(peer -> roster.session(peer.name()) == null);
   }
 
   private boolean everyoneCounts() {
