@@ -32,6 +32,7 @@ import org.deskfarm.cli.lab.AuditCommand;
 import org.deskfarm.cli.lab.DemoCommand;
 import org.deskfarm.cli.lab.GenerateCommand;
 import org.deskfarm.cli.lab.LocalCommand;
+import org.deskfarm.cli.lab.SimCommand;
 import org.deskfarm.cli.office.AdminCommand;
 import org.deskfarm.cli.office.ClusterCommand;
 import org.deskfarm.cli.office.DiskFreeCommand;
@@ -78,6 +79,7 @@ public final class Main {
           AdminCommand.class,
           GenerateCommand.class,
           LocalCommand.class,
+          SimCommand.class,
           AuditCommand.class,
           DemoCommand.class);
 
@@ -114,6 +116,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(terminal.bytes(), true, UTF_8))
         .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, converter(Units::parseDuration))
         .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))))
         .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))

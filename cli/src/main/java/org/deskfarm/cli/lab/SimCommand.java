@@ -1,0 +1,156 @@
+package org.deskfarm.cli.lab;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.lab.office.Forecast;
+import org.deskfarm.lab.office.Forecast.Day;
+import org.deskfarm.lab.office.OfficeModel;
+import org.deskfarm.lab.office.Scenario;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code deskfarm sim}. */
+@Command(
+    name = "sim",
+    description = {
+      "Ask whether an office is big enough.",
+      "Runs the store's own decisions, and a model of the nightly job, on modelled PCs."
+    })
+public final class SimCommand extends Subcommand implements Callable<Integer> {
+  private static final int MOST_PEERS = 20_000;
+  private static final int MOST_NIGHTS = 10_000;
+  private static final int MOST_CHUNKS = 4_000_000;
+  private static final int CHUNKS_PER_PEER = 4;
+  private static final int FEWEST_CHUNKS = 1_000;
+  private static final double TERABYTE = 1e12;
+
+  @Option(names = "--peers", paramLabel = "N", description = "PCs. Default: 4000.")
+  private int peers = 4_000;
+
+  @Option(names = "--data", paramLabel = "SIZE", description = "Before compression. Default: 60TB.")
+  private Size data = new Size(60_000_000_000_000L);
+
+  @Option(names = "--reads", paramLabel = "SIZE", description = "The job's input. Default: all.")
+  private @Nullable Size reads;
+
+  @Option(names = "--nights", paramLabel = "N", description = "Default: 100.")
+  private int nights = 100;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
+  private long seed = 1;
+
+  @Option(
+      names = "--office",
+      paramLabel = "KIND",
+      description = {
+        "same: mostly the same 30%% leave at 17:00 (default). any: any 30%% do.",
+        "busy: as same, and 75%% are in use by day."
+      })
+  private Scenario.Routine office = Scenario.Routine.SAME;
+
+  @Option(names = "--trunk-gbit", paramLabel = "N", description = "Between floors. Default: 20.")
+  private double trunkGigabits = 20;
+
+  @Option(names = "--no-parity", description = "Keep only three copies, and repair them.")
+  private boolean noParity;
+
+  @Option(
+      names = "--chunks",
+      paramLabel = "N",
+      description = "Modelled chunks: more are truer and slower. Default: 4 a PC, 1000 at least.")
+  private @Nullable Integer chunks;
+
+  @Mixin private final JsonOption format = new JsonOption();
+
+  @Override
+  public Integer call() throws IOException {
+    Scenario scenario = scenario();
+    var night = new AtomicInteger();
+    Forecast forecast =
+        OfficeModel.run(scenario, day -> terminal().message(line(night.incrementAndGet(), day)));
+    format.print(terminal(), () -> json(forecast), () -> text(forecast));
+    return ExitStatus.DONE;
+  }
+
+  private Scenario scenario() {
+    require(peers >= 3 && peers <= MOST_PEERS, "--peers must be from 3 to " + MOST_PEERS);
+    require(nights >= 1 && nights <= MOST_NIGHTS, "--nights must be from 1 to " + MOST_NIGHTS);
+    require(data.bytes() >= 1_000_000, "--data must be 1MB at least");
+    long readBytes = reads == null ? data.bytes() : reads.bytes();
+    require(readBytes > 0 && readBytes <= data.bytes(), "--reads must be a part of --data");
+    require(trunkGigabits >= 0.01 && trunkGigabits <= 1e4, "--trunk-gbit must be 0.01 to 10000");
+    int count = chunks == null ? Math.max(FEWEST_CHUNKS, CHUNKS_PER_PEER * peers) : chunks;
+    require(
+        count >= peers && count <= MOST_CHUNKS, "--chunks must be from --peers to " + MOST_CHUNKS);
+    long trunk = (long) (trunkGigabits * 1e9);
+    var scenario =
+        new Scenario(peers, data.bytes(), readBytes, nights, seed, office, trunk, !noParity, count);
+    require(scenario.fits(), "three copies of --data don't fit on so few PCs, with 100 GB on each");
+    return scenario;
+  }
+
+  private static String line(int night, Day day) {
+    return String.format(
+        Locale.ROOT,
+        "night %d: %s; %.2f copies; %s in the background",
+        night,
+        day.onTime() ? hours(day.jobHours()) : "missed",
+        day.copies(),
+        Units.bytes(day.backgroundBytes()));
+  }
+
+  private static JsonObject json(Forecast forecast) {
+    var json = new JsonObject();
+    List<Day> days = forecast.days();
+    json.addProperty("nights", days.size());
+    json.addProperty("nights_on_time", forecast.nightsOnTime());
+    json.addProperty("job_hours_median", forecast.jobHours(50));
+    json.addProperty("job_hours_p95", forecast.jobHours(95));
+    json.addProperty("copies", forecast.copies());
+    json.addProperty("fullest_disk", days.getLast().fullestDisk());
+    json.addProperty("background_tb_per_day", forecast.perDay(Day::backgroundBytes) / TERABYTE);
+    json.addProperty("copying_tb_per_day", forecast.perDay(Day::copyBytes) / TERABYTE);
+    json.addProperty("parity_tb_per_day", forecast.perDay(Day::parityBytes) / TERABYTE);
+    json.addProperty("rebuilding_tb_per_day", forecast.perDay(Day::rebuildBytes) / TERABYTE);
+    json.addProperty("first_day_tb", days.getFirst().backgroundBytes() / TERABYTE);
+    json.addProperty("promise_violations", forecast.violations());
+    return json;
+  }
+
+  private static Table text(Forecast forecast) {
+    List<Day> days = forecast.days();
+    var table = new Table("lr");
+    table.row("Nights committed by 07:00", forecast.nightsOnTime() + " of " + days.size());
+    table.row("Job time, median", hours(forecast.jobHours(50)));
+    table.row("Job time, p95", hours(forecast.jobHours(95)));
+    table.row("Copies on disk, at most", String.format(Locale.ROOT, "%.2f", forecast.copies()));
+    table.row("Fullest disk, at the end", Units.percent(days.getLast().fullestDisk()));
+    table.row("Background traffic a day", bytes(forecast.perDay(Day::backgroundBytes)));
+    table.row("  repairing and moving copies", bytes(forecast.perDay(Day::copyBytes)));
+    table.row("  building parity", bytes(forecast.perDay(Day::parityBytes)));
+    table.row("  rebuilding chunks for the job", bytes(forecast.perDay(Day::rebuildBytes)));
+    table.row("Background traffic, first day", Units.bytes(days.getFirst().backgroundBytes()));
+    table.row("Promises broken", forecast.violations());
+    return table;
+  }
+
+  private static String hours(double hours) {
+    return Units.duration(Math.round(hours * 3_600_000));
+  }
+
+  private static String bytes(double bytes) {
+    return Units.bytes(Math.round(bytes));
+  }
+}

@@ -1,0 +1,115 @@
+package org.deskfarm.lab.office;
+
+import static org.deskfarm.lab.office.Clock.DAY;
+import static org.deskfarm.lab.office.Clock.HOUR;
+import static org.deskfarm.lab.office.Clock.MINUTE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.deskfarm.lab.office.Scenario.Routine;
+import org.deskfarm.lab.sim.Timeline;
+
+/** Takes PCs away and brings them back. It has its own dice, so policies meet the same absences. */
+final class Absences {
+  private static final double LEAVING_PER_HOUR = 0.15;
+  private static final double DISKS_LOST_PER_DAY = 0.001;
+  private static final double LEAVING_AT_FIVE = 0.3;
+  private static final double TRUE_TO_HABIT = 0.9;
+  private static final double IN_USE_BY_DAY = 0.75;
+  private static final long REBOOT_MILLIS = 90_000;
+  private static final int DAYS_BETWEEN_REBOOTS = 30;
+
+  private final Timeline timeline;
+  private final RandomGenerator random;
+  private final Routine routine;
+  private final List<Desk> desks;
+  private final Set<Desk> usualLeavers;
+  private final Set<Desk> inUseByDay;
+
+  Absences(Timeline timeline, Routine routine, List<Desk> desks) {
+    this.timeline = timeline;
+    this.routine = routine;
+    this.desks = desks;
+    random = timeline.random().split();
+    usualLeavers = draw(LEAVING_AT_FIVE);
+    inUseByDay = draw(routine == Routine.BUSY ? IN_USE_BY_DAY : 0);
+  }
+
+  /** To be called at the first midnight. */
+  void start() {
+    planDay();
+    atRandom(HOUR / LEAVING_PER_HOUR, this::leaveCasually);
+    atRandom(DAY / DISKS_LOST_PER_DAY, desk -> desk.loseDisk(DAY));
+  }
+
+  private void planDay() {
+    boolean reboots = timeline.millis() / DAY % DAYS_BETWEEN_REBOOTS == DAYS_BETWEEN_REBOOTS - 1;
+    for (Desk desk : desks) {
+      if (inUseByDay.contains(desk)) {
+        plan(desk, 8 * HOUR + random.nextLong(HOUR), 17 * HOUR + random.nextLong(10 * MINUTE));
+      }
+      if (random.nextDouble() < chanceOfLeavingAtFive(desk)) {
+        plan(desk, 17 * HOUR + random.nextLong(10 * MINUTE), DAY + morning());
+      }
+      if (reboots) {
+        long from = Clock.JOB_START + random.nextLong(HOUR);
+        plan(desk, from, from + REBOOT_MILLIS);
+      }
+    }
+    timeline.after(DAY, this::planDay);
+  }
+
+  private double chanceOfLeavingAtFive(Desk desk) {
+    if (routine == Routine.ANY) {
+      return LEAVING_AT_FIVE;
+    }
+    return usualLeavers.contains(desk)
+        ? TRUE_TO_HABIT
+        : LEAVING_AT_FIVE * (1 - TRUE_TO_HABIT) / (1 - LEAVING_AT_FIVE);
+  }
+
+  private void leaveCasually(Desk desk) {
+    double kind = random.nextDouble();
+    long millis;
+    if (kind < 0.4) {
+      millis = REBOOT_MILLIS;
+    } else if (kind < 0.65) {
+      millis = random.nextLong(5 * MINUTE, 15 * MINUTE);
+    } else if (kind < 0.9) {
+      millis = (long) (90 * MINUTE * Math.exp(0.5 * random.nextGaussian()));
+    } else {
+      millis = Math.floorMod(morning() - timeline.millis(), DAY);
+    }
+    if (desk.present()) {
+      desk.leaveFor(millis);
+    }
+  }
+
+  private long morning() {
+    return 7 * HOUR + random.nextLong(2 * HOUR);
+  }
+
+  private void plan(Desk desk, long from, long until) {
+    timeline.after(from, () -> desk.leaveFor(until - from));
+  }
+
+  /** Something that befalls each PC once in this many milliseconds, on average. */
+  private void atRandom(double meanMillis, Consumer<Desk> event) {
+    timeline.after(
+        Math.round(random.nextExponential() * meanMillis / desks.size()),
+        () -> {
+          event.accept(desks.get(random.nextInt(desks.size())));
+          atRandom(meanMillis, event);
+        });
+  }
+
+  private Set<Desk> draw(double share) {
+    var shuffled = new ArrayList<>(desks);
+    Collections.shuffle(shuffled, random);
+    return Set.copyOf(shuffled.subList(0, (int) Math.round(share * desks.size())));
+  }
+}

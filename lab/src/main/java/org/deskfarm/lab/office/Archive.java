@@ -1,0 +1,147 @@
+package org.deskfarm.lab.office;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.StoredObject;
+
+/** Writes the history, each day's claims and each night's output, where the store places them. */
+final class Archive {
+  /** A write that would fill a whole parity group is modelled with enough chunks to do so. */
+  private static final int FEWEST_CHUNKS = 32;
+
+  private static final String OUTPUT = "/risk";
+
+  private final Office office;
+  private final Catalogue catalogue;
+  private final Scenario scenario;
+
+  /** Every chunk that was put, oldest first. */
+  final List<ObjectRef> claims = new ArrayList<>();
+
+  /** Those that were left uncommitted, to keep them without parity. */
+  private final List<ObjectRef> bareOutput = new ArrayList<>();
+
+  Archive(Office office, Scenario scenario) {
+    this.office = office;
+    this.scenario = scenario;
+    catalogue = office.coordinator.catalogue;
+  }
+
+  /** The stored size of a modelled chunk of the history. */
+  static long chunkBytes(Scenario scenario) {
+    long raw = Math.max(ChunkCutter.DEFAULT_CHUNK_SIZE, scenario.dataBytes() / scenario.chunks());
+    return (long) (raw / Scenario.COMPRESSION);
+  }
+
+  /** Throws {@link Refused} if the store has no room. */
+  void put(String path, long rawBytes) {
+    if (!scenario.parity()) {
+      claims.addAll(writeBare(rawBytes));
+      return;
+    }
+    var begin = BeginPut.newBuilder().setPath(path).setKey(ByteString.copyFrom(new byte[32]));
+    int lease = ask(StoreRequest.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
+    List<StoredObject> written = write(lease, rawBytes);
+    var add = AddChunks.newBuilder().setLease(lease);
+    for (StoredObject stored : written) {
+      Chunk chunk = chunk(stored.getObject(), add.getChunksCount());
+      add.addChunksBuilder().setChunk(chunk).addAllCopies(stored.getCopiesList());
+    }
+    ask(StoreRequest.newBuilder().setAddChunks(add));
+    var file = PutFile.newBuilder().setSize(written.size());
+    ask(
+        StoreRequest.newBuilder()
+            .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)));
+    written.forEach(stored -> claims.add(stored.getObject()));
+  }
+
+  /** Replaces last night's output. Throws {@link Refused} if the store has no room. */
+  void publish(long rawBytes) {
+    List<ObjectRef> chunks = writeBare(rawBytes);
+    if (scenario.parity()) {
+      var manifest = Manifest.newBuilder().setSize(chunks.size());
+      chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
+      var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest).build();
+      catalogue.reserve(OUTPUT, ModelCoordinator.USER, true);
+      catalogue.publish(OUTPUT, ModelCoordinator.USER.name(), List.of(part));
+      chunks.forEach(object -> catalogue.release(object.getId()));
+    } else {
+      bareOutput.forEach(object -> catalogue.release(object.getId()));
+      bareOutput.clear();
+      bareOutput.addAll(chunks);
+    }
+  }
+
+  /** Counts the chunks that no disk has and that parity can't give. */
+  long lost() {
+    return claims.stream()
+        .map(ObjectRef::getId)
+        .filter(id -> !office.copies.containsKey((long) id))
+        .filter(id -> !office.coordinator.store.readable(id))
+        .count();
+  }
+
+  /** The store gives uncommitted chunks three copies and repair, but no parity. */
+  private List<ObjectRef> writeBare(long rawBytes) {
+    int lease = catalogue.openLease();
+    try {
+      List<StoredObject> written = write(lease, rawBytes);
+      written.forEach(stored -> catalogue.add(stored, Purpose.FILE));
+      return written.stream().map(StoredObject::getObject).toList();
+    } finally {
+      catalogue.closeLease(lease);
+    }
+  }
+
+  private List<StoredObject> write(int lease, long rawBytes) {
+    long storedBytes = Math.max(1, (long) (rawBytes / Scenario.COMPRESSION));
+    long real = Math.max(1, Math.ceilDiv(rawBytes, ChunkCutter.DEFAULT_CHUNK_SIZE));
+    long count = Math.max(storedBytes / chunkBytes(scenario), Math.min(real, FEWEST_CHUNKS));
+    var written = new ArrayList<StoredObject>();
+    for (int i = 0; i < count; i++) {
+      var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
+      written.add(write(object.setSize(storedBytes / count).build()));
+    }
+    return written;
+  }
+
+  private StoredObject write(ObjectRef object) {
+    var place = Place.newBuilder().setCount(1).setSize(object.getSize());
+    var placements = ask(StoreRequest.newBuilder().setPlace(place)).getPlacements();
+    var stored = StoredObject.newBuilder().setObject(object);
+    for (Contact target : placements.getPlacements(0).getTargetsList()) {
+      Desk desk = office.desk(target.getName());
+      if (desk.present() && desk.write(object)) {
+        desk.beat();
+        stored.addCopies(desk.copy());
+      }
+    }
+    return stored.build();
+  }
+
+  private StoreReply ask(StoreRequest.Builder request) {
+    return office.coordinator.ask(request);
+  }
+
+  private static Chunk chunk(ObjectRef object, int number) {
+    return Chunk.newBuilder().setObject(object).setOffset(number).setLength(1).build();
+  }
+}

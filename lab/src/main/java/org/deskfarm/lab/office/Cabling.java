@@ -1,0 +1,71 @@
+package org.deskfarm.lab.office;
+
+import java.util.Arrays;
+import java.util.List;
+import org.deskfarm.lab.sim.Timeline;
+
+/** The switches' uplinks and the trunk, as queues that the store's own transfers wait in. */
+final class Cabling {
+  /** One direction of a link. */
+  private final class Lane {
+    private final double bytesPerMilli;
+    private double freeAt;
+
+    Lane(double bytesPerSecond) {
+      bytesPerMilli = bytesPerSecond / 1_000;
+    }
+
+    double carry(long bytes) {
+      freeAt = Math.max(freeAt, (double) timeline.millis()) + bytes / bytesPerMilli;
+      return freeAt;
+    }
+  }
+
+  private final Timeline timeline;
+  private final Lane[] up;
+  private final Lane[] down;
+  private final Lane[] intoFloor;
+
+  /** Totals so far, so that the job can be given what is left. */
+  long uplinkBytes;
+
+  long trunkBytes;
+
+  Cabling(Timeline timeline, Scenario scenario) {
+    this.timeline = timeline;
+    int switches = 2 * Math.ceilDiv(scenario.peers(), 2 * Scenario.PORTS_PER_SWITCH);
+    up = lanes(switches, Scenario.UPLINK_BYTES_PER_SECOND);
+    down = lanes(switches, Scenario.UPLINK_BYTES_PER_SECOND);
+    intoFloor = lanes(2, scenario.trunkBytesPerSecond());
+  }
+
+  int switches() {
+    return up.length;
+  }
+
+  /**
+   * Returns the milliseconds until this many bytes from each source have arrived. The other floor
+   * sums its terms of a recipe first, so the trunk carries them once.
+   */
+  long carry(List<Desk> sources, Desk target, long bytes) {
+    double done = (double) timeline.millis();
+    for (Desk source : sources) {
+      if (source.switchNumber != target.switchNumber) {
+        done = Math.max(done, up[source.switchNumber].carry(bytes));
+        done = Math.max(done, down[target.switchNumber].carry(bytes));
+        uplinkBytes += bytes;
+      }
+    }
+    if (sources.stream().anyMatch(source -> source.floor != target.floor)) {
+      done = Math.max(done, intoFloor[target.floor].carry(bytes));
+      trunkBytes += bytes;
+    }
+    return (long) done - timeline.millis();
+  }
+
+  private Lane[] lanes(int count, double bytesPerSecond) {
+    var lanes = new Lane[count];
+    Arrays.setAll(lanes, _ -> new Lane(bytesPerSecond));
+    return lanes;
+  }
+}

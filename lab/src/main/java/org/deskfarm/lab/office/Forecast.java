@@ -1,0 +1,50 @@
+package org.deskfarm.lab.office;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * What a run of the model found.
+ *
+ * @param violations chunks lost, and reads that were sent to a PC that lacked the object
+ */
+public record Forecast(List<Day> days, long violations) {
+  /**
+   * From one noon to the next. The three amounts of traffic are bytes read from other PCs.
+   *
+   * @param jobHours the whole night, if the job was not on time
+   * @param copies the most bytes on disk at any hour, over one compressed copy
+   * @param fullestDisk the share of the fullest disk that is in use at the day's end
+   */
+  public record Day(
+      boolean onTime,
+      double jobHours,
+      double copies,
+      double fullestDisk,
+      long copyBytes,
+      long parityBytes,
+      long rebuildBytes) {
+    public long backgroundBytes() {
+      return copyBytes + parityBytes + rebuildBytes;
+    }
+  }
+
+  public long nightsOnTime() {
+    return days.stream().filter(Day::onTime).count();
+  }
+
+  /** By nearest rank. */
+  public double jobHours(double percentile) {
+    double[] hours = days.stream().mapToDouble(Day::jobHours).sorted().toArray();
+    return hours[(int) Math.ceil(percentile / 100 * hours.length) - 1];
+  }
+
+  public double copies() {
+    return days.stream().mapToDouble(Day::copies).max().orElseThrow();
+  }
+
+  /** The mean leaves out the first day, which builds the history's parity, unless it is alone. */
+  public double perDay(ToDoubleFunction<Day> figure) {
+    return days.stream().skip(days.size() > 1 ? 1 : 0).mapToDouble(figure).average().orElseThrow();
+  }
+}

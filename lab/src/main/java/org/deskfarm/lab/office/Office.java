@@ -1,0 +1,69 @@
+package org.deskfarm.lab.office;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.lab.sim.Timeline;
+
+/** The modelled PCs, cables and coordinator, and the truth that the leader is checked against. */
+final class Office {
+  final Timeline timeline;
+  final ModelCoordinator coordinator;
+  final Cabling cabling;
+  final List<Desk> desks = new ArrayList<>();
+
+  /** How many disks really have each object. */
+  final Long2IntOpenHashMap copies = new Long2IntOpenHashMap();
+
+  int present;
+  int violations;
+
+  /** Bytes read so far to copy objects, to build parity, and by jobs to rebuild chunks. */
+  long copyBytes;
+
+  long parityBytes;
+  long rebuildBytes;
+
+  Office(Scenario scenario) {
+    timeline = new Timeline(scenario.seed());
+    cabling = new Cabling(timeline, scenario);
+    coordinator = new ModelCoordinator(timeline, scenario);
+  }
+
+  Desk desk(String name) {
+    return desks.get(Integer.parseInt(name));
+  }
+
+  /** A PC that the leader says has this object. It is a violation if it hasn't. */
+  Desk holder(String name, long object) {
+    Desk desk = desk(name);
+    if (desk.present() && !desk.holds(object)) {
+      violations++;
+    }
+    return desk;
+  }
+
+  List<Desk> sources(Recipe recipe) {
+    return recipe.getTermsList().stream()
+        .map(term -> holder(term.getHolders(0).getName(), term.getObject().getId()))
+        .toList();
+  }
+
+  /** One of the PCs that are present; if none is, any PC. */
+  Desk anyDesk() {
+    Desk desk;
+    do {
+      desk = desks.get(timeline.random().nextInt(desks.size()));
+    } while (!desk.present() && present > 0);
+    return desk;
+  }
+
+  void count(boolean parity, long bytes) {
+    if (parity) {
+      parityBytes += bytes;
+    } else {
+      copyBytes += bytes;
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.deskfarm.lab.office;
+
+import static org.deskfarm.lab.office.Clock.DAY;
+import static org.deskfarm.lab.office.Clock.HOUR;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.lab.sim.Timeline;
+
+/** Plays an office's days and nights against the product's store. A seed replays exactly. */
+public final class OfficeModel {
+  private final Scenario scenario;
+  private final Office office;
+  private final Timeline timeline;
+  private final Archive archive;
+  private double mostCopies;
+
+  private OfficeModel(Scenario scenario) {
+    this.scenario = scenario;
+    office = new Office(scenario);
+    timeline = office.timeline;
+    archive = new Archive(office, scenario);
+    for (int number = 0; number < scenario.peers(); number++) {
+      office.desks.add(new Desk(office, scenario, number));
+    }
+  }
+
+  /**
+   * Tells {@code progress} of each day as it ends.
+   *
+   * @throws Refused if the PCs that are present at the first noon have no room for the history
+   */
+  public static Forecast run(Scenario scenario, Consumer<Forecast.Day> progress) {
+    return new OfficeModel(scenario).run(progress);
+  }
+
+  private Forecast run(Consumer<Forecast.Day> progress) {
+    office.desks.forEach(Desk::arrive);
+    new Absences(timeline, scenario.routine(), office.desks).start();
+    runUntil(Clock.NOON);
+    archive.put("/claims/history", scenario.dataBytes());
+    measureHourly();
+    var days = new ArrayList<Forecast.Day>();
+    long lost = 0;
+    for (int day = 0; day < scenario.nights(); day++) {
+      days.add(live(day));
+      progress.accept(days.getLast());
+      lost = Math.max(lost, archive.lost());
+    }
+    return new Forecast(days, lost + office.violations);
+  }
+
+  private Forecast.Day live(int day) {
+    office.copyBytes = 0;
+    office.parityBytes = 0;
+    office.rebuildBytes = 0;
+    mostCopies = 0;
+    if (day > 0) {
+      putTodaysClaims(day);
+    }
+    long start = day * DAY + Clock.JOB_START;
+    runUntil(start);
+    boolean onTime = runJob(start + Clock.NIGHT);
+    long jobMillis = onTime ? timeline.millis() - start : Clock.NIGHT;
+    runUntil((day + 1) * DAY + Clock.NOON);
+    long fullest = office.desks.stream().mapToLong(Desk::usedBytes).max().orElseThrow();
+    return new Forecast.Day(
+        onTime,
+        (double) jobMillis / HOUR,
+        mostCopies,
+        (double) fullest / Scenario.DISK_BYTES,
+        office.copyBytes,
+        office.parityBytes,
+        office.rebuildBytes);
+  }
+
+  /** A put that is refused for want of peers is tried again until the job is due. */
+  private void putTodaysClaims(int day) {
+    int before = archive.claims.size();
+    while (archive.claims.size() == before) {
+      try {
+        archive.put("/claims/day-" + day, scenario.dailyBytes());
+      } catch (Refused refused) {
+        if (timeline.millis() + HOUR > day * DAY + Clock.JOB_START) {
+          return;
+        }
+        timeline.runFor(HOUR);
+      }
+    }
+  }
+
+  private boolean runJob(long deadline) {
+    List<ObjectRef> input = input();
+    var coordinator = office.coordinator;
+    input.forEach(chunk -> coordinator.catalogue.pin(chunk.getId()));
+    coordinator.store.shuffling(true);
+    var job = new NightlyJob(office, scenario, input);
+    boolean committed = false;
+    while (!committed && timeline.millis() < deadline) {
+      timeline.runFor(NightlyJob.STEP_MILLIS);
+      committed = job.step() && commit(job);
+    }
+    coordinator.store.shuffling(false);
+    input.forEach(chunk -> coordinator.catalogue.release(chunk.getId()));
+    return committed;
+  }
+
+  /** A job that reads everything grows with the claims; any other reads the newest of them. */
+  private List<ObjectRef> input() {
+    if (scenario.readBytes() >= scenario.dataBytes()) {
+      return List.copyOf(archive.claims);
+    }
+    var input = new ArrayList<ObjectRef>();
+    double bytes = 0;
+    for (int i = archive.claims.size() - 1; i >= 0 && bytes < scenario.readBytes(); i--) {
+      input.add(archive.claims.get(i));
+      bytes += input.getLast().getSize() * Scenario.COMPRESSION;
+    }
+    return input;
+  }
+
+  private boolean commit(NightlyJob job) {
+    try {
+      archive.publish((long) (job.inputBytes * NightlyJob.OUTPUT));
+      return true;
+    } catch (Refused noRoom) {
+      timeline.runFor(10 * Clock.MINUTE);
+      return false;
+    }
+  }
+
+  private void measureHourly() {
+    double onDisk = (double) office.desks.stream().mapToLong(Desk::usedBytes).sum();
+    mostCopies = Math.max(mostCopies, onDisk / office.coordinator.catalogue.dataBytes());
+    timeline.after(HOUR, this::measureHourly);
+  }
+
+  private void runUntil(long millis) {
+    timeline.runFor(Math.max(0, millis - timeline.millis()));
+  }
+}
