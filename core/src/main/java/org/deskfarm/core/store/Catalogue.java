@@ -24,6 +24,7 @@ public final class Catalogue implements JobStorage {
   final StoreClock clock = new StoreClock();
   final Leases leases = new Leases();
   final Peers peers = new Peers(clock);
+  final Habits habits = new Habits(clock, peers);
   final ObjectTable objects = new ObjectTable(peers);
   final Holdings holdings = new Holdings(objects, peers, leases);
   private final Trash trash = new Trash(clock, holdings);
@@ -39,6 +40,7 @@ public final class Catalogue implements JobStorage {
     catalogue.clock.date = clock.getDate();
     catalogue.leases.load(in);
     catalogue.peers.load(in);
+    catalogue.habits.load(in);
     catalogue.holdings.load(in);
     catalogue.names.load(in);
     catalogue.code.load(in);
@@ -53,6 +55,7 @@ public final class Catalogue implements JobStorage {
     out.add(StoreFact.newBuilder().setClock(times));
     leases.save(out);
     peers.save(out);
+    habits.save(out);
     holdings.save(out);
     names.save(out);
     code.save(out);
@@ -197,6 +200,7 @@ public final class Catalogue implements JobStorage {
   private void timePassed(TimePassed passed) {
     clock.elapsed += passed.getMillis();
     peers.timePassed(passed).forEach(holdings::lose);
+    habits.timePassed(passed.getMillis(), objects.pinnedBytes());
     trash.expire();
     code.expire();
     puts.expire();

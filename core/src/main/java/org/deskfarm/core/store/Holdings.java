@@ -201,8 +201,8 @@ final class Holdings {
    */
   private void group(LongList chunks) {
     chunks.forEach(this::changed);
-    int width = Layout.width(peers.members());
-    if (width < 2 || chunks.size() < 2) {
+    int width = chunks.size() < 2 ? 1 : Layout.width(peers.members(), table.kind(chunks.getLong(0)));
+    if (width < 2) {
       return;
     }
     int lease = leases.open();

@@ -21,16 +21,19 @@ final class Inspector {
   private final ObjectTable table;
   private final Members members;
   private final Locator locator;
+  private final Balance balance;
   private final RepairQueue queue;
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<Peer> suspectPeers = new LinkedHashSet<>();
+  private boolean jobsDue;
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
 
-  Inspector(Catalogue catalogue, Members members, Locator locator, RepairQueue queue) {
+  Inspector(Catalogue catalogue, Members members, Locator locator, Balance balance, RepairQueue queue) {
     this.catalogue = catalogue;
     this.members = members;
     this.locator = locator;
+    this.balance = balance;
     this.queue = queue;
     table = catalogue.objects;
   }
@@ -44,6 +47,7 @@ final class Inspector {
   }
 
   void tick(long now) {
+    jobsDue = catalogue.habits.jobsDue();
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
       suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
     }
@@ -79,13 +83,16 @@ final class Inspector {
       return null;
     }
     List<Peer> holders = table.holders(id);
-    int present = (int) holders.stream().filter(members::around).count();
+    int present = 0;
+    for (Peer holder : holders) {
+      present += members.around(holder) ? 1 : 0;
+    }
     Kind kind = table.kind(id);
     if (kind == Kind.PARITY) {
       if (holders.isEmpty()) {
         return RepairQueue.protectionOf(table.kind(requireNonNull(table.group(id)).id(0)));
       }
-      return present > 1 ? RepairQueue.Need.SURPLUS : null;
+      return present > 1 ? RepairQueue.Need.SURPLUS : misplacement(id, holders, present);
     }
     if (table.holds(id) == 0) {
       return null;
@@ -96,11 +103,39 @@ final class Inspector {
       present =
           Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
     }
+    boolean committed = kind == Kind.PUT || kind == Kind.OUTPUT;
     boolean rebuildable = present <= 1 && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
-    if ((kind == Kind.PUT || kind == Kind.OUTPUT) && members.confined(holders)) {
+    if (committed && members.confined(holders)) {
       wanted = holders.size() + 1;
     }
-    return new RepairQueue.Health(kind, present, holders.size(), wanted, rebuildable).need();
+    RepairQueue.Need need =
+        new RepairQueue.Health(kind, present, holders.size(), wanted, rebuildable).need();
+    if (need == RepairQueue.Need.COVERED_LAST_COPY && !worthRescuing(id)) {
+      return holders.size() < wanted ? RepairQueue.protectionOf(kind) : null;
+    }
+    return need == null && committed ? misplacement(id, holders, present) : need;
+  }
+
+  /**
+   * In an office a third of all chunks come down to one copy each night, and parity covers them. A
+   * rescue then only saves a rebuild, so it waits until a job reads the chunk or is about to.
+   */
+  private boolean worthRescuing(long id) {
+    return !Layout.office(catalogue.peers.members()) || jobsDue || awaited(id);
+  }
+
+  /** A copy moves in two steps: another is made, and then it is the surplus. */
+  private RepairQueue.@Nullable Need misplacement(long id, List<Peer> holders, int present) {
+    List<Peer> staying = balance.staying(id, holders);
+    if (staying.size() == holders.size() || present == 0) {
+      return null;
+    }
+    int wanted = catalogue.holdings.wantedCopies(id);
+    if (staying.size() < wanted) {
+      return RepairQueue.Need.MOVE;
+    }
+    long presentAndStaying = staying.stream().filter(members::around).count();
+    return present > presentAndStaying && present > wanted ? RepairQueue.Need.SURPLUS : null;
   }
 }

@@ -23,13 +23,19 @@ final class Layout {
 
   private Layout() {}
 
+  /** Whether a cluster is so large that disk and traffic cost it more than a short wait does. */
+  static boolean office(int peers) {
+    return peers >= 2 * WIDE;
+  }
+
   /** The most chunks in a group; 1 means that extra copies serve as well as parity would. */
-  static int width(int peers) {
+  static int width(int peers, Kind kind) {
     if (peers < FEWEST_PEERS_FOR_PARITY) {
       return 1;
     }
-    if (peers >= 2 * WIDE) {
-      return WIDE;
+    if (office(peers)) {
+      // Each parity object reads its whole group, and a job's output is written anew every night.
+      return kind == Kind.OUTPUT ? NARROW : WIDE;
     }
     return peers >= 2 * MIDDLING ? MIDDLING : Math.min(NARROW, peers * 2 / 3);
   }

@@ -17,6 +17,11 @@ final class Peer {
   long knownSince;
   long awayMillis;
 
+  /** Its record of being away while jobs run, which {@link Habits} keeps. */
+  double missedUsually = Habits.UNKNOWN;
+
+  double missedToday;
+
   Peer(int number, PeerInfo info) {
     this.number = number;
     this.info = info;

@@ -114,7 +114,7 @@ final class Peers {
               .setLost(peer.lost)
               .setAwaySince(peer.awaySince)
               .setKnownSince(peer.knownSince)
-              .setAwayMillis(peer.awayMillis);
+              .setAwayMillis(peer.awayMillis).setMissedUsually(peer.missedUsually).setMissedToday(peer.missedToday);
       out.add(StoreFact.newBuilder().setPeer(fact));
     }
   }
@@ -128,6 +128,8 @@ final class Peers {
       peer.awaySince = fact.getAwaySince();
       peer.knownSince = fact.getKnownSince();
       peer.awayMillis = fact.getAwayMillis();
+      peer.missedUsually = fact.getMissedUsually();
+      peer.missedToday = fact.getMissedToday();
       count(peer, 1);
     }
   }

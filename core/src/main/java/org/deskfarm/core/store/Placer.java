@@ -27,11 +27,13 @@ final class Placer {
   private final Loop loop;
   private final Peers peers;
   private final Members members;
+  final Balance balance;
 
   Placer(Loop loop, Peers peers, Members members) {
     this.loop = loop;
     this.peers = peers;
     this.members = members;
+    balance = new Balance(peers, members);
   }
 
   Placements place(Place request, String writerFloor) {
@@ -90,7 +92,7 @@ final class Placer {
                   Spread.rank(
                       spread.onMachine(member.peer),
                       (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
-                      spread.onSwitch(member.peer)),
+                      spread.onSwitch(member.peer), load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0),
               load);
       if (target == null) {
         throw refusal(request);

@@ -23,10 +23,17 @@ final class RepairQueue {
     /** The same for a job's output, which can be computed again. */
     OUTPUT_PROTECTION,
     /** More copies are present than it has use for. */
-    SURPLUS;
+    SURPLUS,
+    /** A copy is on a peer that misses the jobs, or on a crowded disk, and has no stand-in yet. */
+    MOVE;
 
     boolean lastCopy() {
       return this == LAST_COPY || this == LAST_MAP_OUTPUT;
+    }
+
+    /** Whether it makes up for an absence or a loss. */
+    boolean repair() {
+      return !protection() && this != MOVE;
     }
 
     boolean protection() {

@@ -12,11 +12,13 @@ final class RepairTargets {
   private final ObjectTable table;
   private final Locator locator;
   private final Placer placer;
+  private final Balance balance;
 
   RepairTargets(ObjectTable table, Locator locator, Placer placer) {
     this.table = table;
     this.locator = locator;
     this.placer = placer;
+    balance = placer.balance;
   }
 
   /**
@@ -27,9 +29,10 @@ final class RepairTargets {
       long id, boolean rescue, Predicate<Member> eligible, Predicate<Member> ready) {
     boolean mapOutput = table.kind(id) == Kind.MAP_OUTPUT;
     var holders = new Spread(table.holders(id));
+    var staying = new Spread(balance.staying(id, table.holders(id)));
     var sources = new Spread(locator.present(id).stream().map(member -> member.peer).toList());
     ToIntFunction<Peer> floorCost =
-        rescue || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : holders::onFloor;
+        rescue || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : staying::onFloor;
     return placer.choose(
         table.size(id),
         member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
@@ -37,7 +40,7 @@ final class RepairTargets {
             Spread.rank(
                 holders.onMachine(member.peer),
                 floorCost.applyAsInt(member.peer),
-                holders.onSwitch(member.peer),
+                holders.onSwitch(member.peer), !mapOutput && balance.avoided(member) ? 1 : 0,
                 ready.test(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
   }
@@ -61,19 +64,19 @@ final class RepairTargets {
                 parity.onFloor(member.peer),
                 all.onPeer(member.peer),
                 all.onMachine(member.peer),
-                all.onSwitch(member.peer),
+                all.onSwitch(member.peer), balance.avoided(member) ? 1 : 0,
                 ready.test(member) ? 0 : 1),
         Member.Load.PARITY);
   }
 
-  /** The copy that has most in common with the others, and of those the one on the fullest disk. */
-  static Member toTrim(List<Member> present) {
+  /** A misplaced copy; or else the one with most in common with the others, on the fullest disk. */
+  Member toTrim(long id, List<Member> present) {
     var spread = new Spread(present.stream().map(member -> member.peer).toList());
     Comparator<Member> crowding =
         Comparator.comparingLong(
             member ->
                 Spread.rank(
-                    spread.onMachine(member.peer),
+                    balance.misplaced(id, member.peer) ? 1 : 0, spread.onMachine(member.peer),
                     spread.onFloor(member.peer),
                     spread.onSwitch(member.peer)));
     return Collections.max(present, crowding.thenComparingLong(member -> -member.freeBytes()));

@@ -78,7 +78,7 @@ final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     targets = new RepairTargets(table, locator, placer);
-    inspector = new Inspector(catalogue, members, locator, queue);
+    inspector = new Inspector(catalogue, members, locator, placer.balance, queue);
     underway = new Underway(loop, table, inspector);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
@@ -114,6 +114,9 @@ final class Repairer {
       if (need == RepairQueue.Need.OUTPUT_PROTECTION && !outputMayBeProtected()) {
         continue;
       }
+      if (need == RepairQueue.Need.MOVE && (lullAt < loop.now() || mostlyAway())) {
+        continue;
+      }
       int waits = 0;
       for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < WAITS; tries--) {
         long id = queue.take(need);
@@ -140,7 +143,7 @@ final class Repairer {
     boolean parity = table.kind(id) == Kind.PARITY;
     boolean required =
         !parity && table.holders(id).stream().filter(Peer::stays).count() < Layout.COPIES;
-    boolean rescue = !required && !need.protection();
+    boolean rescue = !required && need.repair();
     boolean rationed = rescue && mostlyAway() && !inspector.awaited(id);
     if ((!required && !hasRoom(id, need))
         || (rationed
@@ -165,6 +168,9 @@ final class Repairer {
   private @Nullable Member target(long id, RepairQueue.Need need, boolean rescue) {
     Predicate<Member> eligible =
         member -> !underway.failedAt(id, member) && reconcilers.apply(member).canAcquire(id);
+    if (need == RepairQueue.Need.MOVE) {
+      eligible = eligible.and(placer.balance::welcomes).and(other -> !table.heldBy(id, other.peer));
+    }
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != Kind.PARITY) {
       if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
@@ -202,12 +208,12 @@ final class Repairer {
     if (!sources.isEmpty()) {
       acquire.setRecipe(locator.recipe(id, sources));
     }
-    if (table.kind(id) == Kind.PARITY) {
+    if (table.kind(id) == Kind.PARITY && holders.isEmpty()) {
       acquire.setParity(true).getObjectBuilder().setSize(requireNonNull(table.group(id)).length);
     }
     target.session.order(StoreOrder.newBuilder().setAcquire(acquire).build());
 
-    underway.started(id, target, need.protection(), (long) millis);
+    underway.started(id, target, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
   }
@@ -227,7 +233,7 @@ final class Repairer {
     if (keepers.size() <= catalogue.holdings.wantedCopies(id)) {
       return Outcome.NOT_POSSIBLE;
     }
-    Member surplus = RepairTargets.toTrim(keepers);
+    Member surplus = targets.toTrim(id, keepers);
     Reconciler reconciler = reconcilers.apply(surplus);
     if (!reconciler.canTrim()) {
       return Outcome.MUST_WAIT;
@@ -239,7 +245,8 @@ final class Repairer {
 
   /** The last of the room is kept for what has nothing else to fall back on. */
   private boolean hasRoom(long id, RepairQueue.Need need) {
-    double limit = Layout.DISK_LIMIT - (need == RepairQueue.Need.COVERED_LAST_COPY ? 0.2 : 0);
+    boolean optional = need == RepairQueue.Need.COVERED_LAST_COPY || need == RepairQueue.Need.MOVE;
+    double limit = Layout.DISK_LIMIT - (optional ? 0.2 : 0);
     return table.copies(id) < ObjectTable.MAX_HOLDERS
         && table.storedBytes() + underway.bytes() + table.size(id) <= limit * table.dataBytes();
   }

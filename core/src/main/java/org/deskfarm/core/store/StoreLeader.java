@@ -134,6 +134,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
       everSettled = true;
       absent(catalogue.peers.all().stream()).forEach(custody.repairer.inspector::suspect);
     }
+    placer.balance.tick(now);
     custody.repairer.tick();
     unloggedMillis += passed;
     if (unloggedMillis >= CLOCK_STEP_MILLIS) {

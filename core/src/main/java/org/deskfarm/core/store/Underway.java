@@ -16,7 +16,7 @@ final class Underway {
   private static final long RETRY_MILLIS = 1_000;
   private static final long ANSWER_PATIENCE_MILLIS = 60_000;
 
-  private record Transfer(long id, Member target, long bytes, boolean protection, long deadline) {}
+  private record Transfer(long id, Member target, long bytes, boolean repair, long deadline) {}
 
   private final Loop loop;
   private final ObjectTable table;
@@ -57,17 +57,17 @@ final class Underway {
         .toList();
   }
 
-  /** Whether a copy that a peer has acquired counts as repair, or as new data's protection. */
+  /** Whether a copy that a peer has acquired counts as repair, and not as protection or a move. */
   boolean isRepair(long id) {
     Transfer transfer = transfers.get(id);
     return transfer != null
-        ? !transfer.protection
+        ? transfer.repair
         : table.contains(id) && table.kind(id) != Kind.PARITY;
   }
 
-  void started(long id, Member target, boolean protection, long expectedMillis) {
+  void started(long id, Member target, boolean repair, long expectedMillis) {
     long deadline = loop.now() + ANSWER_PATIENCE_MILLIS + 4 * expectedMillis;
-    transfers.put(id, new Transfer(id, target, table.size(id), protection, deadline));
+    transfers.put(id, new Transfer(id, target, table.size(id), repair, deadline));
     target.acquiring++;
     bytes += table.size(id);
   }

@@ -1,0 +1,95 @@
+package org.deskfarm.core.store;
+
+import java.time.Duration;
+import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.DiskState;
+
+/** Says which peers should have less: those that miss the jobs, and those with crowded disks. */
+final class Balance {
+  /** A disk is crowded if its share in use is this far above the whole cluster's. */
+  private static final double CROWDING = 0.15;
+
+  private static final long SURVEY_MILLIS = 10_000;
+
+  /** The part that a crowded disk gives up is drawn afresh this often. */
+  private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final Peers peers;
+  private final Members members;
+  private double meanFill = 1;
+  private boolean enoughStay;
+  private long surveyAt = Long.MIN_VALUE;
+  private long draw;
+
+  Balance(Peers peers, Members members) {
+    this.peers = peers;
+    this.members = members;
+  }
+
+  void tick(long now) {
+    if (now < surveyAt) {
+      return;
+    }
+    surveyAt = now + SURVEY_MILLIS;
+    draw = now / DRAW_MILLIS;
+    int staying = 0;
+    double used = 0;
+    double room = 0;
+    for (Peer peer : peers.all()) {
+      staying += peer.lost || Habits.usuallyAway(peer) ? 0 : 1;
+      Member member = members.reconciled(peer);
+      if (member != null && !shunned(peer)) {
+        used += (double) member.session.disk().getUsedBytes();
+        room += room(member.session.disk());
+      }
+    }
+    // Otherwise the store would pile up on a few PCs, and lose more in spread than it gained.
+    enoughStay = 2 * staying >= peers.members() && staying >= Layout.DISK_LIMIT;
+    meanFill = room == 0 ? 1 : used / room;
+  }
+
+  /** Whether new copies should go elsewhere, if they can. */
+  boolean avoided(Member member) {
+    return shunned(member.peer) || fill(member) > meanFill + CROWDING;
+  }
+
+  /** Whether a copy that is moved here could stay. */
+  boolean welcomes(Member member) {
+    return !shunned(member.peer) && fill(member) <= meanFill + CROWDING / 2;
+  }
+
+  /** The holders but for those whose copy should move. */
+  List<Peer> staying(long id, List<Peer> holders) {
+    for (Peer holder : holders) {
+      if (misplaced(id, holder)) {
+        return holders.stream().filter(peer -> !misplaced(id, peer)).toList();
+      }
+    }
+    return holders;
+  }
+
+  /** A crowded disk gives up a random part of what it has: enough to bring it to the mean. */
+  boolean misplaced(long id, Peer holder) {
+    Member member = members.reconciled(holder);
+    double fill = member == null ? 0 : fill(member);
+    if (fill <= meanFill + CROWDING) {
+      return shunned(holder);
+    }
+    double dice = (ObjectIds.hash(ObjectIds.hash(id + draw) + holder.number) >>> 32) / 0x1p32;
+    return shunned(holder) || dice * fill > meanFill;
+  }
+
+  private boolean shunned(Peer peer) {
+    return enoughStay && Habits.usuallyAway(peer);
+  }
+
+  private static double fill(Member member) {
+    DiskState disk = member.session.disk();
+    return disk.getUsedBytes() / Math.max(1, room(disk));
+  }
+
+  private static double room(DiskState disk) {
+    return (double) disk.getUsedBytes() + disk.getFreeBytes();
+  }
+}
