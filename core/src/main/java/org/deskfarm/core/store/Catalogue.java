@@ -48,7 +48,7 @@ public final class Catalogue implements JobStorage {
     return catalogue;
   }
 
-  /** Equal catalogues give equal bytes. */
+  /** Catalogues that have applied the same records give equal bytes. */
   public List<ByteString> snapshot() {
     var out = new Snapshot.Writer();
     var times = ClockFact.newBuilder().setElapsed(clock.elapsed).setDate(clock.date);

@@ -53,8 +53,12 @@ final class Node {
   }
 
   Manifest manifest() {
+    return parse(requireNonNull(manifest));
+  }
+
+  private static Manifest parse(ByteString manifest) {
     try {
-      return Manifest.parseFrom(requireNonNull(manifest));
+      return Manifest.parseFrom(manifest);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a manifest was damaged in memory", e);
     }
@@ -157,8 +161,8 @@ final class Node {
 
   void save(String name, Snapshot.Writer out) {
     var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
-    if (!isFolder()) {
-      fact.setManifest(manifest());
+    if (manifest != null) {
+      fact.setManifest(manifest);
     }
     out.add(StoreFact.newBuilder().setNode(fact.setChildren(children.size())));
     children.forEach((childName, child) -> child.save(childName, out));
@@ -173,7 +177,7 @@ final class Node {
         new Node(
             fact.getOwner().intern(),
             fact.getCreatedMillis(),
-            fact.hasManifest() ? fact.getManifest() : null);
+            fact.hasManifest() ? parse(fact.getManifest()) : null);
     for (int i = 0; i < fact.getChildren(); i++) {
       NodeFact childFact = in.next().getNode();
       Node child = load(childFact, in);

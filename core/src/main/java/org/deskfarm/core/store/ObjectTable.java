@@ -1,24 +1,30 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.core.store.Snapshot.pack;
+import static org.deskfarm.core.store.Snapshot.unpack;
+
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.ObjectFact;
+import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every object and its holders, packed into columns. Row numbers differ between seats, so nothing
- * that is replicated may depend on them.
+ * Every object and its holders, packed into columns. A snapshot keeps the rows where they are, so
+ * every seat has the same ones.
  */
 final class ObjectTable {
   static final int MAX_HOLDERS = 8;
+
+  /** So that one fact nearly fills a part of a snapshot. */
+  private static final int ROWS_PER_FACT = 24_000;
 
   /** What one peer holds. */
   private static final class Shelf {
@@ -88,14 +94,7 @@ final class ObjectTable {
       throw new IllegalStateException("object " + ObjectIds.name(object.getId()) + " can't enter");
     }
     int row = index.insert(object.getId());
-    if (row == sizes.length) {
-      int capacity = row + row / 8 + 64;
-      sizes = Arrays.copyOf(sizes, capacity);
-      holds = Arrays.copyOf(holds, capacity);
-      kinds = Arrays.copyOf(kinds, capacity);
-      groups = Arrays.copyOf(groups, capacity);
-      holders = Arrays.copyOf(holders, capacity * MAX_HOLDERS);
-    }
+    makeRoom();
     sizes[row] = object.getSize();
     kinds[row] = kind.code();
     dataBytes += kind == Kind.PARITY ? 0 : object.getSize();
@@ -105,7 +104,9 @@ final class ObjectTable {
     holders(id).forEach(peer -> dropCopy(id, peer));
     dataBytes -= kind(id) == Kind.PARITY ? 0 : size(id);
     int row = row(id);
+    sizes[row] = 0;
     holds[row] = 0;
+    kinds[row] = 0;
     groups[row] = null;
     damaged.clear(row);
     index.remove(row);
@@ -192,14 +193,7 @@ final class ObjectTable {
     int copies = copiesIn(row);
     if (copies < MAX_HOLDERS && place(row, peer) < 0) {
       holders[row * MAX_HOLDERS + copies] = (char) (peer.number + 1);
-      storedBytes += sizes[row];
-      Shelf shelf = shelf(peer);
-      shelf.rows.add(row);
-      shelf.count++;
-      shelf.digest += ObjectIds.hash(id);
-      if (shelf.rows.size() > 2 * shelf.count + 16) {
-        tidy(peer);
-      }
+      shelve(row, peer);
     }
   }
 
@@ -232,29 +226,71 @@ final class ObjectTable {
     return ids;
   }
 
+  /** Copies the columns as they are, since the seat can do nothing else meanwhile. */
   void save(Snapshot.Writer out) {
-    IntStream.range(0, rows())
-        .mapToLong(index::id)
-        .filter(id -> id != 0)
-        .sorted()
-        .forEach(id -> out.add(StoreFact.newBuilder().setObject(fact(id))));
+    for (int row = 0; row < rows(); row += ROWS_PER_FACT) {
+      out.add(StoreFact.newBuilder().setRows(fact(row, Math.min(ROWS_PER_FACT, rows() - row))));
+    }
+    index.saveFreeRows(out);
   }
 
   void load(Snapshot.Reader in) {
-    while (in.at(StoreFact.KindCase.OBJECT)) {
-      ObjectFact fact = in.next().getObject();
-      long id = fact.getObject().getId();
-      insert(fact.getObject(), Kind.of(fact.getKind()));
-      addHolds(id, fact.getHolds());
-      setDamaged(id, fact.getDamaged());
-      fact.getHoldersList().forEach(number -> addCopy(id, peers.numbered(number)));
+    while (in.at(StoreFact.KindCase.ROWS)) {
+      load(in.next().getRows());
+    }
+    index.loadFreeRows(in);
+  }
+
+  private RowsFact.Builder fact(int from, int count) {
+    int places = count * MAX_HOLDERS;
+    return RowsFact.newBuilder()
+        .setIds(index.packIds(from, count))
+        .setSizes(pack(count * Long.BYTES, to -> to.asLongBuffer().put(sizes, from, count)))
+        .setHolds(pack(count * Integer.BYTES, to -> to.asIntBuffer().put(holds, from, count)))
+        .setKinds(ByteString.copyFrom(kinds, from, count))
+        .setHolders(pack(places * Character.BYTES, to -> to.asCharBuffer().put(holders, from * MAX_HOLDERS, places)))
+        .setDamaged(ByteString.copyFrom(damaged.get(from, from + count).toByteArray()));
+  }
+
+  private void load(RowsFact fact) {
+    int from = rows();
+    int count = fact.getKinds().size();
+    index.appendRows(unpack(fact.getIds()).asLongBuffer());
+    makeRoom();
+    unpack(fact.getSizes()).asLongBuffer().get(sizes, from, count);
+    unpack(fact.getHolds()).asIntBuffer().get(holds, from, count);
+    unpack(fact.getKinds()).get(kinds, from, count);
+    unpack(fact.getHolders()).asCharBuffer().get(holders, from * MAX_HOLDERS, count * MAX_HOLDERS);
+    BitSet.valueOf(unpack(fact.getDamaged())).stream().forEach(row -> damaged.set(from + row));
+    for (int row = from; row < from + count; row++) {
+      dataBytes += Kind.of(kinds[row]) == Kind.PARITY ? 0 : sizes[row];
+      pinnedBytes += holds[row] > 1 ? sizes[row] : 0;
+      for (int i = copiesIn(row) - 1; i >= 0; i--) {
+        shelve(row, peers.numbered(holders[row * MAX_HOLDERS + i] - 1));
+      }
     }
   }
 
-  private ObjectFact.Builder fact(long id) {
-    var fact = ObjectFact.newBuilder().setObject(ref(id)).setKind(kind(id).code());
-    holders(id).forEach(peer -> fact.addHolders(peer.number));
-    return fact.setHolds(holds(id)).setDamaged(damaged(id));
+  private void makeRoom() {
+    if (rows() > sizes.length) {
+      int capacity = rows() + rows() / 8 + 64;
+      sizes = Arrays.copyOf(sizes, capacity);
+      holds = Arrays.copyOf(holds, capacity);
+      kinds = Arrays.copyOf(kinds, capacity);
+      groups = Arrays.copyOf(groups, capacity);
+      holders = Arrays.copyOf(holders, capacity * MAX_HOLDERS);
+    }
+  }
+
+  private void shelve(int row, Peer peer) {
+    storedBytes += sizes[row];
+    Shelf shelf = shelf(peer);
+    shelf.rows.add(row);
+    shelf.count++;
+    shelf.digest += ObjectIds.hash(index.id(row));
+    if (shelf.rows.size() > 2 * shelf.count + 16) {
+      tidy(peer);
+    }
   }
 
   private int row(long id) {

@@ -1,5 +1,9 @@
 package org.deskfarm.core.store;
 
+import org.deskfarm.format.wire.StoreFact;
+import java.nio.LongBuffer;
+import java.nio.IntBuffer;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.deskfarm.format.ObjectIds;
@@ -10,6 +14,8 @@ import org.deskfarm.format.ObjectIds;
  */
 final class RowIndex {
   static final int NONE = -1;
+
+  private static final int FREE_ROWS_PER_FACT = 200_000;
 
   private final LongArrayList ids = new LongArrayList();
   private final IntArrayList freeRows = new IntArrayList();
@@ -36,15 +42,7 @@ final class RowIndex {
   }
 
   int insert(long id) {
-    if (size() >= slots.length / 4 * 3) {
-      int[] old = slots;
-      slots = new int[old.length * 2];
-      for (int entry : old) {
-        if (entry != 0) {
-          slots[slotOf(id(entry - 1))] = entry;
-        }
-      }
-    }
+    makeRoom();
     if (freeRows.isEmpty()) {
       freeRows.push(ids.size());
       ids.add(0);
@@ -65,6 +63,51 @@ final class RowIndex {
       int entry = slots[slot];
       slots[slot] = 0;
       slots[slotOf(id(entry - 1))] = entry;
+    }
+  }
+
+  ByteString packIds(int from, int count) {
+    return Snapshot.pack(count * Long.BYTES, to -> to.asLongBuffer().put(ids.elements(), from, count));
+  }
+
+  /** For loading. The free ones among these rows are known only from {@link #loadFreeRows}. */
+  void appendRows(LongBuffer more) {
+    while (more.hasRemaining()) {
+      makeRoom();
+      long id = more.get();
+      ids.add(id);
+      if (id != 0) {
+        slots[slotOf(id)] = ids.size();
+      }
+    }
+  }
+
+  void saveFreeRows(Snapshot.Writer out) {
+    for (int from = 0; from < freeRows.size(); from += FREE_ROWS_PER_FACT) {
+      int[] rows = freeRows.subList(from, Math.min(freeRows.size(), from + FREE_ROWS_PER_FACT)).toIntArray();
+      ByteString packed = Snapshot.pack(rows.length * Integer.BYTES, to -> to.asIntBuffer().put(rows));
+      out.add(StoreFact.newBuilder().setFreeRows(packed));
+    }
+  }
+
+  void loadFreeRows(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.FREE_ROWS)) {
+      IntBuffer rows = Snapshot.unpack(in.next().getFreeRows()).asIntBuffer();
+      while (rows.hasRemaining()) {
+        freeRows.add(rows.get());
+      }
+    }
+  }
+
+  private void makeRoom() {
+    if (size() >= slots.length / 4 * 3) {
+      int[] old = slots;
+      slots = new int[old.length * 2];
+      for (int entry : old) {
+        if (entry != 0) {
+          slots[slotOf(id(entry - 1))] = entry;
+        }
+      }
     }
   }
 

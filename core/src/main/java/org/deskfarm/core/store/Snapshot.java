@@ -1,5 +1,9 @@
 package org.deskfarm.core.store;
 
+import java.util.function.Consumer;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
@@ -12,10 +16,21 @@ import org.deskfarm.format.wire.StorePart;
 
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int PART_BYTES = 900_000;
 
   private Snapshot() {}
+
+  /** Packs a column of numbers, which {@code fill} puts into a buffer of this many bytes. */
+  static ByteString pack(int bytes, Consumer<ByteBuffer> fill) {
+    byte[] packed = new byte[bytes];
+    fill.accept(ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN));
+    return UnsafeByteOperations.unsafeWrap(packed);
+  }
+
+  static ByteBuffer unpack(ByteString column) {
+    return column.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+  }
 
   static final class Writer {
     private final List<ByteString> parts = new ArrayList<>();

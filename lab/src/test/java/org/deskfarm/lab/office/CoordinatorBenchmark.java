@@ -1,0 +1,112 @@
+package org.deskfarm.lab.office;
+
+import com.google.protobuf.ByteString;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.List;
+import java.util.function.Supplier;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.ObjectRef;
+import org.junit.jupiter.api.Test;
+
+/** Times the store's side of a leader with 4,000 peers and 2 million objects. Run it by name. */
+class CoordinatorBenchmark {
+  private static final int PEERS = 4_000;
+  private static final int CHUNKS = 1_000_000;
+  private static final int REJOINING = 3_000;
+  private static final long DATA = 60_000_000_000_000L;
+
+  private final Scenario scenario =
+      new Scenario(PEERS, DATA, DATA, 1, 1, Scenario.Routine.ANY, 20_000_000_000L, true, CHUNKS);
+  private final Office office = new Office(scenario);
+  private final ModelCoordinator coordinator = office.coordinator;
+
+  @Test
+  void measure() {
+    fill();
+    List<ByteString> snapshot = List.of();
+    for (int round = 0; round < 5; round++) {
+      snapshot = timed("snapshot", coordinator.catalogue::snapshot);
+    }
+    List<ByteString> parts = snapshot;
+    System.out.printf("snapshot: %d MB%n", parts.stream().mapToLong(ByteString::size).sum() >> 20);
+    for (int round = 0; round < 3; round++) {
+      long before = heapBytes();
+      Catalogue copy = timed("restore", () -> Catalogue.restore(parts));
+      System.out.printf(
+          "a catalogue of %d GB: %d MB%n", copy.dataBytes() >> 30, (heapBytes() - before) >> 20);
+      Reference.reachabilityFence(copy);
+      timed("status", this::status);
+    }
+    minute("calm");
+    for (int number = 0; number < REJOINING; number++) {
+      office.desks.get(number).leaveFor(Clock.MINUTE + number * Clock.MINUTE / REJOINING);
+    }
+    minute("3,000 have left");
+    minute("3,000 rejoin");
+    minute("the minute after");
+  }
+
+  /** Parity is handed out as if it had been built, which would take the model a long while. */
+  private void fill() {
+    for (int number = 0; number < PEERS; number++) {
+      office.desks.add(new Desk(office, scenario, number));
+      office.desks.getLast().arrive();
+    }
+    office.timeline.runFor(1);
+    var archive = new Archive(office, scenario);
+    for (int put = 0; put < 100; put++) {
+      int before = archive.claims.size();
+      archive.put("/claims/" + put, DATA / 100);
+      ObjectRef chunk = archive.claims.getLast();
+      long firstParity = ObjectIds.first(ObjectIds.lease(chunk.getId()) + 1);
+      for (int i = 0; i < archive.claims.size() - before; i++) {
+        office.anyDesk().keep(chunk.toBuilder().setId(firstParity + i).build());
+      }
+      office.timeline.runFor(0);
+    }
+    for (int tick = 0; tick < 2_000; tick++) {
+      coordinator.store.tick();
+    }
+    System.out.printf("%d objects%n", status().getObjects());
+  }
+
+  /** With the product's tick. The modelled PCs' own work is counted too. */
+  private void minute(String what) {
+    long total = 0;
+    long longest = 0;
+    for (int tick = 0; tick < 600; tick++) {
+      long start = cpuNanos();
+      office.timeline.runFor(100);
+      coordinator.store.tick();
+      long took = cpuNanos() - start;
+      total += took;
+      longest = Math.max(longest, took);
+    }
+    System.out.printf("%s: %.1f%% of a core, %.0f ms at most%n", what, total / 6e8, longest / 1e6);
+  }
+
+  private ClusterStatus status() {
+    var status = ClusterStatus.newBuilder();
+    coordinator.store.describe(status);
+    return status.build();
+  }
+
+  private static <T> T timed(String what, Supplier<T> work) {
+    long start = System.nanoTime();
+    T result = work.get();
+    System.out.printf("%s: %.0f ms%n", what, (System.nanoTime() - start) / 1e6);
+    return result;
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private static long heapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
