@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.BitSet;
 import java.time.Duration;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
@@ -10,13 +11,14 @@ final class Balance {
   /** A disk is crowded if its share in use is this far above the whole cluster's. */
   private static final double CROWDING = 0.15;
 
-  private static final long SURVEY_MILLIS = 10_000;
+  private static final long SURVEY_MILLIS = Duration.ofMinutes(2).toMillis();
 
   /** The part that a crowded disk gives up is drawn afresh this often. */
   private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
 
   private final Peers peers;
   private final Members members;
+  private final BitSet crowded = new BitSet();
   private double meanFill = 1;
   private boolean enoughStay;
   private long surveyAt = Long.MIN_VALUE;
@@ -47,6 +49,10 @@ final class Balance {
     // Otherwise the store would pile up on a few PCs, and lose more in spread than it gained.
     enoughStay = 2 * staying >= peers.members() && staying >= Layout.DISK_LIMIT;
     meanFill = room == 0 ? 1 : used / room;
+    crowded.clear();
+    for (Member member : members.everyReconciled()) {
+      crowded.set(member.peer.number, fill(member) > meanFill + CROWDING);
+    }
   }
 
   /** Whether new copies should go elsewhere, if they can. */
@@ -71,7 +77,7 @@ final class Balance {
 
   /** A crowded disk gives up a random part of what it has: enough to bring it to the mean. */
   boolean misplaced(long id, Peer holder) {
-    Member member = members.reconciled(holder);
+    Member member = crowded.get(holder.number) ? members.reconciled(holder) : null;
     double fill = member == null ? 0 : fill(member);
     if (fill <= meanFill + CROWDING) {
       return shunned(holder);

@@ -194,7 +194,11 @@ public final class Catalogue implements JobStorage {
     if (known != null && known.info.getDisk() != info.getDisk()) {
       holdings.lose(known);
     }
+    boolean tooFew = peers.members() < Layout.FEWEST_PEERS_FOR_PARITY;
     peers.join(info);
+    if (tooFew && peers.members() == Layout.FEWEST_PEERS_FOR_PARITY) {
+      holdings.groupLoneChunks();
+    }
   }
 
   private void timePassed(TimePassed passed) {

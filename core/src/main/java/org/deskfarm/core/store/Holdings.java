@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
@@ -123,6 +124,17 @@ final class Holdings {
     survivorsByPlan.values().forEach(this::group);
   }
 
+  /** Plans parity for what was committed while the cluster was too small to have any. */
+  void groupLoneChunks() {
+    var byLease = new TreeMap<Integer, LongList>();
+    IntStream.range(0, table.rows())
+        .mapToLong(table::idAt)
+        .filter(id -> id != 0 && table.group(id) == null)
+        .filter(id -> table.kind(id) == Kind.PUT || table.kind(id) == Kind.OUTPUT)
+        .forEach(id -> byLease.computeIfAbsent(ObjectIds.lease(id), _ -> new LongArrayList()).add(id));
+    byLease.values().forEach(this::group);
+  }
+
   void apply(CopiesChanged change) {
     Peer peer = peers.holding(change.getHolder());
     if (peer == null) {
@@ -201,10 +213,11 @@ final class Holdings {
    */
   private void group(LongList chunks) {
     chunks.forEach(this::changed);
-    int width = chunks.size() < 2 ? 1 : Layout.width(peers.members(), table.kind(chunks.getLong(0)));
-    if (width < 2) {
+    if (chunks.size() < 2 || peers.members() < Layout.FEWEST_PEERS_FOR_PARITY) {
       return;
     }
+    long bytes = chunks.longStream().map(table::size).sum();
+    int width = Layout.width(peers.members(), table.kind(chunks.getLong(0)), bytes);
     int lease = leases.open();
     leases.close(lease);
     long next = ObjectIds.first(lease);

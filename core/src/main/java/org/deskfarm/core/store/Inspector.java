@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Inspector {
   private static final int LOOKS_PER_TICK = 5_000;
 
+  /** Asking whether parity covers a chunk takes about as long as this many looks. */
+  private static final int LOOKS_PER_GROUP = 8;
+
   /** The sweep finds what no event points to, such as a repair for which there now is room. */
   private static final int SWEEP_ROWS_PER_TICK = 1_000;
 
@@ -26,6 +29,7 @@ final class Inspector {
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<Peer> suspectPeers = new LinkedHashSet<>();
   private boolean jobsDue;
+  private int looks;
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
 
@@ -51,7 +55,7 @@ final class Inspector {
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
       suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
     }
-    for (int i = 0; i < LOOKS_PER_TICK && !suspects.isEmpty(); i++) {
+    for (looks = 0; looks < LOOKS_PER_TICK && !suspects.isEmpty(); looks++) {
       inspect(suspects.removeFirstLong());
     }
     for (int i = 0; i < SWEEP_ROWS_PER_TICK && now >= sweepAt; i++) {
@@ -104,7 +108,9 @@ final class Inspector {
           Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
     }
     boolean committed = kind == Kind.PUT || kind == Kind.OUTPUT;
-    boolean rebuildable = present <= 1 && locator.rebuildable(id);
+    boolean coverMatters = present == 1 || (present == 0 && holders.size() < Layout.COPIES);
+    looks += coverMatters ? LOOKS_PER_GROUP : 0;
+    boolean rebuildable = coverMatters && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
     if (committed && members.confined(holders)) {
       wanted = holders.size() + 1;

@@ -13,13 +13,22 @@ final class Layout {
 
   static final int CODE_COPIES = 6;
 
-  private static final int FEWEST_PEERS_FOR_PARITY = 7;
+  /** With fewer, extra copies serve as well as parity would. */
+  static final int FEWEST_PEERS_FOR_PARITY = 7;
+
+  private static final int NARROWEST = 4;
   private static final int NARROW = 8;
   private static final int MIDDLING = 12;
   private static final int WIDE = 32;
 
   /** From this width on, parity averages out bad luck well enough to do without a fourth copy. */
   private static final int NEARLY_WIDE = 24;
+
+  /**
+   * Each parity object reads its whole group. For a larger output, which may be written anew every
+   * night, wide groups would cost more traffic than all repair does.
+   */
+  private static final long LARGE_OUTPUT_BYTES_PER_PEER = 100_000_000;
 
   private Layout() {}
 
@@ -28,14 +37,10 @@ final class Layout {
     return peers >= 2 * WIDE;
   }
 
-  /** The most chunks in a group; 1 means that extra copies serve as well as parity would. */
-  static int width(int peers, Kind kind) {
-    if (peers < FEWEST_PEERS_FOR_PARITY) {
-      return 1;
-    }
+  /** The most chunks in a group, for a put or an output of this many bytes. */
+  static int width(int peers, Kind kind, long bytes) {
     if (office(peers)) {
-      // Each parity object reads its whole group, and a job's output is written anew every night.
-      return kind == Kind.OUTPUT ? NARROW : WIDE;
+      return kind == Kind.OUTPUT && bytes > peers * LARGE_OUTPUT_BYTES_PER_PEER ? NARROWEST : WIDE;
     }
     return peers >= 2 * MIDDLING ? MIDDLING : Math.min(NARROW, peers * 2 / 3);
   }

@@ -128,7 +128,7 @@ final class Locator {
   }
 
   private boolean anyPresent(long id) {
-    return table.anyHolder(id, peer -> members.reconciled(peer) != null);
+    return table.anyHolder(id, members::counts);
   }
 
   private int distance(Member holder, Reader reader) {

@@ -2,6 +2,8 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,17 +23,18 @@ final class Members {
 
   private static final int SAMPLE = 12;
 
-  /** What is known of one peer. */
-  private static final class Place {
-    @Nullable Member member;
-    long graceUntil = Long.MIN_VALUE;
-  }
-
   private final Loop loop;
   private final Roster roster;
   private final Map<String, Member> byName = new HashMap<>();
   private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
-  private final List<Place> byNumber = new ArrayList<>();
+
+  /** By peer's number, since every look at an object asks these of each of its holders. */
+  private final List<@Nullable Member> byNumber = new ArrayList<>();
+
+  private final BitSet here = new BitSet();
+  private final BitSet counting = new BitSet();
+  private final LongArrayList graceUntil = new LongArrayList();
+
   private int reconciledCount;
 
   Members(Loop loop, Roster roster) {
@@ -44,8 +47,12 @@ final class Members {
   }
 
   @Nullable Member reconciled(Peer peer) {
-    Member member = place(peer).member;
-    return member != null && member.reconciled ? member : null;
+    return counts(peer) ? byNumber.get(peer.number) : null;
+  }
+
+  /** Whether the peer is here and reconciled. */
+  boolean counts(Peer peer) {
+    return counting.get(peer.number);
   }
 
   /** Those of these peers that are here and reconciled. */
@@ -65,12 +72,12 @@ final class Members {
   }
 
   boolean here(Peer peer) {
-    return place(peer).member != null;
+    return here.get(peer.number);
   }
 
   /** Whether the peer is here, or left only a moment ago. */
   boolean around(Peer peer) {
-    return here(peer) || loop.now() < place(peer).graceUntil;
+    return here(peer) || (peer.number < graceUntil.size() && loop.now() < graceUntil.getLong(peer.number));
   }
 
   /** Whether there is no reason to think that more copies are about to count. */
@@ -114,7 +121,12 @@ final class Members {
 
   void add(Member member) {
     byName.put(member.name(), member);
-    place(member.peer).member = member;
+    while (byNumber.size() <= member.peer.number) {
+      byNumber.add(null);
+      graceUntil.add(Long.MIN_VALUE);
+    }
+    byNumber.set(member.peer.number, member);
+    here.set(member.peer.number);
   }
 
   void markReconciled(Member member) {
@@ -125,25 +137,21 @@ final class Members {
     }
     floor.add(member);
     member.reconciled = true;
+    counting.set(member.peer.number);
     reconciledCount++;
   }
 
   void remove(Member member) {
     byName.remove(member.name());
-    place(member.peer).member = null;
-    place(member.peer).graceUntil = loop.now() + GRACE_MILLIS;
+    byNumber.set(member.peer.number, null);
+    here.clear(member.peer.number);
+    counting.clear(member.peer.number);
+    graceUntil.set(member.peer.number, loop.now() + GRACE_MILLIS);
     if (member.reconciled) {
       requireNonNull(reconciledByFloor.get(member.floor())).remove(member);
       member.reconciled = false;
       reconciledCount--;
     }
-  }
-
-  private Place place(Peer peer) {
-    while (byNumber.size() <= peer.number) {
-      byNumber.add(new Place());
-    }
-    return byNumber.get(peer.number);
   }
 
   private Member any(List<Member> floor) {

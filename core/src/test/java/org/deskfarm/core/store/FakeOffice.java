@@ -73,8 +73,17 @@ final class FakeOffice {
   FakeOffice(int count, long seed) {
     loop = new FakeLoop(seed);
     term = new Term();
-    for (int i = 0; i < count; i++) {
-      var contact = Contact.newBuilder().setName("" + i).setFloor(i * 2 < count ? "low" : "high");
+    add(count);
+    loop.every(100, () -> term.tick());
+    run(4_000);
+  }
+
+  /** New peers join, half of them on each floor. */
+  void add(int count) {
+    int first = peers.size();
+    for (int i = first; i < first + count; i++) {
+      String floor = (i - first) * 2 < count ? "low" : "high";
+      var contact = Contact.newBuilder().setName("" + i).setFloor(floor);
       var info =
           PeerInfo.newBuilder()
               .setContact(contact)
@@ -85,9 +94,7 @@ final class FakeOffice {
               .setTrunkBitsPerSecond(TRUNK_BITS_PER_SECOND);
       peers.add(new FakePeer(this, info.build()));
     }
-    peers.forEach(FakePeer::join);
-    loop.every(100, () -> term.tick());
-    run(4_000);
+    peers.subList(first, first + count).forEach(FakePeer::join);
   }
 
   void run(long millis) {

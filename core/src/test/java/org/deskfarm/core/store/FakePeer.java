@@ -26,6 +26,10 @@ final class FakePeer {
   final Map<Long, byte[]> disk = new TreeMap<>();
   PeerInfo info;
   long freeBytes = 100_000_000_000L;
+
+  /** If set, its free space follows what it holds. */
+  long diskBytes;
+
   boolean up;
   boolean failsAcquires;
 
@@ -141,6 +145,10 @@ final class FakePeer {
     Report next(List<StoreEvent> events) {
       long digest = disk.keySet().stream().mapToLong(ObjectIds::hash).sum();
       var state = DiskState.newBuilder().setInventoryDigest(digest).setFreeBytes(freeBytes);
+      if (diskBytes > 0) {
+        long used = disk.size() * FakeOffice.CHUNK_BYTES;
+        state.setUsedBytes(used).setFreeBytes(diskBytes - used);
+      }
       return Report.newBuilder()
           .setSession(session)
           .setNumber(reports++)

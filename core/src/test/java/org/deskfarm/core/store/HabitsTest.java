@@ -1,0 +1,101 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.deskfarm.format.wire.Place;
+import org.junit.jupiter.api.Test;
+
+class HabitsTest {
+  private static final long HOUR = Duration.ofHours(1).toMillis();
+
+  /** Long enough for the leader to survey the peers, and to move what it must. */
+  private static final long SETTLING = Duration.ofMinutes(4).toMillis();
+
+  @Test
+  void copiesLeaveAPeerThatMissesAWeekOfJobsButNotOneThatMissesTwo() {
+    var office = new FakeOffice(12, 1);
+    List<Long> ids = office.putProtected("/claims", 24);
+    FakePeer laptop = office.peer("2");
+    FakePeer unlucky = office.peer("8");
+    for (int day = 0; day < 7; day++) {
+      night(office, ids, day < 5 ? List.of(laptop) : List.of(laptop, unlucky));
+    }
+    office.run(SETTLING);
+    assertThat(laptop.disk).isEmpty();
+    assertThat(unlucky.disk).isNotEmpty();
+    assertThat(office.copiesOnDisks()).isEqualTo(24 * 11 / 2);
+    assertThat(office.fsck().getUnprotected()).isZero();
+    assertThat(office.place(Place.newBuilder().setCount(50))).noneMatch(set -> set.contains(laptop));
+    assertThat(Catalogue.restore(office.catalogue.snapshot()).snapshot())
+        .isEqualTo(office.catalogue.snapshot());
+  }
+
+  @Test
+  void ifMostPeersMissTheJobsTheStoreIsNotHeapedOnTheRest() {
+    var office = new FakeOffice(16, 2);
+    List<Long> ids = office.putProtected("/claims", 16);
+    for (int day = 0; day < 7; day++) {
+      night(office, ids, office.peers.subList(3, 12));
+    }
+    office.run(SETTLING);
+    assertThat(office.peers.subList(3, 12)).noneMatch(peer -> peer.disk.isEmpty());
+  }
+
+  @Test
+  void inAnOfficeACoveredLastCopyIsRescuedOnlyAsTheUsualJobComesNear() {
+    var office = new FakeOffice(64, 3);
+    List<Long> ids = office.putProtected("/claims", 32);
+    night(office, ids, List.of());
+    office.loop.wallClockError = -6 * HOUR;
+    office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
+    office.holders(ids.getFirst()).subList(0, 2).forEach(FakePeer::leave);
+    office.run(30_000);
+    assertThat(office.status().getRepairBytes()).isZero();
+
+    office.loop.wallClockError = -HOUR;
+    office.run(30_000);
+    assertThat(office.leader().presentHolders(ids.getFirst())).hasSize(2);
+  }
+
+  @Test
+  void crowdedDisksAreEvenedOutOntoNewPeersWithNoCopyLost() {
+    var office = new FakeOffice(8, 4);
+    office.peers.forEach(peer -> peer.diskBytes = 40 * FakeOffice.CHUNK_BYTES);
+    List<Long> ids = office.putProtected("/claims", 40);
+    int copies = office.copiesOnDisks();
+    office.add(8);
+    office.peers.forEach(peer -> peer.diskBytes = 40 * FakeOffice.CHUNK_BYTES);
+    office.run(SETTLING);
+    assertThat(office.peers).allMatch(peer -> peer.disk.size() <= copies / 16 + 7);
+    assertThat(ids).allMatch(id -> office.holders(id).size() == 4);
+    assertThat(office.fsck().getUnprotected()).isZero();
+    assertThat(office.status().getRepairBytes()).isZero();
+    office.orders.clear();
+    office.run(SETTLING);
+    assertThat(office.acquires()).isEmpty();
+  }
+
+  @Test
+  void whatWasPutOnAFewPeersGetsParityOnceThereAreEnough() {
+    var office = new FakeOffice(6, 5);
+    office.putProtected("/claims", 16);
+    assertThat(office.copiesOnDisks()).isEqualTo(16 * 5);
+    office.add(2);
+    office.run(60_000);
+    assertThat(office.status().getObjects()).isEqualTo(16 + 24);
+    assertThat(office.copiesOnDisks()).isEqualTo(16 * 4 + 24);
+  }
+
+  /** A job that the absent peers miss, and then the rest of a day. */
+  private static void night(FakeOffice office, List<Long> input, List<FakePeer> absent) {
+    absent.forEach(FakePeer::leave);
+    office.run(StoreLeader.CLOCK_STEP_MILLIS);
+    input.forEach(office.catalogue::pin);
+    office.skip(HOUR);
+    input.forEach(office.catalogue::release);
+    absent.forEach(FakePeer::join);
+    office.skip(23 * HOUR);
+  }
+}
