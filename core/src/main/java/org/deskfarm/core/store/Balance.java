@@ -1,7 +1,7 @@
 package org.deskfarm.core.store;
 
-import java.util.BitSet;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
@@ -18,9 +18,9 @@ final class Balance {
 
   private final Peers peers;
   private final Members members;
+  private final BitSet shunned = new BitSet();
   private final BitSet crowded = new BitSet();
   private double meanFill = 1;
-  private boolean enoughStay;
   private long surveyAt = Long.MIN_VALUE;
   private long draw;
 
@@ -35,24 +35,25 @@ final class Balance {
     }
     surveyAt = now + SURVEY_MILLIS;
     draw = now / DRAW_MILLIS;
-    int staying = 0;
+    shunned.clear();
+    peers.all().forEach(peer -> shunned.set(peer.number, !peer.lost && Habits.usuallyAway(peer)));
+    int staying = peers.members() - shunned.cardinality();
+    if (staying < Math.max(shunned.cardinality(), Layout.DISK_LIMIT)) {
+      // The store would pile up on a few PCs, and lose more in spread than it gained.
+      shunned.clear();
+    }
+    List<Member> present = members.everyReconciled();
     double used = 0;
     double room = 0;
-    for (Peer peer : peers.all()) {
-      staying += peer.lost || Habits.usuallyAway(peer) ? 0 : 1;
-      Member member = members.reconciled(peer);
-      if (member != null && !shunned(peer)) {
+    for (Member member : present) {
+      if (!shunned(member.peer)) {
         used += (double) member.session.disk().getUsedBytes();
         room += room(member.session.disk());
       }
     }
-    // Otherwise the store would pile up on a few PCs, and lose more in spread than it gained.
-    enoughStay = 2 * staying >= peers.members() && staying >= Layout.DISK_LIMIT;
     meanFill = room == 0 ? 1 : used / room;
     crowded.clear();
-    for (Member member : members.everyReconciled()) {
-      crowded.set(member.peer.number, fill(member) > meanFill + CROWDING);
-    }
+    present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + CROWDING));
   }
 
   /** Whether new copies should go elsewhere, if they can. */
@@ -87,7 +88,7 @@ final class Balance {
   }
 
   private boolean shunned(Peer peer) {
-    return enoughStay && Habits.usuallyAway(peer);
+    return shunned.get(peer.number);
   }
 
   private static double fill(Member member) {
