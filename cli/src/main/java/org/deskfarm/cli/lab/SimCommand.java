@@ -77,6 +77,8 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Scenario scenario = scenario();
+    // A coordinator would log every modelled PC's comings and goings.
+    System.setProperty("org.slf4j.simpleLogger.log.org.deskfarm.core", "warn");
     var night = new AtomicInteger();
     Forecast forecast =
         OfficeModel.run(scenario, day -> terminal().message(line(night.incrementAndGet(), day)));

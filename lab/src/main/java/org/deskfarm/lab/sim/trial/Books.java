@@ -1,5 +1,10 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.RowsFact;
+import java.util.stream.IntStream;
+import java.nio.CharBuffer;
+import java.nio.ByteOrder;
+import org.deskfarm.format.wire.Manifest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -14,7 +19,6 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.NodeFact;
-import org.deskfarm.format.wire.ObjectFact;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -71,25 +75,35 @@ final class Books {
     for (StoreFact fact : facts) {
       if (fact.hasPeer()) {
         peers.add(fact.getPeer().getInfo().getContact().getName());
-      } else if (fact.hasObject()) {
-        ObjectFact object = fact.getObject();
-        holders.put(
-            object.getObject().getId(), object.getHoldersList().stream().map(peers::get).toList());
+      } else if (fact.hasRows()) {
+        readRows(fact.getRows(), peers);
       }
     }
   }
 
-  private void readTree(Iterator<NodeFact> preorder) {
+  private void readRows(RowsFact rows, List<String> peers) {
+    var ids = rows.getIds().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+    var places = rows.getHolders().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    char[] row = new char[places.remaining() / Character.BYTES / ids.remaining()];
+    for (CharBuffer numbers = places.asCharBuffer(); ids.hasRemaining(); ) {
+      numbers.get(row);
+      IntStream taken = CharBuffer.wrap(row).chars().filter(number -> number != 0);
+      holders.put(ids.get(), taken.mapToObj(number -> peers.get(number - 1)).toList());
+    }
+    holders.remove(0L);
+  }
+
+  private void readTree(Iterator<NodeFact> preorder) throws InvalidProtocolBufferException {
     for (int left = preorder.next().getChildren(); left > 0; left--) {
       NodeFact top = preorder.next();
       files.put("/" + top.getName(), filesOf(top, preorder));
     }
   }
 
-  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder) {
+  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder) throws InvalidProtocolBufferException {
     List<List<Long>> files = new ArrayList<>();
     if (node.hasManifest()) {
-      files.add(objects(node.getManifest().getChunksList().stream()));
+      files.add(objects(Manifest.parseFrom(node.getManifest()).getChunksList().stream()));
     }
     for (int left = node.getChildren(); left > 0; left--) {
       files.addAll(filesOf(preorder.next(), preorder));
