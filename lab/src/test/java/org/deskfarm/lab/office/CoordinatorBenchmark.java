@@ -2,7 +2,6 @@ package org.deskfarm.lab.office;
 
 import com.google.protobuf.ByteString;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.List;
 import java.util.function.Supplier;
 import org.deskfarm.core.store.Catalogue;
@@ -35,9 +34,8 @@ class CoordinatorBenchmark {
     for (int round = 0; round < 3; round++) {
       long before = heapBytes();
       Catalogue copy = timed("restore", () -> Catalogue.restore(parts));
-      System.out.printf(
-          "a catalogue of %d GB: %d MB%n", copy.dataBytes() >> 30, (heapBytes() - before) >> 20);
-      Reference.reachabilityFence(copy);
+      long megabytes = (heapBytes() - before) >> 20;
+      System.out.printf("a catalogue of %d GB: %d MB%n", copy.dataBytes() >> 30, megabytes);
       timed("status", this::status);
     }
     minute("calm");
