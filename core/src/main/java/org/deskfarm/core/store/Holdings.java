@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.ArrayList;
 import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -220,6 +221,7 @@ final class Holdings {
     int width = Layout.width(peers.members(), table.kind(chunks.getLong(0)), bytes);
     int lease = leases.open();
     leases.close(lease);
+    var planned = new ArrayList<Group>();
     long next = ObjectIds.first(lease);
     for (LongList data : Grouping.split(table, chunks, width)) {
       var sizes = data.longStream().map(table::size).summaryStatistics();
@@ -238,7 +240,17 @@ final class Holdings {
         table.insert(ObjectRef.newBuilder().setId(next++).setSize(paritySize).build(), Kind.PARITY);
       }
       enter(group);
-      group.parity().forEach(this::changed);
+      planned.add(group);
+    }
+    if (Layout.office(peers.members())) {
+      // One group's parity all reads the same few disks, so the groups take turns.
+      for (int turn = 0; turn < width * 3 / 2; turn++) {
+        for (Group group : planned) {
+          group.parity().skip(turn).limit(1).forEach(this::changed);
+        }
+      }
+    } else {
+      planned.forEach(group -> group.parity().forEach(this::changed));
     }
   }
 

@@ -36,6 +36,7 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
   private static final double REAL_ORDERS_PER_MILLI = 2.56;
 
   private static final int ORDERS_OF_A_BUSY_TICK = 20;
+  private static final int QUIET_TICKS_UNTIL_CALM = 3;
 
   final Catalogue catalogue = new Catalogue();
   final Roster roster;
@@ -45,6 +46,7 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
   private final Loop loop;
   private final double crossingMillis;
   private final double orderMillis;
+  private int quietTicks;
   private int orders;
   private boolean crossedFloors;
 
@@ -128,7 +130,8 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
 
   /** Ticks come sooner while they may hold repair back, but never outrun a real leader. */
   private long gap() {
-    if (!crossedFloors && orders < ORDERS_OF_A_BUSY_TICK) {
+    quietTicks = crossedFloors || orders >= ORDERS_OF_A_BUSY_TICK ? 0 : quietTicks + 1;
+    if (quietTicks >= QUIET_TICKS_UNTIL_CALM) {
       return CALM_TICK_MILLIS;
     }
     return Math.clamp((long) Math.max(crossingMillis, orders * orderMillis), 100, CALM_TICK_MILLIS);
