@@ -30,7 +30,10 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
   static final Identity USER = new Identity(Identity.Role.USER, "analyst");
 
   /** The product ticks every 100 ms, which is more than a hundred days can afford. */
-  private static final long CALM_TICK_MILLIS = 30_000;
+  private static final long LONGEST_TICK_MILLIS = 30_000;
+
+  /** A tick looks at a fixed number of objects, so with more chunks than this they come sooner. */
+  private static final int CHUNKS_AT_LONGEST_TICK = 16_000;
 
   /** What a real leader can order: 256 transfers in each tick. */
   private static final double REAL_ORDERS_PER_MILLI = 2.56;
@@ -44,6 +47,7 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
 
   private final Timeline timeline;
   private final Loop loop;
+  private final long calmMillis;
   private final double crossingMillis;
   private final double orderMillis;
   private int quietTicks;
@@ -52,6 +56,11 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
 
   ModelCoordinator(Timeline timeline, Scenario scenario) {
     this.timeline = timeline;
+    calmMillis =
+        Math.clamp(
+            LONGEST_TICK_MILLIS * CHUNKS_AT_LONGEST_TICK / scenario.chunks(),
+            100,
+            LONGEST_TICK_MILLIS);
     double chunkBytes = (double) Archive.chunkBytes(scenario);
     crossingMillis = 1_000 * chunkBytes / (scenario.trunkBytesPerSecond() / 2);
     double realChunks = chunkBytes * Scenario.COMPRESSION / ChunkCutter.DEFAULT_CHUNK_SIZE;
@@ -71,7 +80,7 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
   StoreReply ask(StoreRequest.Builder request) {
     var call = new ModelCall();
     store.handle(request.build(), call);
-    timeline.runUntil(() -> call.reply != null, 2 * CALM_TICK_MILLIS);
+    timeline.runUntil(() -> call.reply != null, 2 * LONGEST_TICK_MILLIS);
     Reply reply = Objects.requireNonNull(call.reply);
     if (reply.hasRefusal()) {
       throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
@@ -132,9 +141,9 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
   private long gap() {
     quietTicks = crossedFloors || orders >= ORDERS_OF_A_BUSY_TICK ? 0 : quietTicks + 1;
     if (quietTicks >= QUIET_TICKS_UNTIL_CALM) {
-      return CALM_TICK_MILLIS;
+      return calmMillis;
     }
-    return Math.clamp((long) Math.max(crossingMillis, orders * orderMillis), 100, CALM_TICK_MILLIS);
+    return Math.clamp((long) Math.max(crossingMillis, orders * orderMillis), 100, calmMillis);
   }
 
   /** The roster's clock stands still in the far future, so that nobody misses a heartbeat. */
