@@ -1,0 +1,35 @@
+# Snapshots that don't stop the leader
+
+## The problem
+
+Raft takes a snapshot on the seat's own loop. At 2 million objects that took over 2 s, which is longer
+than a leader may be silent. The table was sorted by id and a message was built for each object, and
+each manifest was parsed only to be serialised again.
+
+## Options
+
+- Encoding on another thread needs a frozen copy, and a change to both users of snapshots. Not built.
+- Keeping encoded parts and redoing the changed ones fails on paper: repair touches objects at random,
+  so every part is always changed.
+- **Copying the columns as they are** (27c5dec). The sort was there so that all seats give equal
+  bytes. Saving the free rows too gives every seat the same row numbers, and so the same bytes.
+
+`CoordinatorBenchmark`, with 4,000 peers and 2 million objects, on a 32-core server under a load of 50
+to 80 from other work:
+
+| | A message for each object | Columns |
+|---|---|---|
+| Snapshot, five in a row, ms | 2879, 2609, 1991, 2045, 3365 | 380, 307, 243, 116, 101 |
+| Its size | 85 MB | 101 MB |
+| Restore, three in a row, ms | 4953, 5672, 4997 | 2268, 2083, 1636 |
+
+Restoring still stops a new standby for about 2 s. It isn't leading then, but may lose its session.
+
+## What else the benchmark found
+
+We expected 3,000 peers rejoining to be the hard minute. Their leaving was: 90% of a core, spent on
+asking, for each chunk, whether its group could rebuild it. That question is now skipped where the
+answer changes nothing, and counts as eight looks of a tick's 5,000. The minute takes 23% of a core,
+and the rejoining 13%. The price is that the queue fills more slowly in a mass departure.
+
+`status` takes 1 to 21 ms for 4,000 peers, so its scan was left alone.
