@@ -30,3 +30,5 @@ A setting that says "found if your disk is empty" begins a second history when t
 ## What went wrong
 
 The first revocation stopped the whole cluster, with nothing in any log. Connections were closed with Netty's `ChannelGroup.close(matcher)`, and a group made with `stayClosed` treats that as closing the group: every later connection was shut as it was made. We first blamed a flush during the TLS handshake, which was innocent.
+
+Draining the founder then locked the administrator out of a healthy cluster. Their profile named only the founder, and a client learned of other seats only when the leader that it remembered stopped leading. The local cluster had hidden this, since its profile lists every peer. Now each command asks for the seats as it connects.

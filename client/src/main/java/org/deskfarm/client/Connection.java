@@ -11,6 +11,7 @@ import org.deskfarm.core.seats.Directory;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.WhoLeads;
 import org.deskfarm.net.BlockingRequests;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.DirectoryFile;
@@ -64,7 +65,10 @@ public final class Connection implements AutoCloseable {
   private void greetLeader() {
     Contact leader = directory.leader();
     if (leader != null) {
-      var _ = transport.to(leader);
+      // Its answer names today's seats, without which a profile would be lost when this leader
+      // goes.
+      var question = Message.newBuilder().setWhoLeads(WhoLeads.getDefaultInstance());
+      transport.to(leader).send(question.build());
     }
   }
 
