@@ -20,6 +20,7 @@ public final class Main {
   public static void start(Path folder, Peer.Limits limits) throws InterruptedException {
     try {
       var peer = new Peer(folder, limits);
+      HeapSweeper.start();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> giveNotice(peer), "notice"));
       peer.whenRevoked(() -> Thread.ofPlatform().start(Main::stopAsRevoked));
     } catch (IOException e) {
