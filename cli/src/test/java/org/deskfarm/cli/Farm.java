@@ -3,14 +3,21 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.lab.local.LocalCluster;
 import org.deskfarm.lab.local.LocalPeer;
+import org.deskfarm.net.Profile;
 
 /** A real local cluster for a test, driven through {@code ./deskfarm} from a working folder. */
 final class Farm implements AutoCloseable {
@@ -73,6 +80,63 @@ final class Farm implements AutoCloseable {
   /** A client in this process, for a test that must look more often than commands can start. */
   Cluster connect() throws IOException {
     return Cluster.connect(profile(), PATIENCE);
+  }
+
+  /** Starts the stopped peers, and doesn't wait for a leader. */
+  void launchAll() throws IOException, InterruptedException {
+    cluster.launch(IntStream.range(0, peers).boxed().toList());
+  }
+
+  ClusterStatus status() throws IOException, InterruptedException {
+    try (Cluster client = connect()) {
+      return client.status();
+    }
+  }
+
+  int leader() throws IOException, InterruptedException {
+    return Integer.parseInt(status().getLeader());
+  }
+
+  boolean isIdle() throws IOException, InterruptedException {
+    return status().getPeersList().stream().allMatch(peer -> peer.getRunningAttempts() == 0);
+  }
+
+  String address(int peer) throws IOException {
+    Contact contact = Profile.read(profile()).peers().get(peer);
+    return contact.getHost() + ":" + contact.getPort();
+  }
+
+  /** Where a peer would keep its copy of an object. */
+  Path copy(int peer, long object) {
+    return folder.resolve("cluster/peers/" + peer + "/store/objects/" + ObjectIds.name(object));
+  }
+
+  /** The peers whose disks have an object, whatever the catalogue says. */
+  List<Integer> holders(long object) {
+    return IntStream.range(0, peers)
+        .filter(peer -> Files.exists(copy(peer, object)))
+        .boxed()
+        .toList();
+  }
+
+  /** Waits until every file has its extra copies and parity. */
+  void awaitProtection() throws Exception {
+    try (Cluster client = connect()) {
+      eventually("all is protected", () -> client.names().fsck("/").getUnprotected() == 0);
+    }
+  }
+
+  /** Waits until seats have moved so far that these peers, and the stopped ones, are a minority. */
+  void awaitQuorumWithout(Set<Integer> going) throws Exception {
+    eventually(
+        "a quorum can do without " + going,
+        () -> {
+          List<Integer> seats = status().getSeatsList().stream().map(Integer::valueOf).toList();
+          return seats.stream()
+                  .filter(seat -> !going.contains(seat) && peer(seat).isRunning())
+                  .count()
+              > seats.size() / 2;
+        });
   }
 
   static void eventually(String what, Callable<Boolean> condition) throws Exception {
