@@ -222,6 +222,11 @@ final class Consensus {
   }
 
   void receive(Member from, SeatMessage message) {
+    if (message.getVote().getTrial() && message.getTerm() > term() + 1) {
+      // The library ignores the term of a refused pre-vote, so the best log could lag for ever.
+      stepDown(message.getTerm());
+      return;
+    }
     if (message.hasVote() && candidate()) {
       machine.standIn(term());
     }

@@ -37,6 +37,7 @@ final class Seat {
   private final Machine machine;
   private final Consensus consensus;
   private final Elections elections;
+  private final Doubt doubt;
   private @Nullable Chair chair;
   private @Nullable Lead lead;
   private long tickedAt;
@@ -50,8 +51,10 @@ final class Seat {
       Directory directory,
       SeatDisk disk,
       StoredSeat stored,
-      Replica replica) {
+      Replica replica,
+      Doubt doubt) {
     this.loop = loop;
+    this.doubt = doubt;
     this.courier = courier;
     this.directory = directory;
     charter = stored.charter();
@@ -203,7 +206,7 @@ final class Seat {
    */
   private boolean coversSeen(RaftBallot ballot) {
     Position end = Positions.of(charter.getEpoch(), ballot.getLastTerm(), ballot.getLastIndex());
-    return !Positions.before(end, directory.rumoured());
+    return !Positions.before(end, directory.rumoured()) && !doubt.passesOver(end);
   }
 
   private void sendRaft(Member to, SeatMessage.Builder message) {

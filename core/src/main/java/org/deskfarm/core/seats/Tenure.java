@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
 import org.deskfarm.format.wire.SeatMessage;
+import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVerdict;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class Tenure {
   private final SeatDisk disk;
   private final Supplier<Replica> replicas;
   private final boolean willing;
+  private final Doubt doubt;
 
   /** Null if the peer holds no log. Otherwise exactly one of the next two is set. */
   private @Nullable SeatCharter charter;
@@ -70,6 +72,7 @@ final class Tenure {
     this.disk = disk;
     this.replicas = replicas;
     this.willing = willing;
+    doubt = new Doubt(loop);
     nextMember = drawMember();
   }
 
@@ -82,6 +85,9 @@ final class Tenure {
     }
     if (dormant != null) {
       charter = dormant.charter();
+      if (!untrustworthy) {
+        doubt.begin(dormant);
+      }
       inquire();
     } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
       found(1, replicas.get().snapshot());
@@ -143,6 +149,7 @@ final class Tenure {
     if (message.hasInvitation()) {
       invited(link, message);
     } else if (message.hasInquiry()) {
+      doubt.heard(message.getInquiry().getEnd());
       if (seat != null) {
         seat.judge(link, from, message);
       }
@@ -176,6 +183,7 @@ final class Tenure {
     }
     nextMember = drawMember();
     untrustworthy = false;
+    doubt.end();
     disk.replace(stored.records());
     run(stored);
   }
@@ -183,7 +191,7 @@ final class Tenure {
   private void run(StoredSeat stored) {
     charter = stored.charter();
     dormant = null;
-    seat = new Seat(loop, courier, directory, disk, stored, replicas.get());
+    seat = new Seat(loop, courier, directory, disk, stored, replicas.get(), doubt);
     if (left != null) {
       seat.leave();
     }
@@ -193,6 +201,7 @@ final class Tenure {
   /** Stops voting for good, but keeps the log in case it is the best that is left. */
   private void retire() {
     untrustworthy = true;
+    doubt.end();
     if (seat != null) {
       dormant = seat.stored();
       seat.stop();
@@ -239,6 +248,7 @@ final class Tenure {
       retire();
     }
     if (seat != null && seat.hasLeader()) {
+      doubt.end();
       return;
     }
     Membership known = seat != null ? seat.membership() : requireNonNull(dormant).membership();
@@ -253,7 +263,9 @@ final class Tenure {
     names.forEach(name -> courier.send(Member.newBuilder().setName(name).build(), inquiry(own)));
     if (dormant != null && !untrustworthy && ++unanswered > INQUIRIES_BEFORE_WAKING) {
       LOG.info("No quorum answers, so this peer takes up its old seat");
-      run(dormant);
+      StoredSeat woken = doubt.inUnusedTerm(dormant);
+      disk.append(SeatRecord.newBuilder().setVote(woken.vote()).build());
+      run(woken);
     }
   }
 
@@ -261,7 +273,7 @@ final class Tenure {
     return SeatMessage.newBuilder()
         .setEpoch(own.getEpoch())
         .setFrom(own.getMember().getId())
-        .setInquiry(SeatInquiry.newBuilder().setSeen(directory.seen()));
+        .setInquiry(SeatInquiry.newBuilder().setSeen(directory.seen()).setEnd(doubt.offer()));
   }
 
   private Member drawMember() {

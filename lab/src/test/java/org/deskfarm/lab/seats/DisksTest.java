@@ -135,6 +135,47 @@ class DisksTest {
   }
 
   @Test
+  void anOldDiskAndALaggingOneWaitForANewerLogThatIsStillDormant() {
+    for (int seed = 0; seed < 10; seed++) {
+      var office = new Office(seed, 3);
+      Pc intact = office.leader();
+      Pc restored = office.followers().get(0);
+      Pc lagging = office.followers().get(1);
+      VirtualSeatDisk backup = restored.disk.image();
+      lagging.crash();
+      office.client().change();
+      // So soon that nobody has saved what it saw: only the intact log knows of the commit.
+      office.pcs.forEach(Pc::cutPower);
+      restored.disk = backup;
+      restored.start();
+      lagging.start();
+      office.timeline.runFor(800);
+      intact.start();
+      assertThat(office.client().change()).as("seed %d", seed).isEqualTo(2);
+      office.assertOneHistory();
+    }
+  }
+
+  @Test
+  void aTermThatAnOldDiskHasForgottenIsNotUsedAgain() {
+    for (int seed = 0; seed < 10; seed++) {
+      var office = new Office(seed, 3);
+      Pc lagging = office.leader();
+      Pc restored = office.followers().getFirst();
+      VirtualSeatDisk backup = restored.disk.image();
+      lagging.crash();
+      office.timeline.runFor(200);
+      long forgotten = office.seating().getTerm();
+      office.pcs.forEach(Pc::cutPower);
+      restored.disk = backup;
+      restored.start();
+      lagging.start();
+      office.timeline.runFor(10_000);
+      assertThat(office.seating().getTerm()).as("seed %d", seed).isGreaterThan(forgotten);
+    }
+  }
+
+  @Test
   void aDamagedLogDoesNotVote() {
     var office = new Office(1, 3);
     Pc leader = office.leader();
