@@ -126,7 +126,9 @@ public final class Audit {
     return () -> {
       try {
         workload.run(number, random);
-      } catch (IOException | InterruptedException | RuntimeException e) {
+      } catch (InterruptedException _) {
+        // The run was cut short, and says why itself.
+      } catch (IOException | RuntimeException e) {
         history.complaints.add("client " + number + " was stopped by " + e);
       }
     };
