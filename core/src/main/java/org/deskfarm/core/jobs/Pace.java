@@ -8,6 +8,7 @@ final class Pace {
   private static final long SLACK_MILLIS = 500;
 
   private static final long STUCK_MILLIS = 10_000;
+  private static final long LONG_MILLIS = 30_000;
 
   private long tasks;
   private long bytes;
@@ -48,6 +49,14 @@ final class Pace {
     return attempt.stage == Stage.COMPUTING
         && inStage > usual + SLACK_MILLIS
         && remaining > usual + SLACK_MILLIS;
+  }
+
+  /** A long task with no other to go by may be slow only because its PC is. */
+  boolean deservesComparison(Attempt attempt, long now) {
+    return !known()
+        && attempt.stage == Stage.COMPUTING
+        && now - attempt.stageSince > LONG_MILLIS
+        && attempt.fraction < 0.5;
   }
 
   /** This needs no other task to go by: there may be none, or only empty ones. */

@@ -169,11 +169,14 @@ final class Planner {
     reruns.clear();
     reruns.addAll(lost);
     stragglers.clear();
+    boolean onOnePeer =
+        attempts.stream().map(attempt -> attempt.hand).distinct().limit(2).count() == 1;
     for (Attempt attempt : attempts) {
       reruns.remove(attempt.task);
       boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
       boolean late =
           attempt.hand.session.quiet(now)
+              || (onOnePeer && pace(attempt.task).deservesComparison(attempt, now))
               || (!excused && startingCold(attempt, now))
               || (!excused && pace(attempt.task).straggles(attempt, bytes(attempt.task), now));
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
