@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Seats implements Network.Receiver {
   private static final long LEAVE_MILLIS = 700;
+  private static final long REMINDER_MILLIS = 30_000;
 
   private static final String LOST_HISTORY =
       "the coordinator lacks changes that this PC has seen committed, so its seats must have been"
@@ -188,11 +189,22 @@ public final class Seats implements Network.Receiver {
   private void announce() {
     Set<Link> audience = new LinkedHashSet<>(askers);
     askers.clear();
-    if (lead() != null) {
+    Seat.Lead lead = lead();
+    if (lead != null) {
       archivist.start();
       directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
+      loop.after(REMINDER_MILLIS, () -> remind(lead));
     }
     Message news = Message.newBuilder().setSeating(seating()).build();
     audience.forEach(link -> link.send(news));
+  }
+
+  /** A peer that was off while all the others changed address can't find them, so it is told. */
+  private void remind(Seat.Lead reign) {
+    if (reign.equals(lead())) {
+      Message news = Message.newBuilder().setSeating(seating()).build();
+      directory.addresses().all().forEach(peer -> network.to(peer).send(news));
+      loop.after(REMINDER_MILLIS, () -> remind(reign));
+    }
   }
 }
