@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.ProcessFamily;
@@ -34,6 +35,7 @@ final class ScriptRun {
   private final long memoryBytes;
   private final TaskContext context;
   private final Pumps pumps = new Pumps();
+  private final CountDownLatch outputHeld = new CountDownLatch(1);
   private volatile boolean inputUnread;
 
   /** Set as output arrives, and for as long as it is being dealt with. */
@@ -62,6 +64,8 @@ final class ScriptRun {
     try {
       Thread reader = pumps.start(() -> drain(process.getInputStream(), output, true));
       Thread errorReader = pumps.start(() -> drain(process.getErrorStream(), errors, false));
+      // A script that had all its input could exit before its output is safe from the JDK.
+      outputHeld.await();
       Thread feeder = pumps.start(() -> feed(feed, input));
       while (!process.waitFor(WATCH_MILLIS, MILLISECONDS)) {
         watch();
@@ -139,6 +143,9 @@ final class ScriptRun {
     // When the script exits, the JDK closes the pipe under this lock, and would lose what the
     // script's own children have yet to write.
     synchronized (pipe) {
+      if (isOutput) {
+        outputHeld.countDown();
+      }
       for (int read = pipe.read(buffer); read >= 0; read = pipe.read(buffer)) {
         if (isOutput) {
           handlingOutput = true;
