@@ -1,10 +1,14 @@
 package org.deskfarm.engine.process;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Clears up after programs. */
@@ -14,19 +18,53 @@ public final class Folders {
   /** Deletes what it can, without following links. The rest goes when the peer next starts. */
   public static void delete(Path folder) {
     try {
-      empty(folder);
-      Files.delete(folder);
+      remove(folder);
     } catch (IOException inUseOrGone) {
       // Nothing depends on it.
     }
   }
 
-  /** Deletes all that is in a folder, without following links. */
+  /**
+   * Deletes all that is in a folder, read-only or not, without following links. What can't be
+   * deleted is reported once the rest has been.
+   */
   public static void empty(Path folder) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(path);
+    if (!Files.isDirectory(folder, NOFOLLOW_LINKS)) {
+      return;
+    }
+    IOException failure = null;
+    for (Path entry : unlockAndList(folder)) {
+      try {
+        remove(entry);
+      } catch (IOException e) {
+        failure = e;
       }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private static void remove(Path path) throws IOException {
+    empty(path);
+    try {
+      Files.deleteIfExists(path);
+    } catch (AccessDeniedException e) {
+      // Windows won't delete a read-only file.
+      if (Files.isSymbolicLink(path) || !path.toFile().setWritable(true)) {
+        throw e;
+      }
+      Files.delete(path);
+    }
+  }
+
+  private static List<Path> unlockAndList(Path folder) throws IOException {
+    File permissions = folder.toFile();
+    permissions.setReadable(true);
+    permissions.setWritable(true);
+    permissions.setExecutable(true);
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries.toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
