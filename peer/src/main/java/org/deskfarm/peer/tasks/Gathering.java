@@ -161,6 +161,9 @@ final class Gathering implements AutoCloseable {
           // The follower's next answer brings another try.
         } catch (IOException e) {
           signal(() -> failure = e);
+        } catch (RuntimeException e) {
+          // If this thread ended, the job's reduces here would wait for good.
+          signal(() -> failure = new IOException(e));
         }
       }
     } catch (InterruptedException closed) {
