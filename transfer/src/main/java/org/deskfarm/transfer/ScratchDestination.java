@@ -6,10 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.Extent;
@@ -18,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Appends all that one fetch gets to one scratch file, which is never synced. */
+/**
+ * Appends all that one fetch gets to one scratch file, which is never synced. Closing it deletes
+ * what it wrote, unless {@link #keep} was called.
+ */
 final class ScratchDestination implements Destination<Extent>, Closeable {
   private static final Logger log = LoggerFactory.getLogger(ScratchDestination.class);
   private static final AtomicLong FILES = new AtomicLong();
@@ -27,6 +33,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   private final Path file;
   private final @Nullable LocalStore local;
   private final AtomicLong end = new AtomicLong();
+  private final Queue<Path> unkept = new ConcurrentLinkedQueue<>();
   private @Nullable FileChannel channel;
 
   ScratchDestination(Path folder, @Nullable LocalStore local) {
@@ -82,10 +89,17 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     return extents(object.getId(), whole, pieces);
   }
 
+  void keep() {
+    unkept.clear();
+  }
+
   @Override
   public synchronized void close() throws IOException {
     if (channel != null) {
       channel.close();
+    }
+    for (Path written : unkept) {
+      Files.deleteIfExists(written);
     }
   }
 
@@ -104,7 +118,9 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   }
 
   private Path newName() {
-    return folder.resolve("fetched-" + FILES.incrementAndGet());
+    Path name = folder.resolve("fetched-" + FILES.incrementAndGet());
+    unkept.add(name);
+    return name;
   }
 
   private synchronized FileChannel channel() throws IOException {

@@ -72,7 +72,9 @@ public final class Transfers {
       Collection<Piece> pieces, Locations known, Path scratch, LongConsumer progress)
       throws IOException, InterruptedException {
     try (var files = new ScratchDestination(scratch, holders.local())) {
-      return fetch(pieces, known, files, progress);
+      Fetched<Extent> fetched = fetch(pieces, known, files, progress);
+      files.keep();
+      return fetched;
     }
   }
 

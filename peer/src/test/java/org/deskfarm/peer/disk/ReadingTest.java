@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.Fetched;
+import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Test;
 
 class ReadingTest extends OfficeTest {
@@ -172,6 +175,23 @@ class ReadingTest extends OfficeTest {
 
     assertThatThrownBy(() -> office.fetch(peer(3), List.of(sample.piece(0))))
         .hasMessageContaining("disk is full");
+  }
+
+  @Test
+  void aFetchThatFailsGivesItsRoomBack() throws Exception {
+    open("aaaa");
+    Sample sample = Sample.of(100, 1000);
+    office.put(sample);
+    peer(3).volume.free.set(TestPeer.RESERVE + 500);
+    Path scratch = Files.createDirectory(folder.resolve("pieces"));
+    List<Piece> pieces = List.of(sample.piece(0), sample.piece(1));
+    Transfers transfers = peer(3).storage.transfers(office);
+
+    assertThatThrownBy(
+            () -> transfers.fetchToFiles(pieces, Locations.getDefaultInstance(), scratch, _ -> {}))
+        .hasMessageContaining("disk is full");
+
+    assertThat(scratch).isEmptyDirectory();
   }
 
   @Test
