@@ -32,7 +32,9 @@ sealed interface SourceFile {
           Files.readAttributes(
               path, unix ? "unix:size,lastModifiedTime,ctime" : "size,lastModifiedTime");
       long size = (Long) attributes.getOrDefault("size", 0L);
-      return new Regular(name, path, size, new TreeMap<>(attributes).toString());
+      // Two files may agree in all of these, as those unpacked from one archive often do.
+      String stamp = path.toAbsolutePath().normalize() + "\0" + new TreeMap<>(attributes);
+      return new Regular(name, path, size, stamp);
     }
 
     @Override

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,5 +59,19 @@ final class SourceTest {
     assertThat(Source.of(file).fingerprint(10)).isNotEqualTo(before.fingerprint(10));
     assertThatThrownBy(() -> before.files.getFirst().requireUnchanged(3))
         .hasMessageContaining("changed");
+  }
+
+  /** A zip's files have no time of last change to the inode, like those on Windows. */
+  @Test
+  void anotherFileOfTheSameSizeAndAgeResumesNothing() throws IOException {
+    try (FileSystem zip =
+        FileSystems.newFileSystem(folder.resolve("months.zip"), Map.of("create", "true"))) {
+      Path may = Files.writeString(zip.getPath("may"), "5");
+      Path june = Files.writeString(zip.getPath("june"), "6");
+      Files.setLastModifiedTime(may, FileTime.fromMillis(0));
+      Files.setLastModifiedTime(june, FileTime.fromMillis(0));
+
+      assertThat(Source.of(june).fingerprint(100)).isNotEqualTo(Source.of(may).fingerprint(100));
+    }
   }
 }
