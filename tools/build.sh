@@ -60,6 +60,10 @@ package() {
     exit 1
   fi
   echo "Building deskfarm; this happens once after each change..."
+  # The generator leaves behind the class of a message that has been removed.
+  if [[ -n $(find "$root/format/src/main/protobuf" -newer "$packaged" 2>/dev/null) ]]; then
+    rm -rf "$root/format/target"
+  fi
   if ! (cd "$root" && mvn -q -B -T 1C -Dquick -Dmaven.test.skip package) >"$apps/build.log" 2>&1; then
     tail -n 40 "$apps/build.log"
     echo "The build failed. Its output is in $apps/build.log"
