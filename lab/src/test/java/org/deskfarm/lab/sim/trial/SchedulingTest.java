@@ -114,6 +114,20 @@ class SchedulingTest {
   }
 
   @EverySeed
+  void aLoneTaskOnASlowPcIsBackedUpToo(long seed) {
+    var scene = new Scene(seed, 6);
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.CRAWLS);
+    long job = scene.submit(scene.generator(10_000, 1));
+    scene.awaitAttempt(attempt -> attempt.stage == Stage.COMPUTING);
+
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.NONE);
+
+    assertThat(scene.awaitEnd(job).getElapsedMillis())
+        .as("it takes 250 s alone")
+        .isLessThan(50_000);
+  }
+
+  @EverySeed
   void aJobRebuildsAChunkWhoseHoldersAreAllAway(long seed) {
     var scene = new Scene(seed, 24);
     long chunk = scene.office.ledger.names.chunks(Scene.INPUT).getFirst();

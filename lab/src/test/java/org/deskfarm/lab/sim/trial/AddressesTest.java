@@ -1,0 +1,27 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.format.wire.Reply;
+
+class AddressesTest {
+  @EverySeed
+  void aPeerThatWasOffWhileAllTheOthersMovedIsFoundAgain(long seed) {
+    Office office = new Scene(seed, 4).office;
+    Pc absent = office.pcs.getFirst();
+    absent.cutPower();
+    for (Pc pc : office.pcs.subList(1, 4)) {
+      office.runFor(5_000);
+      pc.crash();
+      pc.moveTo("new-" + pc.host());
+      pc.start();
+    }
+    office.runFor(5_000);
+
+    absent.start();
+
+    var newcomer = new User(office);
+    Reply reply = newcomer.await("a new client reads", done -> newcomer.read(Scene.INPUT, done));
+    assertThat(reply.hasRefusal()).isFalse();
+  }
+}
