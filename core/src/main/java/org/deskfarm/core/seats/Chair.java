@@ -183,6 +183,22 @@ final class Chair {
     if (loop.now() >= remindAt) {
       remindAt = loop.now() + REMIND_MILLIS;
       consensus.remind();
+      readdress();
+    }
+  }
+
+  /** A seat that doesn't answer may have a session from another address, as after a clone. */
+  private void readdress() {
+    List<String> gone =
+        others().stream()
+            .filter(member -> turnout.health(member) == Health.GONE)
+            .map(Member::getName)
+            .toList();
+    if (leadership != null && !gone.isEmpty()) {
+      leadership.candidates().stream()
+          .map(PeerInfo::getContact)
+          .filter(peer -> gone.contains(peer.getName()))
+          .forEach(directory.addresses()::put);
     }
   }
 
