@@ -1,0 +1,94 @@
+# The fault simulator, and what it caught
+
+## The problem
+
+The scheduler had almost no tests, and its hard cases need two or three faults within milliseconds of
+each other. On real processes one such run takes a minute and can't be repeated.
+
+## Decisions
+
+**The real `Node`, with only the doing modelled.** One hook was added to the product: a wrapper round
+each coordinator, which sees records as they are applied and orders as they are sent. The cost is a
+second, small copy of the fetching and storing rules. We built no other design.
+
+**Contents are tiny but real.** An object is a list of numbered records, plus eight bytes on which
+parity is really summed. A counter of records would miss a lost record that a doubled one hides, which
+is just what a random map's rerun does.
+
+**The log is the order of the model.** The first seat to apply a record hands it to the model, so a read
+is checked by looking at the versions between its question and its answer. No search for a
+linearization is needed.
+
+**Each seed uses about half of the kinds of fault**, with its own rate and length of outage.
+
+## Real bugs
+
+A seed number holds for the simulator as it was then; most later changes deal each seed new dice.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 145 of 1,001 | A map reported between two of the scheduler's reviews, and the stale list of stragglers started a backup of it: a finished map ran again | d0036c5 |
+| 304 of the same | A backup failed and was queued for retry. The original won, and the retry started. The commit cured 460 too | d0036c5 |
+| 88, 508, 600 of the same | One PC that crashed every task failed a sound job. Failures were logged, but the list of PCs to avoid died with each leader. | 0b04dbe |
+| 57, 77, 98 and 18 more of 1,501 | A PC that passed messages but no data gave its task up, which was nobody's fault, and got it back for ever. We opened eight of the traces, and all were this | 6418cea |
+| The fair-share scenario | Of two equal jobs, the older finished 120 to 131 tasks to the other's 100 under four of five seeds. An attempt that had just freed its slot still counted, and ties went to the older job | 5b83d91 |
+| 633, 796, 974 of 1,500 | Three seats: one wiped, one restarted. The leader proposed to drop the restarted one. That could never commit, yet counted at once, so two intact logs never elected anyone again | fcbb7e6 |
+| 6637, 9926, 9954 of the first 10,000 | A reduce sat on a PC that could fetch nothing. Its expected time was scaled up from finished reduces that were empty, and so was endless | 5d9b971 |
+| 802, 1959 of the second 10,000 | A job's last reduce landed on a PC 50 times slower, with no finished reduce to compare it with, while the other slots idled | 0eabd9a |
+| 3866 of the same | One of four PCs was off while the other three changed address. It never found them again, though the leader knew where it was | 5818ecf |
+| 4761 of the third 10,000 | A clone took a seat and was scrapped. The leader kept calling the clone's address, so the seat stayed vacant with the original present, and one more wipe ended a cluster of three | d147a0d |
+
+The fix for the seats took three tries. Requiring a majority of *working* seats cured 633 and 974 but not 796,
+where a new leader took the wiped seat for working because it had not been silent for long yet.
+Requiring an *answer* since the restart cured all three, but waited for the next beat and so broke the
+test that a restarted seat is back in 300 ms. Now the leader asks at once.
+
+That bug was hidden at first: we let the office rest for 6 s after each wipe, and several thousand seeds passed.
+The fourth row was hidden too, until bad PCs could stay bad after the faults had stopped. We had expected
+most bugs in the exactly-once ledger and in failover of jobs. The seeds found none there.
+
+Three kinds of failure were the simulator's, which had asked the impossible:
+
+- In the first 1,001 seeds, 29 ended with clients that found no leader. The one that we opened had
+  changed every PC's address, and all 29 went once one address was kept.
+- Six of 1,501 failed on `fsck`'s "unprotected". The four that we opened had a PC that passed no data, in
+  an office of five or six where small files want five copies. That one check is waived beside such a PC.
+  In two of them repair was still creeping on, choosing the same bad target again and again; that is not
+  fixed.
+- Seed 9838 wiped two holders of a chunk and left the third copy on such a PC.
+
+## Planted bugs
+
+Each was planted alone, and seeds 1 to 300 were run. "First" is the checks as first written
+(2cfc364); only the bugs that those missed were run again (40f776e). Times are simulated.
+
+| Bug | Seeds that failed, first | With the later checks | Lowest seed, and its time | Caught as |
+|---|---|---|---|---|
+| No fencing of attempts in the log | 0 | 13 | 74, at 19 s | A late attempt put out the winner |
+| The same, and the leader adopts any attempt | 0 | 56 | 1, at 39 s | The same |
+| Acknowledge at two copies | 300 | | 1, at 0.04 s | A put is short of copies |
+| No digest check on reduces | 30 | | 5, at 45 s | The output's records are not the input's |
+| Unfenced delete: garbage under an open lease | 151 | | 1, at 43 s | A put is short of copies |
+| Unfenced delete: a trim before it is logged | 0 | 57 | 4, at 13 s | A copy that the log counts was deleted |
+| Unfenced delete: obeyed from an ended session | 0 | 0 | | Not caught |
+| A repeated request is applied again | 78 | | 2, at 15 s | Two answers to one request |
+| A read doesn't confirm the leadership | 0 | 5 | 121, at 5 s | The name never held that during the read |
+| A snapshot forgets a job's failures | 118 | | 3, at 42 s | Seats give different answers |
+| Maps run again when a holder leaves | 63 | | 5, at 10 s | Promise 4 |
+| Parity's coefficients in the wrong order | 15 | | 5, at 21 s | A rebuild gave the wrong bytes |
+| A range misses an early map's last section | 250 | | 3, at 4 s | The output's records are not the input's |
+
+The first checks looked only for harm, and missed five of these. A late attempt at the same task
+gives a right answer anyway. A trim leaves at least four copies, so one wrong delete leaves three; and
+trims were rare, one in six seeds that we counted. A stale read needs two clients on different sides of
+a cut, and all were on one. So the fences are now checked where they act, clients have desks of their
+own, and one fault takes all of an object's holders but one.
+
+The delete from an ended session also survived 2,000 seeds. To do harm it must be a trim's, and be held
+up until the same copy has been logged again; our network holds a message for 5 s at most.
+
+## Reach
+
+Seeds 1 to 300, under JaCoCo, ran 1,455 of 1,499 lines of `core.jobs`, 1,942 of 2,124 of `core.store`
+and 1,709 of 1,932 of `core.seats`. That showed that no seed lost a finished reduce's output, which is
+now a scenario.
