@@ -30,9 +30,15 @@ Waiting for a holder to return is free if it returns soon, and a rerun costs wha
 long as the map took, then rerunning, is never worse than twice the better choice. That gives a grace period
 of a second or so in a benchmark, and of minutes in an office, with no setting.
 
+At first the period began when a reducer asked for the output. In storms on 24 peers, the job that the exodus
+hit spent 8 to 10 s in its reduce phase against 2.5 s when calm, and up to 18 maps ran again. An output is often
+out of reach well before anyone asks, because the reducers of the moment have their pieces already. So the
+period now begins when the last copy goes. That should save about a second for each round of reruns; the gain
+has not been measured on its own.
+
 ## Wrong guesses
 
-Both were found by the fault simulator; see [fault-simulator.md](fault-simulator.md).
+Both were found by the fault simulator; see [simulator.md](simulator.md).
 
 - Failures were counted for each task in the log, and the peers to avoid were kept in the leader's memory. A
   few failovers let one bad PC use up all four tries of a sound job (fixed in `0b04dbe`).

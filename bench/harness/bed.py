@@ -112,7 +112,8 @@ class Bed:
                 self.jobs, self.span = jobs, span
                 slowdowns, losses = ([drift * figure for figure in column] for column in zip(*rows))
                 print(
-                    f"storm over the faster calm: median {statistics.median(slowdowns):.2f}, worst {max(slowdowns):.2f}; "
+                    f"storm over the faster calm: median {statistics.median(slowdowns):.2f}, "
+                    f"worst {max(slowdowns):.2f}; "
                     f"x share present: median {statistics.median(losses):.2f}; disk x{self._disk(farm) / loaded:.2f}"
                 )
 

@@ -35,7 +35,7 @@ import org.deskfarm.format.wire.WinningMap;
 public final class JobLeader implements Roster.Listener {
   private static final long LONGEST_HOLD_MILLIS = 1_000;
 
-  /** A peer that lacks a map output asks again this often. */
+  /** A peer that lacks a map output, or soon may, asks again this often. */
   private static final long WANTING_HOLD_MILLIS = 200;
 
   /** A request that is answered when there is news, or at its deadline. */
@@ -156,7 +156,9 @@ public final class JobLeader implements Roster.Listener {
     }
     wanted(request, run.job).forEach(winner -> run.needed(winner, office.now()));
     hold(
-        request.getWantedCount() > 0 ? WANTING_HOLD_MILLIS : LONGEST_HOLD_MILLIS,
+        (request.getWantedCount() > 0 || run.losses.anyOutOfReach())
+            ? WANTING_HOLD_MILLIS
+            : LONGEST_HOLD_MILLIS,
         () ->
             run.job.shuffle.feed().size() > request.getFrom()
                 || run.job.winners.mapsComplete() != request.getComplete(),

@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +25,39 @@ final class Losses {
   private final Whereabouts store;
   private final Map<Long, Need> needs = new LinkedHashMap<>();
 
+  /** Since when each winning map's output has been out of reach, needed or not. */
+  private Map<Long, Long> outOfReach = Map.of();
+
   Losses(Job job, Whereabouts store) {
     this.job = job;
     this.store = store;
   }
 
+  /**
+   * Starts the grace periods before anyone asks. In an exodus, an output is often gone for seconds
+   * before a reducer's new home needs it.
+   *
+   * @param settled whether the leader can tell yet what is out of reach
+   */
+  void survey(boolean settled, long now) {
+    Map<Long, Long> found = new HashMap<>();
+    for (Winner map : job.winners.maps()) {
+      if (settled && map.getOutput().hasMap() && !readable(map)) {
+        found.put(map.getAttempt(), outOfReach.getOrDefault(map.getAttempt(), now));
+      }
+    }
+    outOfReach = found;
+  }
+
+  boolean anyOutOfReach() {
+    return !outOfReach.isEmpty();
+  }
+
   void needed(Winner winner, long now) {
     if (!readable(winner)) {
       Need known = needs.get(winner.getAttempt());
-      needs.put(winner.getAttempt(), new Need(winner, known == null ? now : known.since, now));
+      long since = known == null ? outOfReach.getOrDefault(winner.getAttempt(), now) : known.since;
+      needs.put(winner.getAttempt(), new Need(winner, since, now));
     }
   }
 

@@ -165,6 +165,7 @@ final class Run {
     if (job.winners.complete()) {
       job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> needed(p, now));
     }
+    losses.survey(office.roster.settled(), now);
     planner.review(attempts.values(), losses.due(now), !losses.isEmpty());
     if (attempts.isEmpty() && !planner.stranded().isEmpty()) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
