@@ -1,0 +1,121 @@
+# Testing the promises on real processes
+
+The tests here were written from the promises and the manual, by a model that had written none of the
+system. The machine was a shared 32-core virtual machine at a load of 30 to 110, unless stated.
+
+## What is promised, and what was found
+
+| Promise | Checked by | Result |
+|---|---|---|
+| An acknowledged put reads back identical; fewer than three copies is a refusal | audit | Kept |
+| Output has each record once, with random maps too | audit, `JobFaultsIT` | Kept |
+| Output, a put of a folder and `--replace` appear in one step | audit | Kept |
+| No map runs again while a copy is in reach | audit, `JobFaultsIT` | Kept |
+| A job waits rather than fails, says for what, and carries on | audit, `JobFaultsIT` | Kept |
+| Names are linearizable; a repeated request acts once; a name that exists or is reserved is refused | audit | Kept |
+| Input is frozen at submit; a job outlives its client and any failover | audit, `JobFaultsIT` | Kept |
+| A sleeper that wakes changes nothing | `JobFaultsIT`, with 90 s of sleep | Kept |
+| Seats move, and a client that was off finds them | `SeatFaultsIT` | Kept |
+| A dark office returns in any order | audit, `SeatFaultsIT` | Kept |
+| Empty and cloned disks and changed addresses are safe | audit, both `FaultsIT`s | Kept |
+| An old disk is safe | audit | **Broken**, and fixed |
+| `admin recover` works from a log, or from a sealed copy | `SeatFaultsIT` | Kept |
+| A power cut loses nothing acknowledged | audit, on nine machines | Kept |
+| Last copies are repaired first, within a budget, while the job moves | `bench/exodus` | Kept |
+| Memory, disk and open files stay flat | `SoakIT` | **Broken** for memory, and fixed |
+
+## How the checker is built
+
+Linearizability is checked by search, so the design is about keeping the search small without giving
+up soundness.
+
+- Every call stays within a "shelf" of three names. Shelves are checked one by one, and each is in use
+  for 12 s, so only a few unanswered calls can pile up on it. No search has reached its limit of two
+  million points, which would count as a failure.
+- A job is two operations: a submit, which reserves the name and freezes the input, and an end, which
+  falls anywhere between the submit and the news of it. Frozen input, reserved names and atomic commit
+  then need no checks of their own.
+- Each record names its put, and each part file its job, so a read is judged from its bytes alone.
+- Half the clients wait only 1 s. Patient clients ride out every outage, and would never test an
+  unknown outcome.
+
+Jepsen's checkers were not tried: they would have brought Clojure into the build, and the search is a
+hundred lines. A weakness: most calls are reads or refusals, because so few names
+are fought over.
+
+## Runs
+
+| Where | Faults | Calls (unanswered) | Puts | Commits | Violations |
+|---|---|---|---|---|---|
+| 9 two-core machines and a client, 150 s | Power cut on all nine at once, 6 times, with unsynced writes dropped | 8,798 (142) | 426 | 133 | 0 |
+| The same, 290 s | 13 partitions (by floor, three-way, one-way, and with a peer that sees both sides), 7 power cuts, 10% packet loss, clocks moved by 30 days | 21,761 (191) | 1,025 | 311 | 0 |
+| Ten local clusters of 3 to 12 peers, nine of them on 2 cores, 180 s each | All of `--peers` | 20,816 (2,649) | 1,222 | 227 | 0 |
+| Local, 8, 9, 5 and 12 peers, seeds 1, 2, 3 and 5, 30 to 150 s | The same | 17,171 (637) | 838 | 284 | 0 |
+| Local, 3 peers, seed 4 | The same | 2,363 (126) | 114 | 18 | **A peer never rejoined** |
+
+In the partition run 22 finished maps ran again. The checker didn't know those faults, so it didn't
+judge them; a floor that is cut off takes all three copies of its map outputs with it.
+
+As a control, the nine machines were run with `fsync` made to do nothing. One power cut then left them
+with no leader, still so when asked two minutes later, so the cuts did drop writes. The machines were released
+before the checker printed its verdict. These cuts can't show a missing sync of a folder, since any
+sync there saved all renames; `WritingTest` covers that order.
+
+## One old disk split the seats
+
+Three seats. In the tenth of a second between the kills of a blackout, seats 1 and 2 elected 1 in term 11 and
+committed an entry. Seat 1 then got an old disk. On restart, seats 0 and 1 elected 0, in term 11 again,
+while seat 2 was running but had only just left its dormant wait. Raft takes two entries with one term
+and index to be equal, so seat 2 kept its own and went on voting with a different history. The leader
+refused it as a peer for good. No client's answer was affected in that run, but in the simulator the same
+order of events lost an acknowledged change at the first seed. The manual had said that this takes a
+majority of old disks: it takes one, and a seat that lags.
+
+The guard against old disks rested on the newest commit that a peer had seen, which is saved up to a
+second late. The log itself is synced, so it is the better witness. Now a log found on disk says where it
+ends, and the others withhold votes from older logs for up to 4 s. A woken log also skips up to 10,000
+terms at random, so that a forgotten term isn't used twice.
+
+The first version of that fix stalled at least ten of 300 simulator seeds: MicroRaft doesn't take up the
+term of a refused pre-vote, so the best log, if it had drawn a lower term, never won. With that mended,
+all 300 pass. What remains: if the only intact holder of a commit isn't running, the others can't know.
+
+## Peers grew by 13 MB a minute
+
+`SoakIT` failed: over 163 rounds, seven peers went from 0.96 GB to 3.12 GB in all, while threads, open
+files and disk were flat. It looked like a leak, but one peer's histogram showed 20 MB left of an old
+generation of 183 MB. The serial collector had been expanding it, with no full collection, towards
+the 2 GB limit. (Taking the histogram collected that one peer, half-way through.) A peer now collects when its heap
+is over twice what last survived, plus 32 MB. A lower `-Xmx` would not do, as a seat may need the room.
+
+With that, the same test passed, over 189 rounds. Medians of the second and the last fifth, for the
+seven peers that never restart:
+
+| | Before: early, late | After: early, late |
+|---|---|---|
+| Peers' resident memory | 1.73 GB, 2.96 GB | 1.39 GB, 1.62 GB |
+| Workers' resident memory | 2.36 GB, 2.41 GB | 2.41 GB, 2.45 GB |
+| Open files | 375, 314 | 362, 302 |
+| Threads | 284, 305 | 271, 300 |
+| Disk, all 12 peers | 22 MB, 17 MB | 29 MB, 16 MB |
+
+The peers' memory still rose by 16%, and we don't know where. It was level over the last ten minutes,
+but half an hour can't rule out a slow leak.
+
+## The exodus
+
+`bench/exodus`, 8 GB on 24 peers, one run at a load of about 100. Seven peers left within 10 s, as the
+maps ended.
+
+| Seconds after the first left | Job | New copies of objects left with 0 copies | with 1 | with 2 or more |
+|---|---|---|---|---|
+| 4 | 70% | 0 | 0 | 0 |
+| 12 | 71% | 1 | 7 | 0 |
+| 19 | 73% | 2 | 16 | 0 |
+| 30 | 83% | 2 | 16 | 0 |
+| 46 | committed | 2 | 16 | 0 |
+
+The answer was right, and no finished map ran again. `repair_bytes` was 387 MB, map outputs included.
+Over the whole job, the copies of input and parity took 0.3% of the busiest port, and 2.3% of the trunk
+for those that had to cross. With four copies of each chunk this exodus leaves little to repair, so the budget never
+binds; `RepairTest` is what shows it holding under pressure.
