@@ -19,6 +19,7 @@ system. The machine was a shared 32-core virtual machine at a load of 30 to 110,
 | A dark office returns in any order | audit, `SeatFaultsIT` | Kept |
 | Empty and cloned disks and changed addresses are safe | audit, both `FaultsIT`s | Kept |
 | An old disk is safe | audit | **Broken**, and fixed |
+| The coordinator outlives a minority of its disks | audit | **Broken** in one narrow window, and still open |
 | `admin recover` works from a log, or from a sealed copy | `SeatFaultsIT` | Kept |
 | A power cut loses nothing acknowledged | audit, on nine machines | Kept |
 | Last copies are repaired first, within a budget, while the job moves | `bench/exodus` | Kept |
@@ -52,6 +53,11 @@ are fought over.
 | Ten local clusters of 3 to 12 peers, nine of them on 2 cores, 180 s each | All of `--peers` | 20,816 (2,649) | 1,222 | 227 | 0 |
 | Local, 8, 9, 5 and 12 peers, seeds 1, 2, 3 and 5, 30 to 150 s | The same | 17,171 (637) | 838 | 284 | 0 |
 | Local, 3 peers, seed 4 | The same | 2,363 (126) | 114 | 18 | **A peer never rejoined** |
+| The same, after the fix below | The same | 604 (245) | 22 | 2 | **No leader again** |
+| Local, 4 and 9 peers, seeds 6 and 7, after that fix, 180 s | The same | 16,789 (523) | 819 | 215 | 0 |
+
+With the coordinator's memory of answered requests switched off, as a planted bug, a 90 s run on five
+peers reported a put that was refused and yet took effect.
 
 In the partition run 22 finished maps ran again. The checker didn't know those faults, so it didn't
 judge them; a floor that is cut off takes all three copies of its map outputs with it.
@@ -79,6 +85,18 @@ terms at random, so that a forgotten term isn't used twice.
 The first version of that fix stalled at least ten of 300 simulator seeds: MicroRaft doesn't take up the
 term of a refused pre-vote, so the best log, if it had drawn a lower term, never won. With that mended,
 all 300 pass. What remains: if the only intact holder of a commit isn't running, the others can't know.
+
+## Open: a disk lost while a seat rejoins
+
+Three seats again. Seat 1 restarted, and the leader, 0, removed it so that it could join as a new
+member. About 0.15 s after 1 returned, seat 2 was killed and given an old disk. The logs, read afterwards,
+show the deadlock: 0's ends with the voters 0 and 2, and so it needs 2; 1's is shorter, so 0 won't vote
+for it. Nothing is lost, but it takes `admin recover`, which was not tried on these disks.
+
+Adding the new member before removing the old is no better, since four voters with one lapsed can't
+lose another either. It needs a swap in one step (joint consensus, which MicroRaft lacks), or a restarted
+seat that keeps its identity when no standby exists. Clusters with a ready standby never drop below their
+number of seats in this way.
 
 ## Peers grew by 13 MB a minute
 
