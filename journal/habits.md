@@ -50,7 +50,9 @@ Without parity the same store met 7, 0 and 7 of 20 nights in `same`, `any` and `
   everything at the head of the queue waited for the same disks, and the model then slept for 30 s
   after any tick with no order. Groups now take turns, and the model is slower to sleep. We changed
   both at once, so we don't know each one's share. The same run rebuilt 26 TB a night, since the
-  model's tick had not been scaled with its chunks; it is now.
+  model's tick had not been scaled with its chunks; it is now. With 128,000 chunks, three nights were
+  then on time, and rebuilds read 0.8 TB a night. The run with 256,000 was not repeated. Taking turns
+  has a price: the first day's reading rose from about 790 to 970 TB in `same` and `any`.
 
 ## Why the job is a flow
 
