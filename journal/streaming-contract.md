@@ -28,8 +28,9 @@ byte order is the order asked for.
   once more than the pipe's 64 KiB has been offered. The price is that so much can go unread unnoticed.
 - **Output after the exit.** The JDK closes a process's pipes when it exits, which would cut short what
   `tee >(sort)` has yet to write. It does so under the stream's lock, so the reader holds that lock to
-  the end. Waiting for ever would hang on a daemon that only holds the pipe; leftovers are killed after
-  2 s in which they neither wrote nor computed.
+  the end. Waiting for ever would hang on a daemon that only holds the pipe; at first leftovers were killed
+  after 2 idle seconds and the task succeeded. A review showed that to be a silent truncation, for
+  `(sleep 5; echo late) & cat`. Now 5 s in which they neither write nor compute fail the attempt.
 - **Finding leftovers.** Scripts must stay in the peer's process group, so a group of their own is out.
   The worker adopts orphans, and knows each script's by a variable that they inherit.
 

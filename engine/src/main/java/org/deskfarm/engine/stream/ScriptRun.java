@@ -20,8 +20,8 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 final class ScriptRun {
   private static final long WATCH_MILLIS = 100;
 
-  /** How many looks in a row must find an ended script's leftovers idle before they are killed. */
-  private static final int IDLE_LOOKS = 20;
+  /** How many looks in a row must find an ended script's leftovers idle before the task fails. */
+  private static final int IDLE_LOOKS = 50;
 
   /** A shell's status for "command not found". */
   private static final int NOT_FOUND = 127;
@@ -112,11 +112,19 @@ final class ScriptRun {
   /**
    * What a script left in the background may still be writing its output, as in {@code tee
    * >(sort)}, or may only be holding the pipe open. It is waited for while it writes or computes.
+   * After that, nobody can tell whether the output is whole.
    */
   private void awaitEndOfOutput(Thread reader) throws InterruptedException {
     Duration computed = Duration.ZERO;
     int idleLooks = 0;
-    while (!reader.join(Duration.ofMillis(WATCH_MILLIS)) && idleLooks < IDLE_LOOKS) {
+    while (!reader.join(Duration.ofMillis(WATCH_MILLIS))) {
+      if (idleLooks == IDLE_LOOKS) {
+        throw new TaskException(
+            Blame.PROGRAM,
+            subject
+                + " exited, but left an idle process that may still write to its output. Have it"
+                + " wait for that process, or send that one's output to /dev/null.");
+      }
       watch();
       Duration computedNow = family.processorTime();
       boolean idle = !handlingOutput && !sawOutput && computedNow.equals(computed);

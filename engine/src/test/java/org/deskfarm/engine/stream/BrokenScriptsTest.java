@@ -114,8 +114,15 @@ class BrokenScriptsTest {
   }
 
   @Test
-  void anIdleLeftoverThatHoldsThePipeIsEnded() throws IOException {
-    String output = job.input("x\n").mapper("sh -c 'sleep 600 & echo $!'").run(0).getFirst();
+  void anIdleLeftoverThatMayStillWriteFailsTheTask() throws IOException {
+    job.input("x\n").mapper("sh -c '(sleep 600; echo late) & cat'");
+    assertFails(0, Blame.PROGRAM, "may still write to its output");
+  }
+
+  @Test
+  void anIdleLeftoverThatCannotWriteIsEnded() throws IOException {
+    String output =
+        job.input("x\n").mapper("sh -c 'sleep 600 >/dev/null & read x; echo $!'").run(0).getFirst();
     assertThat(ProcessHandle.of(Long.parseLong(output.strip()))).isEmpty();
   }
 
