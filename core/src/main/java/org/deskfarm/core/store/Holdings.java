@@ -1,14 +1,14 @@
 package org.deskfarm.core.store;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.CopiesChanged;
@@ -132,7 +132,8 @@ final class Holdings {
         .mapToLong(table::idAt)
         .filter(id -> id != 0 && table.group(id) == null)
         .filter(id -> table.kind(id) == Kind.PUT || table.kind(id) == Kind.OUTPUT)
-        .forEach(id -> byLease.computeIfAbsent(ObjectIds.lease(id), _ -> new LongArrayList()).add(id));
+        .forEach(
+            id -> byLease.computeIfAbsent(ObjectIds.lease(id), _ -> new LongArrayList()).add(id));
     byLease.values().forEach(this::group);
   }
 

@@ -33,7 +33,8 @@ final class Inspector {
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
 
-  Inspector(Catalogue catalogue, Members members, Locator locator, Balance balance, RepairQueue queue) {
+  Inspector(
+      Catalogue catalogue, Members members, Locator locator, Balance balance, RepairQueue queue) {
     this.catalogue = catalogue;
     this.members = members;
     this.locator = locator;

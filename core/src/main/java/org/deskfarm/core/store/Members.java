@@ -3,8 +3,8 @@ package org.deskfarm.core.store;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,8 @@ final class Members {
 
   /** Whether the peer is here, or left only a moment ago. */
   boolean around(Peer peer) {
-    return here(peer) || (peer.number < graceUntil.size() && loop.now() < graceUntil.getLong(peer.number));
+    return here(peer)
+        || (peer.number < graceUntil.size() && loop.now() < graceUntil.getLong(peer.number));
   }
 
   /** Whether there is no reason to think that more copies are about to count. */

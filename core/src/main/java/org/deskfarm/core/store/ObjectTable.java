@@ -11,8 +11,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
@@ -248,7 +248,10 @@ final class ObjectTable {
         .setSizes(pack(count * Long.BYTES, to -> to.asLongBuffer().put(sizes, from, count)))
         .setHolds(pack(count * Integer.BYTES, to -> to.asIntBuffer().put(holds, from, count)))
         .setKinds(ByteString.copyFrom(kinds, from, count))
-        .setHolders(pack(places * Character.BYTES, to -> to.asCharBuffer().put(holders, from * MAX_HOLDERS, places)))
+        .setHolders(
+            pack(
+                places * Character.BYTES,
+                to -> to.asCharBuffer().put(holders, from * MAX_HOLDERS, places)))
         .setDamaged(ByteString.copyFrom(damaged.get(from, from + count).toByteArray()));
   }
 

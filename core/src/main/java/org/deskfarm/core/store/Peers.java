@@ -114,7 +114,9 @@ final class Peers {
               .setLost(peer.lost)
               .setAwaySince(peer.awaySince)
               .setKnownSince(peer.knownSince)
-              .setAwayMillis(peer.awayMillis).setMissedUsually(peer.missedUsually).setMissedToday(peer.missedToday);
+              .setAwayMillis(peer.awayMillis)
+              .setMissedUsually(peer.missedUsually)
+              .setMissedToday(peer.missedToday);
       out.add(StoreFact.newBuilder().setPeer(fact));
     }
   }

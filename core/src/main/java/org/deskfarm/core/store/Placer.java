@@ -92,7 +92,8 @@ final class Placer {
                   Spread.rank(
                       spread.onMachine(member.peer),
                       (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
-                      spread.onSwitch(member.peer), load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0),
+                      spread.onSwitch(member.peer),
+                      load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0),
               load);
       if (target == null) {
         throw refusal(request);

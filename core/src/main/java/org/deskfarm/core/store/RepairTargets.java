@@ -40,7 +40,8 @@ final class RepairTargets {
             Spread.rank(
                 holders.onMachine(member.peer),
                 floorCost.applyAsInt(member.peer),
-                holders.onSwitch(member.peer), !mapOutput && balance.avoided(member) ? 1 : 0,
+                holders.onSwitch(member.peer),
+                !mapOutput && balance.avoided(member) ? 1 : 0,
                 ready.test(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
   }
@@ -64,7 +65,8 @@ final class RepairTargets {
                 parity.onFloor(member.peer),
                 all.onPeer(member.peer),
                 all.onMachine(member.peer),
-                all.onSwitch(member.peer), balance.avoided(member) ? 1 : 0,
+                all.onSwitch(member.peer),
+                balance.avoided(member) ? 1 : 0,
                 ready.test(member) ? 0 : 1),
         Member.Load.PARITY);
   }
@@ -76,7 +78,8 @@ final class RepairTargets {
         Comparator.comparingLong(
             member ->
                 Spread.rank(
-                    balance.misplaced(id, member.peer) ? 1 : 0, spread.onMachine(member.peer),
+                    balance.misplaced(id, member.peer) ? 1 : 0,
+                    spread.onMachine(member.peer),
                     spread.onFloor(member.peer),
                     spread.onSwitch(member.peer)));
     return Collections.max(present, crowding.thenComparingLong(member -> -member.freeBytes()));

@@ -1,12 +1,12 @@
 package org.deskfarm.core.store;
 
-import org.deskfarm.format.wire.StoreFact;
-import java.nio.LongBuffer;
-import java.nio.IntBuffer;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.StoreFact;
 
 /**
  * Finds an id's row. It stores only row numbers and keeps each id once, by row, which takes half
@@ -67,7 +67,8 @@ final class RowIndex {
   }
 
   ByteString packIds(int from, int count) {
-    return Snapshot.pack(count * Long.BYTES, to -> to.asLongBuffer().put(ids.elements(), from, count));
+    return Snapshot.pack(
+        count * Long.BYTES, to -> to.asLongBuffer().put(ids.elements(), from, count));
   }
 
   /** For loading. The free ones among these rows are known only from {@link #loadFreeRows}. */
@@ -84,8 +85,10 @@ final class RowIndex {
 
   void saveFreeRows(Snapshot.Writer out) {
     for (int from = 0; from < freeRows.size(); from += FREE_ROWS_PER_FACT) {
-      int[] rows = freeRows.subList(from, Math.min(freeRows.size(), from + FREE_ROWS_PER_FACT)).toIntArray();
-      ByteString packed = Snapshot.pack(rows.length * Integer.BYTES, to -> to.asIntBuffer().put(rows));
+      int[] rows =
+          freeRows.subList(from, Math.min(freeRows.size(), from + FREE_ROWS_PER_FACT)).toIntArray();
+      ByteString packed =
+          Snapshot.pack(rows.length * Integer.BYTES, to -> to.asIntBuffer().put(rows));
       out.add(StoreFact.newBuilder().setFreeRows(packed));
     }
   }

@@ -1,22 +1,22 @@
 package org.deskfarm.core.store;
 
-import java.util.function.Consumer;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
 
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
-  private static final int VERSION = 2;
+  private static final int VERSION = 1;
   private static final int PART_BYTES = 900_000;
 
   private Snapshot() {}

@@ -60,9 +60,7 @@ final class Underway {
   /** Whether a copy that a peer has acquired counts as repair, and not as protection or a move. */
   boolean isRepair(long id) {
     Transfer transfer = transfers.get(id);
-    return transfer != null
-        ? transfer.repair
-        : table.contains(id) && table.kind(id) != Kind.PARITY;
+    return transfer != null ? transfer.repair : table.contains(id) && table.kind(id) != Kind.PARITY;
   }
 
   void started(long id, Member target, boolean repair, long expectedMillis) {

@@ -27,7 +27,8 @@ class HabitsTest {
     assertThat(unlucky.disk).isNotEmpty();
     assertThat(office.copiesOnDisks()).isEqualTo(24 * 11 / 2);
     assertThat(office.fsck().getUnprotected()).isZero();
-    assertThat(office.place(Place.newBuilder().setCount(50))).noneMatch(set -> set.contains(laptop));
+    assertThat(office.place(Place.newBuilder().setCount(50)))
+        .noneMatch(set -> set.contains(laptop));
     assertThat(Catalogue.restore(office.catalogue.snapshot()).snapshot())
         .isEqualTo(office.catalogue.snapshot());
   }

@@ -1,24 +1,24 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.RowsFact;
-import java.util.stream.IntStream;
-import java.nio.CharBuffer;
-import java.nio.ByteOrder;
-import org.deskfarm.format.wire.Manifest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -100,7 +100,8 @@ final class Books {
     }
   }
 
-  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder) throws InvalidProtocolBufferException {
+  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder)
+      throws InvalidProtocolBufferException {
     List<List<Long>> files = new ArrayList<>();
     if (node.hasManifest()) {
       files.add(objects(Manifest.parseFrom(node.getManifest()).getChunksList().stream()));
