@@ -38,7 +38,10 @@ A seed number holds for the simulator as it was then; most later changes deal ea
 | 3866 of the same | One of four PCs was off while the other three changed address. It never found them again, though the leader knew where it was | 5818ecf |
 | 4761 of the third 10,000 | A clone took a seat and was scrapped. The leader kept calling the clone's address, so the seat stayed vacant with the original present, and one more wipe ended a cluster of three | d147a0d |
 
-The fix for the seats took three tries. Requiring a majority of *working* seats cured 633 and 974 but not 796,
+The fourth run of 10,000, at d147a0d, was the first clean one. Each run had new dice, and the three before
+it failed 4, 3 and 1 seeds, so rarer bugs probably remain.
+
+The fix for the wiped seat took three tries. Requiring a majority of *working* seats cured 633 and 974 but not 796,
 where a new leader took the wiped seat for working because it had not been silent for long yet.
 Requiring an *answer* since the restart cured all three, but waited for the next beat and so broke the
 test that a restarted seat is back in 300 ms. Now the leader asks at once.
