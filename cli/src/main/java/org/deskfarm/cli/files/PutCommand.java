@@ -38,7 +38,7 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--chunk-size",
       paramLabel = "SIZE",
-      description = "From 1 byte to 256MB. Default: 22MB.")
+      description = "From 1 byte to 256MiB. Default: 22MB.")
   private Size chunkSize = new Size(PutOptions.DEFAULT_CHUNK_SIZE);
 
   @Option(

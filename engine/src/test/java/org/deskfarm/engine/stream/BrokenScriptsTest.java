@@ -115,8 +115,9 @@ class BrokenScriptsTest {
 
   @Test
   void anIdleLeftoverThatMayStillWriteFailsTheTask() throws IOException {
-    job.input("x\n").mapper("sh -c '(sleep 600; echo late) & cat'");
+    job.input("x\n").mapper("sh -c '(sleep 600; echo late) & echo $! >&2; cat'");
     assertFails(0, Blame.PROGRAM, "may still write to its output");
+    assertThat(ProcessHandle.of(Long.parseLong(job.log.text().strip()))).isEmpty();
   }
 
   @Test
