@@ -101,6 +101,7 @@ class Bed:
             if self.office.capped and name != "spread":
                 # Told only now, since repair keeps to its share of the trunk, and would load slowly.
                 farm.restart(trunk_bits_per_second=TRUNK_BITS_PER_SECOND)
+            self._settle()
             self._calm(farm, name)
             jobs = self.jobs
             rows = [self._storm(farm, Storm(len(self.office.pcs), self.span, seed)) for seed in self.options.seeds]
@@ -190,6 +191,11 @@ class Bed:
             check(farm.fingerprint(f"/out/{number}"), self.expected, "deskfarm")
         farm.remove("/out")
 
+    def _settle(self) -> None:
+        """Writing the input back to the disk shouldn't slow the first job."""
+        output_of("sync", "--file-system", self.office.scratch)
+        time.sleep(self.options.pause)
+
     def _disk(self, farm: Farm) -> int:
         return sum(file.stat().st_size for file in farm.folder.glob("peers/*/store/**/*") if file.is_file())
 
@@ -197,8 +203,7 @@ class Bed:
     def hdfs(self) -> Iterator[Hdfs]:
         with contextlib.closing(Hdfs(self.office)) as hdfs:
             print(f"hdfs put {measure(self.office, partial(hdfs.put, self.claims, '/claims')).seconds:.1f} s")
-            # HDFS doesn't sync, and writing its input back shouldn't slow its jobs.
-            output_of("sync", "--file-system", self.office.scratch)
+            self._settle()
             yield hdfs
 
     def _rival(self, hdfs: Hdfs, name: str, risk: Callable[[str], None], runs: int) -> list[Cost]:
