@@ -67,6 +67,27 @@ with no leader, still so when asked two minutes later, so the cuts did drop writ
 before the checker printed its verdict. These cuts can't show a missing sync of a folder, since any
 sync there saved all renames; `WritingTest` covers that order.
 
+## Repeated before the release
+
+A second model, which had written neither the system nor these tests, ran them from a fresh clone, at a
+load of about 20 to 35. These are all of its runs. The first two ran at the same time.
+
+| Commit | `audit --time 3m` | Faults (blackout kills among them) | Calls (unanswered) | Puts | Commits | Finished maps run again | Violations |
+|---|---|---|---|---|---|---|---|
+| db9c995 | 9 peers, seed 1 | 157 (72) | 13,345 (189) | 589 | 204 | 0 | 0 |
+| db9c995 | 12 peers, seed 11 | 221 (120) | 11,708 (217) | 513 | 189 | 1 | 0 |
+| 8bea3a8 | 9 peers, seed 1 | 182 (81) | 13,493 (235) | 593 | 208 | 4 | 0 |
+
+The checker allows a rerun if three or more peers were out during the job. It doesn't check that they
+were that map's holders; the simulator does. Between the two commits the product changed in one help text.
+
+At db9c995, `deskfarm demo` gave the exact answer, and both cases of `JobFaultsIT`'s 90 s sleepers passed.
+
+Commit a41bbb2 replaced a test which required success from a script that leaves an idle process holding
+its output. That test was wrong: with the code before, `(sleep 4; echo late) & cat` succeeded without its
+last line, and now it keeps it. The new test fails on the old code. It had stopped checking that the
+process is killed, which 55099db restored.
+
 ## One old disk split the seats
 
 Three seats. In the tenth of a second between the kills of a blackout, seats 1 and 2 elected 1 in term 11 and
