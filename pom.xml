@@ -193,6 +193,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One cluster at a time for each ten cores. -->
+          <forkCount>0.1C</forkCount>
           <systemPropertyVariables>
             <deskfarm.launcher>${project.basedir}/../deskfarm</deskfarm.launcher>
             <deskfarm.version>${project.version}</deskfarm.version>
