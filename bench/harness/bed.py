@@ -19,7 +19,7 @@ from .hadoop import Hdfs, MapReduce
 from .office import TRUNK_BITS_PER_SECOND, Office, pinned
 from .spark import Spark
 from .storm import SHORTEST_SPAN, Storm
-from .tools import ROOT, cpu_seconds, deskfarm, output_of
+from .tools import ROOT, cpu_seconds, deskfarm
 
 MAPS_PER_GB = 45
 
@@ -49,14 +49,17 @@ def check(answer: str, expected: str, who: str) -> None:
 @dataclass
 class Cost:
     seconds: float
+    """From submit to commit."""
+    command_seconds: float
     cpu_seconds: float
     trunk_bytes: int
 
 
 def measure(office: Office, work: Callable[[], object]) -> Cost:
     cpu, trunk, start = cpu_seconds(), office.trunk_bytes(), time.monotonic()
-    work()
-    return Cost(time.monotonic() - start, cpu_seconds() - cpu, office.trunk_bytes() - trunk)
+    clock = work()
+    whole = time.monotonic() - start
+    return Cost(clock if isinstance(clock, float) else whole, whole, cpu_seconds() - cpu, office.trunk_bytes() - trunk)
 
 
 class Bed:
@@ -78,8 +81,8 @@ class Bed:
         cpu = statistics.median(cost.cpu_seconds for cost in costs) / self.gb
         trunk = statistics.median(cost.trunk_bytes for cost in costs) / 1e6
         print(
-            f"{name:<16} median {statistics.median(times):5.1f} s, worst {max(times):5.1f}, {cpu:5.1f} CPU s/GB, "
-            f"trunk {trunk:4.0f} MB | {' '.join(f'{each:.1f}' for each in times)}"
+            f"{name}: median {statistics.median(times):.1f} s, {cpu:.1f} CPU s/GB, trunk {trunk:.0f} MB | "
+            + " ".join(f"{cost.seconds:.1f} ({cost.command_seconds:.1f})" for cost in costs)
         )
 
     def duckdb(self) -> None:
@@ -88,7 +91,7 @@ class Bed:
         for _ in range(self.options.warm_runs):
             cpu = cpu_seconds()
             seconds = oracle.write(oracle.risk_sql(self.claims), answer, pinned(self.office.cores))
-            costs.append(Cost(seconds, cpu_seconds() - cpu, 0))
+            costs.append(Cost(seconds, seconds, cpu_seconds() - cpu, 0))
             check(oracle.of_files(answer / "part-*"), self.expected, "DuckDB")
             shutil.rmtree(answer)
         self.row("duckdb", costs)
@@ -101,7 +104,7 @@ class Bed:
             if self.office.capped and name != "spread":
                 # Told only now, since repair keeps to its share of the trunk, and would load slowly.
                 farm.restart(trunk_bits_per_second=TRUNK_BITS_PER_SECOND)
-            self._settle()
+            self.office.settle()
             self._calm(farm, name)
             jobs = self.jobs
             rows = [self._storm(farm, Storm(len(self.office.pcs), self.span, seed)) for seed in self.options.seeds]
@@ -191,11 +194,6 @@ class Bed:
             check(farm.fingerprint(f"/out/{number}"), self.expected, "deskfarm")
         farm.remove("/out")
 
-    def _settle(self) -> None:
-        """Writing the input back to the disk shouldn't slow the first job."""
-        output_of("sync", "--file-system", self.office.scratch)
-        time.sleep(self.options.pause)
-
     def _disk(self, farm: Farm) -> int:
         return sum(file.stat().st_size for file in farm.folder.glob("peers/*/store/**/*") if file.is_file())
 
@@ -203,10 +201,10 @@ class Bed:
     def hdfs(self) -> Iterator[Hdfs]:
         with contextlib.closing(Hdfs(self.office)) as hdfs:
             print(f"hdfs put {measure(self.office, partial(hdfs.put, self.claims, '/claims')).seconds:.1f} s")
-            self._settle()
+            self.office.settle()
             yield hdfs
 
-    def _rival(self, hdfs: Hdfs, name: str, risk: Callable[[str], None], runs: int) -> list[Cost]:
+    def _rival(self, hdfs: Hdfs, name: str, risk: Callable[[str], object], runs: int) -> list[Cost]:
         with self.office.caps():
             costs = [measure(self.office, partial(risk, f"/out{number}")) for number in range(runs)]
         for number in range(runs):
@@ -215,7 +213,9 @@ class Bed:
 
     def hadoop(self, hdfs: Hdfs) -> None:
         with contextlib.closing(MapReduce(hdfs)) as cluster:
-            self.row("hadoop", self._rival(hdfs, "Hadoop", partial(cluster.risk, "/claims"), 1))
+            costs = self._rival(hdfs, "Hadoop", partial(cluster.risk, "/claims"), 1)
+            costs[0].seconds = cluster.job_seconds()
+            self.row("hadoop", costs)
 
     def spark(self, hdfs: Hdfs, name: str, seed: int | None) -> None:
         """A storm leaves HDFS unfit for another run."""

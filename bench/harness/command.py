@@ -25,7 +25,6 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
     parser.add_argument("--spark-seeds", type=numbers, default="1,2,3", help="Spark's storms")
     parser.add_argument("--jobs", type=int, default=1, help="in Spark's storms, if deskfarm isn't run")
     parser.add_argument("--span", type=float, default=SHORTEST_SPAN, help="of Spark's storms, if deskfarm isn't run")
-    parser.add_argument("--pause", type=float, default=0, help="seconds between loading and the first job")
     parser.add_argument("--repair", action="store_true", help="count what crosses the trunk after the calm jobs")
     options = parser.parse_args()
     chosen = options.systems.split(",")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -94,8 +95,8 @@ class Hdfs(Daemons):
     def start_on(self, pc: int) -> None:
         self.start(f"datanode{pc}", pc, *self.java(f"pc{pc}", SERVER.format("hdfs", "datanode.DataNode")))
 
-    def shell(self, *words: object) -> None:
-        self.client("org.apache.hadoop.fs.FsShell", *words)
+    def shell(self, *words: object) -> str:
+        return self.client("org.apache.hadoop.fs.FsShell", *words)
 
     def put(self, local: Path, remote: str) -> None:
         self.shell("-put", "-t", 8, local, remote)
@@ -125,6 +126,7 @@ class MapReduce(Daemons):
         archive = self.folder / "classes.jsa"
         java = " ".join([*JAVA[1:], "-XX:+UseSerialGC", "-cp", f"{hdfs.jars}:{hdfs.conf}:."])
         values = settings("hadoop/mapreduce.properties", folder=self.folder, java=java, reducers=len(office.cores))
+        values |= settings("hadoop/two-floors.properties") if office.capped else {}
         hdfs.configure("yarn", values)
         hdfs.configure("mapred", values)
         home = Path(os.path.realpath(shutil.which("java") or "")).parents[1]
@@ -148,3 +150,9 @@ class MapReduce(Daemons):
 
     def stream(self, *words: object) -> None:
         self.hdfs.client("org.apache.hadoop.streaming.HadoopStreaming", *words)
+
+    def job_seconds(self) -> float:
+        """The latest job's time from submit to commit, by Hadoop's own record."""
+        summaries = self.hdfs.shell("-cat", "/tmp/hadoop-yarn/staging/history/done_intermediate/*/*.summary")
+        submitted, committed = (int(re.findall(f",{at}Time=(\\d+)", summaries)[-1]) for at in ("submit", "finish"))
+        return (committed - submitted) / 1000

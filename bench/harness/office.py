@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from .tools import output_of
 
 PORT_BITS_PER_SECOND = 1_000_000_000
 TRUNK_BITS_PER_SECOND = 120_000_000
+PAUSE_SECONDS = 20
 
 
 def isolate(install: Callable[[], None]) -> Path:
@@ -76,6 +78,11 @@ class Office:
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 if (process / "ns/net").stat().st_ino == network:
                     os.kill(int(process.name), number)
+
+    def settle(self) -> None:
+        """Every system gets this between loading and its first job, so that the disk has caught up."""
+        run(f"sync --file-system {self.scratch}")
+        time.sleep(PAUSE_SECONDS)
 
     def trunk_bytes(self) -> int:
         """What has crossed between the floors so far, both ways, with packet headers."""

@@ -48,8 +48,8 @@ class Spark(Daemons):
         options = ["-c", self.office.slots, "-m", "8g", "-d", self.folder / f"pc{pc}", "spark://master:7077"]
         self.start(f"worker{pc}", pc, *self.java(*worker, *options))
 
-    def risk(self, output: str, patience: float = 900) -> None:
-        """The first job starts the application, and later ones reuse it."""
+    def risk(self, output: str, patience: float = 900) -> float:
+        """Returns the seconds from submit to commit. The first job starts the application; later ones reuse it."""
         if self.driver is None:
             submit = self.java("-Xmx4g", "org.apache.spark.deploy.SparkSubmit", "--class", "SparkRisk")
             job = [HOME / "jars/risk.jar", "/claims", "gzip" if self.office.capped else "none"]
@@ -61,8 +61,9 @@ class Spark(Daemons):
         print(output, file=self.driver.stdin, flush=True)
         if not select.select([self.driver.stdout], [], [], max(0, patience))[0]:
             raise TimeoutError
-        if self.driver.stdout.readline().strip() != output:
+        if not (seconds := self.driver.stdout.readline()):
             raise ChildProcessError((self.folder / "driver.log").read_text()[-3000:])
+        return float(seconds)
 
     def end_application(self) -> None:
         if self.driver:

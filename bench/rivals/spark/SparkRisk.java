@@ -14,7 +14,7 @@ import scala.Tuple2;
 
 /**
  * The risk job in Spark SQL, with one shuffle and hash aggregation. Given the input and a codec for
- * the output, it runs one job for each output folder named on standard input, and then echoes it.
+ * the output, it runs one job for each output folder named on standard input, and prints its time.
  */
 public final class SparkRisk {
   private static final String COLUMNS =
@@ -41,6 +41,7 @@ public final class SparkRisk {
     var context = new JavaSparkContext(spark.sparkContext());
     var outputs = new BufferedReader(new InputStreamReader(System.in));
     for (String output; (output = outputs.readLine()) != null; ) {
+      long submitted = System.nanoTime();
       var rows =
           context
               .hadoopFile(args[0], TextInputFormat.class, LongWritable.class, Text.class)
@@ -49,7 +50,7 @@ public final class SparkRisk {
           .internalCreateDataFrame(rows.rdd(), StructType.fromDDL(COLUMNS), false)
           .createOrReplaceTempView("transactions");
       spark.sql(QUERY).write().option("compression", args[1]).text(output);
-      System.out.println(output);
+      System.out.println((System.nanoTime() - submitted) / 1e9);
     }
     spark.stop();
   }
