@@ -45,6 +45,7 @@ final class Chair {
   private final Directory directory;
   private final Member self;
   private final Turnout turnout;
+  private final Readmissions readmissions;
   private final int term;
   private final Map<String, Long> invitedAt = new LinkedHashMap<>();
   private final Map<String, Member> accepted = new LinkedHashMap<>();
@@ -69,6 +70,7 @@ final class Chair {
     self = charter.getMember();
     term = consensus.term();
     turnout = new Turnout(loop, consensus);
+    readmissions = new Readmissions(consensus, courier);
     seating =
         Seating.newBuilder()
             .setEpoch(charter.getEpoch())
@@ -113,6 +115,7 @@ final class Chair {
 
   /** Called after each step of Raft. */
   void observe() {
+    readmissions.observe();
     if (membershipIndex != consensus.membershipIndex()) {
       membershipIndex = consensus.membershipIndex();
       membership = consensus.membership();
@@ -131,11 +134,15 @@ final class Chair {
     }
   }
 
-  void echoed(Link link, Member member, SeatEcho echo) {
-    if (turnout.echoed(link, member, echo.getStanding())) {
+  void echoed(Link link, Member member, SeatMessage message) {
+    SeatEcho.Standing standing = message.getEcho().getStanding();
+    if (standing == SeatEcho.Standing.DORMANT && others().contains(member)) {
+      readmissions.asked(link, member, message);
+    }
+    if (turnout.echoed(link, member, standing)) {
       consensus.resend(member);
       planSoon();
-      if (echo.getStanding() == SeatEcho.Standing.LAPSED) {
+      if (standing == SeatEcho.Standing.LAPSED) {
         // It can be dropped as soon as the others have shown that they are still there.
         beat();
       }
@@ -246,7 +253,7 @@ final class Chair {
   }
 
   /**
-   * A membership counts from the moment that it is proposed. One that drops a restarted seat, while
+   * A membership counts from the moment that it is proposed. One that drops a lapsed seat, while
    * another is destroyed, would shut out the very log that could restore the quorum.
    */
   private boolean canCommit(Membership next) {

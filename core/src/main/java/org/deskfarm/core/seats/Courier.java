@@ -39,6 +39,10 @@ final class Courier {
     return contact;
   }
 
+  long boot() {
+    return boot;
+  }
+
   /** False if another process is speaking as this member. */
   boolean admit(Link link, Member from, SeatMessage message) {
     if (from.getId() == 0) {

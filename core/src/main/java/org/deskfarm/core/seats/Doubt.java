@@ -58,12 +58,11 @@ final class Doubt {
   }
 
   /**
-   * Moves a log on to a term that is unlikely to have been used. If a forgotten term had a second
+   * A later term for a log, which is unlikely to have been used. If a forgotten term had a second
    * leader, Raft would take their different entries to be the same, and the seats would diverge.
    */
-  StoredSeat inUnusedTerm(StoredSeat log) {
+  SeatVote unusedTerm(StoredSeat log) {
     int term = log.vote().getTerm() + 1 + loop.random().nextInt(MOST_TERMS_SKIPPED);
-    SeatVote vote = SeatVote.newBuilder().setTerm(term).build();
-    return new StoredSeat(log.charter(), vote, log.snapshot(), log.parts(), log.entries());
+    return SeatVote.newBuilder().setTerm(term).build();
   }
 }

@@ -84,10 +84,12 @@ final class Seat {
     return machine.includes(seen);
   }
 
-  /** Whether a leader holds an acknowledgement of entries that this log doesn't have. */
-  boolean hasForgotten(SeatMessage message) {
-    return message.getTerm() >= consensus.term()
-        && message.getBeat().getAcknowledged() > consensus.lastIndex();
+  int term() {
+    return consensus.term();
+  }
+
+  long lastIndex() {
+    return consensus.lastIndex();
   }
 
   /** Notes that someone has seen a commit which this history lacks. */
@@ -124,7 +126,7 @@ final class Seat {
         if (chair != null && message.getTerm() > consensus.term()) {
           consensus.stepDown(message.getTerm());
         } else if (chair != null) {
-          chair.echoed(link, from, message.getEcho());
+          chair.echoed(link, from, message);
         }
       }
       case ACCEPTANCE -> {

@@ -137,13 +137,13 @@ final class SeatPlan {
   /** A seat normally stays vacant until a standby is ready. These are the two exceptions. */
   private Optional<Member> vacateWithoutStandby(List<Member> vacant) {
     int fewest = Math.min(wanted, FEWEST_IN_A_SHORTAGE);
-    // A restarted peer is its own standby: it leaves and joins again.
-    Optional<Member> restarted =
+    // A peer whose log is of no use is its own standby: it leaves and joins again.
+    Optional<Member> lapsed =
         only(vacant, Health.LAPSED).stream()
             .filter(voter -> candidates().containsKey(voter.getName()))
             .findFirst();
-    if (restarted.isPresent() && voters.size() >= fewest) {
-      return restarted;
+    if (lapsed.isPresent() && voters.size() >= fewest) {
+      return lapsed;
     }
     // With nobody left to invite, seven seats would need four of the few peers that remain.
     boolean shortage = only(standbys, Health.BEHIND).isEmpty() && outsiders().findAny().isEmpty();

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
@@ -82,6 +83,15 @@ record StoredSeat(
     return charter == null || parts.size() != snapshot.getParts()
         ? null
         : new StoredSeat(charter, vote, snapshot, parts, entries);
+  }
+
+  StoredSeat at(Contact address) {
+    return new StoredSeat(
+        charter.toBuilder().setAddress(address).build(), vote, snapshot, parts, entries);
+  }
+
+  StoredSeat with(SeatVote newVote) {
+    return new StoredSeat(charter, newVote, snapshot, parts, entries);
   }
 
   List<SeatRecord> records() {

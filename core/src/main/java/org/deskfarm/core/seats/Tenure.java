@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.SeatInquiry;
 import org.deskfarm.format.wire.SeatMessage;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVerdict;
+import org.deskfarm.format.wire.SeatVote;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A peer's part in the Raft group over time: none, a log found on disk, or a running seat.
  *
- * <p>A log found on disk may be an old copy, and nothing in it can tell. So it lies dormant while a
- * quorum lives, and is replaced by a new member. It votes only when no quorum answers.
+ * <p>A log found on disk may be an old copy, and nothing in it can tell. So it lies dormant until a
+ * leader has made that harmless ({@link Readmissions}), or until no quorum answers.
  */
 final class Tenure {
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
@@ -133,8 +134,8 @@ final class Tenure {
     if (!courier.admit(link, from, message)) {
       if (message.hasInquiry()) {
         // Its twin is running, so it had better stay dormant.
-        courier.answer(
-            link, message, SeatMessage.newBuilder().setVerdict(SeatVerdict.getDefaultInstance()));
+        var verdict = SeatVerdict.newBuilder().setTwin(true);
+        courier.answer(link, message, SeatMessage.newBuilder().setVerdict(verdict));
       }
       return;
     }
@@ -142,7 +143,7 @@ final class Tenure {
       begin(StoredSeat.joining(message.getEpoch(), nextMember, from));
     }
     boolean ours = charter != null && message.getTo() == charter.getMember().getId();
-    if (ours && seat != null && message.hasBeat() && seat.hasForgotten(message)) {
+    if (ours && message.hasBeat() && !untrustworthy && hasForgotten(message)) {
       LOG.warn("This seat's log is an old copy. It will not vote until it has joined again.");
       retire();
     }
@@ -154,16 +155,50 @@ final class Tenure {
         seat.judge(link, from, message);
       }
     } else if (ours && message.hasVerdict()) {
-      unanswered = 0;
-      if (message.getVerdict().getRemoved()) {
-        erase();
-      }
+      judged(from, message);
     } else if (ours && seat != null) {
       seat.receive(link, from, message);
     } else if (message.hasBeat()) {
-      var echo = SeatEcho.newBuilder().setStanding(SeatEcho.Standing.LAPSED);
+      var standing = ours && readmissible() ? SeatEcho.Standing.DORMANT : SeatEcho.Standing.LAPSED;
+      var echo = SeatEcho.newBuilder().setStanding(standing);
       courier.answer(link, message, SeatMessage.newBuilder().setEcho(echo));
     }
+  }
+
+  /** Whether a leader holds an acknowledgement of entries that this log doesn't have. */
+  private boolean hasForgotten(SeatMessage beat) {
+    int term = seat != null ? seat.term() : requireNonNull(dormant).vote().getTerm();
+    long end = seat != null ? seat.lastIndex() : requireNonNull(dormant).end().getIndex();
+    return beat.getTerm() >= term && beat.getBeat().getAcknowledged() > end;
+  }
+
+  private boolean readmissible() {
+    return dormant != null
+        && !untrustworthy
+        && dormant.charter().getAddress().equals(courier.contact());
+  }
+
+  private void judged(Member judge, SeatMessage message) {
+    SeatVerdict verdict = message.getVerdict();
+    unanswered = 0;
+    if (verdict.getRemoved()) {
+      erase();
+    } else if (verdict.getTwin() && seat != null && directory.leads(judge.getName())) {
+      LOG.warn("Another process runs on a copy of this seat's log, so this one stops voting");
+      retire();
+    } else if (verdict.getReadmittedBoot() == courier.boot() && readmissible()) {
+      LOG.info("This peer takes up its old seat, with the leader's consent");
+      SeatVote own = requireNonNull(dormant).vote();
+      // It may have forgotten a vote in this term, so it must not cast one for a rival now.
+      var forLeader = SeatVote.newBuilder().setTerm(message.getTerm()).setCandidate(judge);
+      doubt.end();
+      wake(own.getTerm() > message.getTerm() ? own : forLeader.build());
+    }
+  }
+
+  private void wake(SeatVote vote) {
+    disk.append(SeatRecord.newBuilder().setVote(vote).build());
+    run(requireNonNull(dormant).with(vote));
   }
 
   private void invited(Link link, SeatMessage invitation) {
@@ -177,7 +212,8 @@ final class Tenure {
     }
   }
 
-  private void begin(StoredSeat stored) {
+  private void begin(StoredSeat fresh) {
+    StoredSeat stored = fresh.at(courier.contact());
     if (seat != null) {
       seat.stop();
     }
@@ -263,9 +299,7 @@ final class Tenure {
     names.forEach(name -> courier.send(Member.newBuilder().setName(name).build(), inquiry(own)));
     if (dormant != null && !untrustworthy && ++unanswered > INQUIRIES_BEFORE_WAKING) {
       LOG.info("No quorum answers, so this peer takes up its old seat");
-      StoredSeat woken = doubt.inUnusedTerm(dormant);
-      disk.append(SeatRecord.newBuilder().setVote(woken.vote()).build());
-      run(woken);
+      wake(doubt.unusedTerm(dormant));
     }
   }
 

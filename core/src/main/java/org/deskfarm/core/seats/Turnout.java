@@ -19,7 +19,7 @@ final class Turnout {
     READY,
     /** It answers, or is new, but lacks committed entries. */
     BEHIND,
-    /** It has gone quiet, but may only be busy. */
+    /** It has gone quiet, but may only be busy, or about to be readmitted. */
     SILENT,
     /** It is leaving, or has been unreachable for too long to hope for. */
     GONE,
@@ -117,6 +117,7 @@ final class Turnout {
     Seen seen = members.get(member);
     return seen != null
         && seen.standing != SeatEcho.Standing.LAPSED
+        && seen.standing != SeatEcho.Standing.DORMANT
         && loop.now() - seen.heardAt <= millis;
   }
 
@@ -140,7 +141,8 @@ final class Turnout {
     long silence = now - seen.heardAt;
     if (seen.unreachable || silence > GONE_MILLIS || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
-    } else if (silence > (seen.everReady || seen.link == null ? SILENT_MILLIS : LOADING_MILLIS)) {
+    } else if (seen.standing == SeatEcho.Standing.DORMANT
+        || silence > (seen.everReady || seen.link == null ? SILENT_MILLIS : LOADING_MILLIS)) {
       return Health.SILENT;
     } else if (seen.standing == SeatEcho.Standing.LAPSED) {
       return Health.LAPSED;

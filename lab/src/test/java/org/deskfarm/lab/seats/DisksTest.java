@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Recovery;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,25 @@ class DisksTest {
     office.timeline.runFor(5_000);
 
     assertThat(client.change()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aMinorityOfDisksMayBeLostAtAnyMomentWhileASeatRejoins(int peers) {
+    for (int millis = 0; millis < 200; millis += 2) {
+      var office = new Office(1, peers);
+      Client client = office.client();
+      client.change();
+      List<Pc> followers = office.followers();
+      followers.getLast().crash();
+      followers.getLast().start();
+      office.timeline.runFor(millis);
+      followers.stream().limit(peers / 2).forEach(Pc::wipe);
+      office.timeline.runFor(5_000);
+
+      assertThat(client.await(true, 20_000)).as("lost after %d ms", millis).isPresent();
+      office.assertOneHistory();
+    }
   }
 
   @Test
@@ -90,6 +111,47 @@ class DisksTest {
     office.timeline.runFor(1_000);
     office.leader().wipe();
     assertThat(client.change()).isEqualTo(2);
+  }
+
+  @Test
+  void anOldDiskThatStartsAsTheLeaderDiesElectsNobodyWhoLacksACommit() {
+    for (int millis = 0; millis < 200; millis += 4) {
+      var office = new Office(1, 5);
+      List<Pc> followers = office.followers();
+      Pc restored = followers.getFirst();
+      List<Pc> lagging = followers.subList(1, 3);
+      VirtualSeatDisk backup = restored.disk.image();
+      Pc leader = office.leader();
+      Set<VirtualNetwork.Port> cutOff = Set.of(lagging.get(0).port, lagging.get(1).port);
+      office.network.reachability((_, to) -> !cutOff.contains(to));
+      office.client().change();
+      restored.crash();
+      restored.disk = backup;
+      restored.start();
+      office.timeline.runFor(millis);
+      leader.wipe();
+      office.network.reachability((_, _) -> true);
+
+      assertThat(office.client().change()).as("after %d ms", millis).isEqualTo(2);
+      office.assertOneHistory();
+    }
+  }
+
+  @Test
+  void aSleeperWhoseCloneWasReadmittedStopsVoting() {
+    var office = new Office(1, 3);
+    Pc original = office.followers().getFirst();
+    var clone = new Pc(office, original.info, original.disk.image());
+    original.freezeFor(5_000);
+    office.timeline.runFor(2_000);
+    clone.start();
+    office.timeline.runFor(8_000);
+
+    clone.cutPower();
+    office.leader().cutPower();
+    office.timeline.runFor(10_000);
+
+    assertThat(office.reigns).isEqualTo(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -73,16 +74,32 @@ class SeatsTest {
   }
 
   @Test
-  void aRestartedSeatIsItsOwnStandbyAndIsBackAtOnce() {
+  void aSeatThatRestartsAtAnotherAddressIsItsOwnStandbyAndIsBackAtOnce() {
     var office = new Office(1, 5);
     Pc restarted = office.followers().getFirst();
     restarted.crash();
     office.timeline.runFor(5_000);
     long revision = office.seating().getRevision();
+    restarted.moveTo("elsewhere");
     restarted.start();
     office.timeline.runFor(300);
     assertThat(office.seating().getRevision()).isGreaterThan(revision);
     assertThat(office.seats()).hasSize(5).contains(restarted);
+  }
+
+  @Test
+  void aRestartedSeatVotesAgainAtOnce() {
+    var office = new Office(1, 3);
+    Client client = office.client();
+    List<Pc> followers = office.followers();
+    followers.getFirst().crash();
+    office.timeline.runFor(5_000);
+
+    followers.getFirst().start();
+    office.timeline.runFor(300);
+    followers.getLast().crash();
+
+    assertThat(client.await(true, 200)).isPresent();
   }
 
   @Test

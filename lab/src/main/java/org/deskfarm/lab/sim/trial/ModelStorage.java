@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Network;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
+import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
@@ -23,6 +26,11 @@ final class ModelStorage implements Storage {
   private final ObjectDisk disk;
   private final Consumer<StoreEvent> events;
   private final List<Acquisition> acquisitions = new ArrayList<>();
+
+  /** Sessions are numbered from 1, and each ends before the next opens. */
+  private long lastEndedSession;
+
+  private long sessionOfOrders;
 
   ModelStorage(Station station, String name, ObjectDisk disk, Consumer<StoreEvent> events) {
     this.station = station;
@@ -57,7 +65,22 @@ final class ModelStorage implements Storage {
 
   /** Every acquisition has begun, and those still arrive. */
   @Override
-  public void sessionEnded() {}
+  public void sessionEnded() {
+    lastEndedSession++;
+  }
+
+  /** Sees each message just before the node does. */
+  Network.Receiver doorman() {
+    return new Network.Receiver() {
+      @Override
+      public void receive(Link from, Message message) {
+        sessionOfOrders = message.getOrders().getSession();
+      }
+
+      @Override
+      public void broken(Link link) {}
+    };
+  }
 
   /** A rotten copy is found out when it is read, and taken out of service. */
   Optional<Long> read(long object) {
@@ -89,6 +112,13 @@ final class ModelStorage implements Storage {
   }
 
   private void delete(long object) {
+    // It does harm only if the copy was counted again meanwhile, which is too rare to wait for.
+    station.office.trace.require(
+        sessionOfOrders > lastEndedSession,
+        "promise 1:",
+        station.name(),
+        "obeyed an order from an ended session to delete",
+        Trace.object(object));
     acquisitions.forEach(each -> each.wanted &= each.order.getObject().getId() != object);
     if (disk.find(object) != null) {
       station.office.trace.note(station.name(), "deletes", Trace.object(object));

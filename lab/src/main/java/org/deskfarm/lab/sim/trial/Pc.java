@@ -91,7 +91,7 @@ final class Pc {
             ports,
             replica -> new Witness(office, name(), replica));
     process = new Running(station, node, storage);
-    station.port.receiveWith(node);
+    station.port.receiveWith(storage.doorman(), node);
     station.port.listen(info.getContact());
     station.loop.execute(node::start);
   }
