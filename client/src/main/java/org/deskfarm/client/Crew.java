@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Crew implements AutoCloseable {
   /** Small tasks wait on round trips and on syncs, which this many at once hide. */
-  private static final int MOST_TASKS = 128;
+  public static final int MOST_TASKS = 128;
 
   /** Something to do. */
   public interface Task {

@@ -26,6 +26,9 @@ public final class Download {
   /** Stored bytes in flight: enough to keep a port, or a dozen cores, busy. */
   private static final int BUDGET = Crew.transferBudget() / 4;
 
+  /** A chunk this large is synced as it arrives, so that the disk works while the network does. */
+  private static final int EARLY_SYNC_BYTES = 4 << 20;
+
   /** Where in a local file a stored file goes. */
   private record Target(Path path, long start) {}
 
@@ -127,6 +130,9 @@ public final class Download {
     try (FileChannel file = FileChannel.open(target.path(), WRITE)) {
       file.position(target.start() + chunk.part().chunk().getOffset());
       chunk.unsealTo(Channels.newOutputStream(file));
+      if (chunk.part().chunk().getLength() >= EARLY_SYNC_BYTES) {
+        file.force(false);
+      }
     }
   }
 

@@ -1,12 +1,18 @@
 package org.deskfarm.client.get;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.deskfarm.client.Crew;
 import org.deskfarm.client.Scratch;
+import org.deskfarm.net.FolderSync;
 
 /** A local file or folder that is written under a hidden name, and gets its own only when whole. */
 final class Draft implements AutoCloseable {
@@ -28,8 +34,31 @@ final class Draft implements AutoCloseable {
     return folder.path().resolve("draft");
   }
 
-  void publish() throws IOException {
+  /** Syncs first, or a power cut could leave the name on a file that has holes. */
+  void publish() throws IOException, InterruptedException {
+    try (var crew = new Crew(Crew.MOST_TASKS);
+        Stream<Path> written = Files.walk(path())) {
+      for (Path entry : written.toList()) {
+        crew.start(1, () -> sync(entry));
+      }
+      crew.finish();
+    }
     folder.moveOut(path(), target);
+    try {
+      FolderSync.sync(folder.path().resolveSibling("."));
+    } catch (AccessDeniedException _) {
+      // A drop box can be written to, but not opened.
+    }
+  }
+
+  private static void sync(Path entry) throws IOException {
+    if (Files.isDirectory(entry)) {
+      FolderSync.sync(entry);
+    } else {
+      try (FileChannel file = FileChannel.open(entry, WRITE)) {
+        file.force(false);
+      }
+    }
   }
 
   @Override
