@@ -23,9 +23,13 @@ byte order is the order asked for.
 
 ## When has a script finished?
 
-- **Unread input.** A broken pipe shows it, but whether a small write breaks depends on how soon the
-  script exits. A mapper that ignores its one line would fail now and then. So a broken pipe counts only
-  once more than the pipe's 64 KiB has been offered. The price is that so much can go unread unnoticed.
+- **Unread input.** Hadoop fails a task on a broken pipe, so it misses whatever the pipe and its own
+  buffer hold. Our first rule was alike: a broken pipe counted once more than 64 KiB had been offered. That
+  let a reducer stop half way through a small partition and commit. Now the worker keeps the pipe's reading
+  end too, and asks how much is left in it. That alone would miss `head -n 1`, which reads 8 KB to print a
+  line. So the last byte is held back until the pipe is empty: only a script that reads again gets it.
+  `mawk` still passes, since it reads to the end before it acts. Seven of our own test cases then failed,
+  for mappers that ignore a dummy line. Hadoop's users write those too, so a mapper with one line is exempt.
 - **Output after the exit.** The JDK closes a process's pipes when it exits, which would cut short what
   `tee >(sort)` has yet to write. It does so under the stream's lock, so the reader holds that lock to
   the end. Waiting for ever would hang on a daemon that only holds the pipe; at first leftovers were killed

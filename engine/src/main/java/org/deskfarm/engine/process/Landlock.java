@@ -3,17 +3,18 @@ package org.deskfarm.engine.process;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
+import static org.deskfarm.engine.process.CLibrary.CLOSE;
+import static org.deskfarm.engine.process.CLibrary.OPEN;
+import static org.deskfarm.engine.process.CLibrary.PRCTL;
+import static org.deskfarm.engine.process.CLibrary.SYSCALL;
+import static org.deskfarm.engine.process.CLibrary.call;
 
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -44,11 +45,6 @@ final class Landlock implements Launcher {
 
   /** Before this version, a file couldn't be moved between folders at all. */
   private static final int LEAST_VERSION = 2;
-
-  private static final MethodHandle SYSCALL = function("syscall", 1);
-  private static final MethodHandle PRCTL = function("prctl", 1);
-  private static final MethodHandle OPEN = function("open", 2);
-  private static final MethodHandle CLOSE = function("close", 5);
 
   private final Platform.Enclosure enclosure;
   private final long handled;
@@ -139,24 +135,6 @@ final class Landlock implements Launcher {
       rule.set(JAVA_INT, Long.BYTES, file);
       call(SYSCALL, ADD_RULE, rules, RULE_PATH_BENEATH, rule.address());
       call(CLOSE, file);
-    }
-  }
-
-  /** Each is called with five words, of which it reads those that it needs. */
-  private static MethodHandle function(String name, int fixedArguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-        Linker.Option.firstVariadicArg(fixedArguments));
-  }
-
-  private static int call(MethodHandle function, long... given) {
-    long[] words = Arrays.copyOf(given, 5);
-    try {
-      return (int) function.invokeExact(words[0], words[1], words[2], words[3], words[4]);
-    } catch (Throwable e) {
-      throw new IllegalStateException("a call to the C library failed", e);
     }
   }
 }

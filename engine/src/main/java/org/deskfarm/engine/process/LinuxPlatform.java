@@ -1,13 +1,8 @@
 package org.deskfarm.engine.process;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -17,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.StringTokenizer;
 
-/** Reads /proc, and makes two calls into the C library. */
+/** Reads /proc, and calls the C library. */
 final class LinuxPlatform implements Platform {
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
@@ -40,13 +35,18 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
+    return new LinuxPipe(reader);
+  }
+
+  @Override
   public void adoptOrphans() {
-    call("prctl", PR_SET_CHILD_SUBREAPER, 1, 0, Linker.Option.firstVariadicArg(1));
+    CLibrary.call(CLibrary.PRCTL, PR_SET_CHILD_SUBREAPER, 1);
   }
 
   @Override
   public void reap(ProcessHandle orphan) {
-    call("waitpid", (int) orphan.pid(), 0, 0);
+    CLibrary.call(CLibrary.WAITPID, orphan.pid());
   }
 
   /** The JDK reads every process on the machine to answer this, which takes milliseconds. */
@@ -106,21 +106,6 @@ final class LinuxPlatform implements Platform {
       return Files.readString(entry, ISO_8859_1);
     } catch (IOException processHasEnded) {
       return "";
-    }
-  }
-
-  private static void call(
-      String function, int first, long second, long third, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle handle =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow(function),
-            FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG),
-            options);
-    try {
-      handle.invokeExact(first, second, third);
-    } catch (Throwable e) {
-      throw new IllegalStateException(function + " could not be called", e);
     }
   }
 }

@@ -27,6 +27,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public InputPipe pipeInto(ProcessBuilder reader) {
+    return new InputPipe() {};
+  }
+
+  @Override
   public void adoptOrphans() {}
 
   @Override

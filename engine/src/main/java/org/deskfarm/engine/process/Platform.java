@@ -1,5 +1,6 @@
 package org.deskfarm.engine.process;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ public interface Platform {
 
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();
+
+  /** The standard input of a process that is about to be started. */
+  InputPipe pipeInto(ProcessBuilder reader) throws IOException;
 
   /** From now on, a descendant whose parent ends becomes a child of this process. */
   void adoptOrphans();

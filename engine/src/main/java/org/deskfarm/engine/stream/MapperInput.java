@@ -78,9 +78,18 @@ final class MapperInput {
       }
     }
     Scripts.Feed feed =
-        input -> {
-          for (Source part : parts) {
-            copy(part, input);
+        new Scripts.Feed() {
+          @Override
+          public void writeTo(LineWriter input) throws IOException {
+            for (Source part : parts) {
+              copy(part, input);
+            }
+          }
+
+          // Hadoop starts no map without input, so a generator is given a line to ignore.
+          @Override
+          public int dummyLines() {
+            return 1;
           }
         };
     return scripts.run("The mapper, reading " + path + ",", command, variables, feed, output);

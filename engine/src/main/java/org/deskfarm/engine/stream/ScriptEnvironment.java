@@ -19,6 +19,8 @@ final class ScriptEnvironment {
     if (own.keySet().stream().noneMatch(ScriptEnvironment::isLocale)) {
       environment.put("LC_ALL", "C.UTF-8");
     }
+    // Set for a service's own logs, this would cost a script a system call for each line.
+    environment.remove("PYTHONUNBUFFERED");
     environment.put("TZ", "UTC");
     environment.put("TMPDIR", temporaryFolder.toString());
     task.getProgram()

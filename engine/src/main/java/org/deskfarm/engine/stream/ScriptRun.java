@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.ProcessFamily;
@@ -23,6 +23,11 @@ final class ScriptRun {
   /** How many looks in a row must find an ended script's leftovers idle before the task fails. */
   private static final int IDLE_LOOKS = 50;
 
+  /** A script that flushes each line would wake us for each, so its lines are left to gather. */
+  private static final int TRICKLE_BYTES = 2048;
+
+  private static final long TRICKLE_PAUSE_NANOS = 250_000;
+
   /** A shell's status for "command not found". */
   private static final int NOT_FOUND = 127;
 
@@ -36,7 +41,6 @@ final class ScriptRun {
   private final TaskContext context;
   private final Pumps pumps = new Pumps();
   private final CountDownLatch outputHeld = new CountDownLatch(1);
-  private volatile boolean inputUnread;
 
   /** Set as output arrives, and for as long as it is being dealt with. */
   private volatile boolean handlingOutput;
@@ -58,15 +62,14 @@ final class ScriptRun {
   }
 
   /** Returns how many lines were fed. */
-  long run(Scripts.Feed feed, LineSplitter output, LineSplitter errors)
-      throws InterruptedException {
-    LineWriter input = new LineWriter(new Input(), context);
+  long run(ScriptInput input, Scripts.Feed feed, LineSplitter output, LineSplitter errors)
+      throws IOException, InterruptedException {
     try {
       Thread reader = pumps.start(() -> drain(process.getInputStream(), output, true));
       Thread errorReader = pumps.start(() -> drain(process.getErrorStream(), errors, false));
       // A script that had all its input could exit before its output is safe from the JDK.
       outputHeld.await();
-      Thread feeder = pumps.start(() -> feed(feed, input));
+      Thread feeder = pumps.start(() -> input.feed(feed));
       while (!process.waitFor(WATCH_MILLIS, MILLISECONDS)) {
         watch();
       }
@@ -75,6 +78,7 @@ final class ScriptRun {
         awaitEndOfOutput(reader);
       }
       family.kill();
+      input.scriptEnded();
       errorReader.join();
       pumps.check();
       if (failed) {
@@ -83,7 +87,7 @@ final class ScriptRun {
       reader.join();
       feeder.join();
       pumps.check();
-      if (inputUnread) {
+      if (input.wasLeftUnread()) {
         throw new TaskException(
             Blame.PROGRAM,
             "%s exited without reading all its input. If it means to, pass -D %s=false."
@@ -92,6 +96,7 @@ final class ScriptRun {
       return input.lines();
     } finally {
       family.kill();
+      input.scriptEnded();
       pumps.stop();
     }
   }
@@ -164,58 +169,11 @@ final class ScriptRun {
           lines.write(buffer, 0, read);
         }
         context.alive();
+        if (read < TRICKLE_BYTES) {
+          LockSupport.parkNanos(TRICKLE_PAUSE_NANOS);
+        }
       }
     }
     lines.finish();
-  }
-
-  /** If the feed fails, the pipe stays open: the script must not take half its input for all. */
-  private void feed(Scripts.Feed feed, LineWriter input) throws IOException {
-    try {
-      feed.writeTo(input);
-      input.flush();
-    } catch (StoppedReading e) {
-      inputUnread = true;
-    }
-    try {
-      process.getOutputStream().close();
-    } catch (IOException scriptHasGone) {
-      // Every byte was flushed, or counted as unread.
-    }
-  }
-
-  private static final class StoppedReading extends IOException {
-    private static final long serialVersionUID = 1;
-  }
-
-  /**
-   * The script's standard input. Whether a write that the pipe could hold fails depends on how soon
-   * the script exits, so it never counts: a verdict must not depend on a race.
-   */
-  private final class Input extends OutputStream {
-    private long offered;
-    private boolean broken;
-
-    @Override
-    public void write(int oneByte) throws IOException {
-      write(new byte[] {(byte) oneByte}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      offered += length;
-      try {
-        if (!broken) {
-          process.getOutputStream().write(bytes, offset, length);
-          process.getOutputStream().flush();
-        }
-      } catch (IOException e) {
-        broken = true;
-      }
-      // Where it is allowed, the rest is still read: it is counted, and checked for damage.
-      if (broken && offered > LineWriter.BUFFER_BYTES && settings.unreadInputFails) {
-        throw new StoppedReading();
-      }
-    }
   }
 }

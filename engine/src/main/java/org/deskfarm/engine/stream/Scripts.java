@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.wire.Task;
@@ -18,6 +20,11 @@ final class Scripts {
   /** Writes all of a script's input. */
   interface Feed {
     void writeTo(LineWriter input) throws IOException;
+
+    /** An input of no more lines than this may only be there to start the script. */
+    default int dummyLines() {
+      return 0;
+    }
   }
 
   private static final int MAX_LINE_BYTES = 128 << 20;
@@ -67,11 +74,15 @@ final class Scripts {
       input.flush();
       return input.lines();
     }
-    ProcessFamily family = start(subject, command, variables);
+    ProcessBuilder builder = describe(command, variables);
     long memoryBytes = task.getProgram().getMemoryBytes();
-    try {
+    var errors = new LineSplitter(new StandardError(context, log), LogTail.CAPACITY);
+    try (InputPipe pipe = Platform.CURRENT.pipeInto(builder)) {
+      ProcessFamily family = start(subject, builder);
+      long ignorable = settings.unreadInputFails ? feed.dummyLines() : Long.MAX_VALUE;
+      var input = new ScriptInput(pipe, family.head(), ignorable, context);
       return new ScriptRun(subject, family, settings, memoryBytes, context)
-          .run(feed, output, new LineSplitter(new StandardError(context, log), LogTail.CAPACITY));
+          .run(input, feed, output, errors);
     } catch (InterruptedException e) {
       throw new TaskException(Blame.NOBODY, "The task was cancelled.", e);
     }
@@ -100,14 +111,17 @@ final class Scripts {
     };
   }
 
-  private ProcessFamily start(String subject, List<String> command, Map<String, String> variables)
+  private ProcessBuilder describe(List<String> command, Map<String, String> variables)
       throws IOException {
     ProcessBuilder builder = new ProcessBuilder().directory(workingFolder.toFile());
     Map<String, String> environment = builder.environment();
     ScriptEnvironment.fill(environment, task, temporaryFolder);
     environment.putAll(variables);
     String path = environment.getOrDefault("PATH", environment.getOrDefault("Path", ""));
-    builder.command(new Executables(workingFolder, path).resolve(command));
+    return builder.command(new Executables(workingFolder, path).resolve(command));
+  }
+
+  private static ProcessFamily start(String subject, ProcessBuilder builder) {
     try {
       return new ProcessFamily(builder);
     } catch (IOException e) {

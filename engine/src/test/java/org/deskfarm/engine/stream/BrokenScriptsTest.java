@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
@@ -35,6 +37,34 @@ class BrokenScriptsTest {
     assertFails(0, Blame.PROGRAM, "reading /in/data, exited without reading all its input");
     assertThat(job.set(StreamingSettings.UNREAD_INPUT_FAILS, "false").run(0))
         .containsExactly("key\tvalue\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "true",
+        "head -n 1",
+        "head -n 2",
+        "sh -c 'read one; read two; sleep 0.2'",
+        "sh -c 'exec <&-; sleep 0.2'"
+      })
+  void evenALastLineThatFitsThePipeAndTheScriptsBufferMustBeRead(String mapper) throws IOException {
+    job.input("one\ntwo\nthree\n").mapper(mapper);
+    assertFails(0, Blame.PROGRAM, "exited without reading all its input");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"head -n 2", "sh -c 'sleep 0.2; cat /dev/stdin /dev/stdin'"})
+  void aScriptThatReadsEveryLinePassesHoweverItReads(String mapper) throws IOException {
+    assertThat(job.input("a\t1\nb\t2").mapper(mapper).run(0)).containsExactly("a\t1\nb\t2\n");
+  }
+
+  @Test
+  void onlyAMapperMayIgnoreADummyLine() throws IOException {
+    job.input("x".repeat(200_000)).mapper("echo made up");
+    assertThat(job.run(0)).containsExactly("made up\t\n");
+    job.reducer("true");
+    assertFails(1, Blame.PROGRAM, "The reducer exited without reading");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.format.wire.Program;
 import org.junit.jupiter.api.Test;
@@ -27,9 +28,10 @@ class ScriptRunTest {
         new LineSplitter(
             (line, start, end) -> lines.add(new String(line, start, end - start, UTF_8)), 100);
     var errors = new LineSplitter((_, _, _) -> {}, 100);
+    var input = new ScriptInput(new InputPipe() {}, family.head(), 0, new TaskContext(MEMORY));
     var run =
         new FutureTask<>(
-            () -> script.run(input -> input.write("late".getBytes(UTF_8)), output, errors));
+            () -> script.run(input, feed -> feed.write("late".getBytes(UTF_8)), output, errors));
 
     // Holds the reader up, as a busy PC may.
     synchronized (family.head().getInputStream()) {

@@ -1,0 +1,39 @@
+package org.deskfarm.engine.process;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+
+/** The functions of Linux's C library that the JDK doesn't offer. */
+final class CLibrary {
+  static final MethodHandle SYSCALL = function("syscall", 1);
+  static final MethodHandle PRCTL = function("prctl", 1);
+  static final MethodHandle OPEN = function("open", 2);
+  static final MethodHandle CLOSE = function("close", 5);
+  static final MethodHandle PIPE = function("pipe", 5);
+  static final MethodHandle WAITPID = function("waitpid", 5);
+
+  private CLibrary() {}
+
+  /** Each is called with five words, of which it reads those that it needs. */
+  private static MethodHandle function(String name, int fixedArguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+        Linker.Option.firstVariadicArg(fixedArguments));
+  }
+
+  static int call(MethodHandle function, long... given) {
+    long[] words = Arrays.copyOf(given, 5);
+    try {
+      return (int) function.invokeExact(words[0], words[1], words[2], words[3], words[4]);
+    } catch (Throwable e) {
+      throw new IllegalStateException("a call to the C library failed", e);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.deskfarm.engine.stream;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.process.InputPipe;
+
+/**
+ * Feeds a script, and tells whether it read everything. The last byte is held back until the pipe
+ * is empty, so a script that stops early can't have taken it into a buffer with an earlier line.
+ * The verdict thus depends on neither the size of the pipe or a buffer, nor on a race.
+ */
+final class ScriptInput extends OutputStream {
+  private static final long SHORTEST_PAUSE_NANOS = 100_000;
+  private static final long LONGEST_PAUSE_NANOS = 20_000_000;
+
+  private final InputPipe pipe;
+  private final OutputStream out;
+  private final long ignorableLines;
+  private final LineWriter lines;
+
+  // The feeding thread alone uses this.
+  private boolean ending;
+
+  private volatile boolean unread;
+
+  // Guarded by this.
+  private boolean scriptEnded;
+
+  /** An input of up to {@code ignorableLines} need not be read. */
+  ScriptInput(InputPipe pipe, Process script, long ignorableLines, TaskContext context) {
+    this.pipe = pipe;
+    this.out = pipe.into(script);
+    this.ignorableLines = ignorableLines;
+    this.lines = new LineWriter(this, context);
+  }
+
+  /** If the feed fails, the pipe stays open: the script must not take half its input for all. */
+  void feed(Scripts.Feed feed) throws IOException {
+    try {
+      feed.writeTo(lines);
+      ending = true;
+      lines.flush();
+    } catch (StoppedReading _) {
+      // The rest would go nowhere.
+    }
+    try {
+      out.close();
+    } catch (IOException scriptHasGone) {
+      // Every byte was flushed, or counted as unread.
+    }
+  }
+
+  /** Called when nothing is left that could read. A feed that is waiting then goes on. */
+  synchronized void scriptEnded() throws IOException {
+    if (!scriptEnded) {
+      scriptEnded = true;
+      if (pipe.unread() > 0) {
+        unread = true;
+      }
+      pipe.close();
+    }
+  }
+
+  /** Known once both the script and the feed have ended. */
+  boolean wasLeftUnread() {
+    return unread && mustBeRead();
+  }
+
+  private boolean mustBeRead() {
+    return lines() > ignorableLines;
+  }
+
+  long lines() {
+    return lines.lines();
+  }
+
+  @Override
+  public void write(int oneByte) throws IOException {
+    write(new byte[] {(byte) oneByte}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    if (ending && mustBeRead() && length > 0) {
+      send(bytes, offset, length - 1);
+      long start = System.nanoTime();
+      while (!sendIfAllIsRead(bytes, offset + length - 1)) {
+        pause(System.nanoTime() - start);
+      }
+    } else {
+      send(bytes, offset, length);
+    }
+  }
+
+  private synchronized boolean sendIfAllIsRead(byte[] bytes, int last) throws IOException {
+    if (!scriptEnded && pipe.unread() > 0) {
+      return false;
+    }
+    send(bytes, last, 1);
+    return true;
+  }
+
+  private void send(byte[] bytes, int offset, int length) throws StoppedReading {
+    try {
+      if (!unread) {
+        out.write(bytes, offset, length);
+        out.flush();
+      }
+    } catch (IOException _) {
+      unread = true;
+    }
+    // Where it is allowed, the rest is still read: it is counted, and checked for damage.
+    if (wasLeftUnread()) {
+      throw new StoppedReading();
+    }
+  }
+
+  /** No event says that a pipe is empty. Looking this often adds at most a sixteenth to a wait. */
+  private static void pause(long waitedNanos) throws InterruptedIOException {
+    long nanos = Math.clamp(waitedNanos / 16, SHORTEST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+    try {
+      Thread.sleep(Duration.ofNanos(nanos));
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private static final class StoppedReading extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+}
