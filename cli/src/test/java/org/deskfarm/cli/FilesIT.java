@@ -89,6 +89,8 @@ final class FilesIT {
 
     assertThat(Files.readString(folder.resolve("merged"))).isEqualTo("n\n1\n2\r\n34\n");
     assertThat(farm.ok("cat", "/parts/c", "/parts").out()).isEqualTo("4\n1\n2\r\n34\n");
+    assertThat(farm.ok("cat", "/par*/[c-z]").out()).isEqualTo("4\n");
+    assertThat(farm.refused("cat", "/parts/c/*")).contains("/parts/c/*");
   }
 
   @Test

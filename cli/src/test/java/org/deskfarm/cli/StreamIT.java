@@ -45,7 +45,7 @@ final class StreamIT {
             "-D",
             "my.setting=y",
             "--input",
-            "words");
+            "wor[a-d]?");
 
     Deskfarm.Result local = farm.ok(with(job, "--local"));
     Deskfarm.Result remote = farm.ok(with(job, "--output", "/tagged"));

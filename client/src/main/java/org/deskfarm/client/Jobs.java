@@ -60,6 +60,7 @@ public final class Jobs {
   /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
+    submit.clearInputs().addAllInputs(new Names(requests).expand(job.getInputsList()));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);
     }

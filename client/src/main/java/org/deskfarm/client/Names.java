@@ -1,8 +1,11 @@
 package org.deskfarm.client;
 
+import java.io.IOException;
 import java.util.List;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Fsck;
@@ -11,6 +14,7 @@ import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
@@ -28,6 +32,25 @@ public final class Names {
   public List<Entry> list(String path) throws Unreachable, InterruptedException {
     var list = ListFiles.newBuilder().setPath(path);
     return ask(StoreRequest.newBuilder().setList(list)).getListing().getEntriesList();
+  }
+
+  /** The paths that these names or {@link Glob patterns} stand for now. */
+  List<String> expand(List<String> patterns) throws IOException, InterruptedException {
+    return Glob.expand(patterns, this::namesIn);
+  }
+
+  private List<String> namesIn(String folder) throws Unreachable, InterruptedException {
+    int depth = Paths.names(folder).size();
+    try {
+      return list(folder).stream()
+          .flatMap(entry -> Paths.names(entry.getPath()).stream().skip(depth))
+          .toList();
+    } catch (Refused refused) {
+      if (refused.reason() == Refusal.Reason.NOT_FOUND) {
+        return List.of();
+      }
+      throw refused;
+    }
   }
 
   public void move(String from, String to) throws Unreachable, InterruptedException {

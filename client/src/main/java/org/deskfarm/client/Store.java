@@ -93,7 +93,7 @@ public final class Store {
   /** Writes nothing unless every name exists. */
   public void cat(List<String> remotes, OutputStream out) throws IOException, InterruptedException {
     List<NamedFile> files = new ArrayList<>();
-    for (String remote : remotes) {
+    for (String remote : names.expand(remotes)) {
       files.addAll(names.open(remote).getFilesList());
     }
     new Download(transfers).toStream(files, out);

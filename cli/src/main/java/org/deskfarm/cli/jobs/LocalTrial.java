@@ -3,6 +3,7 @@ package org.deskfarm.cli.jobs;
 import static org.deskfarm.cli.text.Units.count;
 
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,8 @@ import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.client.Glob;
+import org.deskfarm.core.store.Paths;
 import org.deskfarm.engine.stream.LocalStreaming;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskOutput;
@@ -27,7 +30,7 @@ final class LocalTrial {
   static int run(Terminal terminal, SubmitJob job, long sample)
       throws IOException, InterruptedException {
     SequencedSet<Path> files = new LinkedHashSet<>();
-    for (String input : job.getInputsList()) {
+    for (String input : expand(job.getInputsList())) {
       collect(Path.of(input).toRealPath(), files);
     }
     int reducers = job.hasReducers() ? job.getReducers() : 1;
@@ -62,13 +65,26 @@ final class LocalTrial {
       files.add(path);
       return;
     }
-    try (Stream<Path> children = Files.list(path)) {
-      for (Path child : children.sorted().toList()) {
-        String name = String.valueOf(child.getFileName());
-        if (!name.startsWith(".") && !name.startsWith("_")) {
-          collect(child, files);
-        }
+    for (String name : namesIn(path)) {
+      if (!Paths.isHidden(name)) {
+        collect(path.resolve(name), files);
       }
+    }
+  }
+
+  private static List<String> expand(List<String> patterns)
+      throws IOException, InterruptedException {
+    List<String> absolute =
+        patterns.stream().map(pattern -> new File(pattern).getAbsolutePath()).toList();
+    return Glob.expand(absolute, folder -> namesIn(Path.of(folder + "/")));
+  }
+
+  private static List<String> namesIn(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.map(child -> String.valueOf(child.getFileName())).sorted().toList();
     }
   }
 }

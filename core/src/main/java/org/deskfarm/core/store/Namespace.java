@@ -81,7 +81,7 @@ final class Namespace {
       get(path)
           .walk(
               path,
-              name -> !name.startsWith("_") && !name.startsWith("."),
+              name -> !Paths.isHidden(name),
               (at, node) -> {
                 if (!node.isFolder()) {
                   files.put(at, node);
