@@ -317,7 +317,7 @@ class WorkersTest {
 
   /** A zombie has ended too; it only waits for whoever adopted it. */
   private static void awaitEnd(long process) throws InterruptedException {
-    while (!stat(process).isEmpty() && !stat(process).getFirst().equals("Z")) {
+    while (stat(process).stream().findFirst().filter(state -> !state.equals("Z")).isPresent()) {
       Thread.sleep(20);
     }
   }
