@@ -23,19 +23,26 @@ final class Chain implements AutoCloseable {
 
   Chain(Holders holders, ObjectRef object, List<Contact> targets, boolean hasty)
       throws IOException {
+    this(holders, WriteObject.newBuilder().setObject(object).setHasty(hasty), targets);
+  }
+
+  /** To one target, which tells the coordinator of its copy. */
+  static Chain announced(Holders holders, ObjectRef object, Contact target) throws IOException {
+    var write = WriteObject.newBuilder().setObject(object).setAnnounce(true);
+    return new Chain(holders, write, List.of(target));
+  }
+
+  private Chain(Holders holders, WriteObject.Builder write, List<Contact> targets)
+      throws IOException {
     this.holders = holders;
     this.targets = targets;
     if (targets.isEmpty()) {
       return;
     }
-    var write =
-        WriteObject.newBuilder()
-            .setObject(object)
-            .setHasty(hasty)
-            .addAllOnward(targets.subList(1, targets.size()));
+    write.addAllOnward(targets.subList(1, targets.size()));
+    var request = TransferRequest.newBuilder().setWrite(write);
     try {
-      stream =
-          holders.open(targets.getFirst(), TransferRequest.newBuilder().setWrite(write), hasty);
+      stream = holders.open(targets.getFirst(), request, write.getHasty());
     } catch (BulkStream.Broken e) {
       problem = String.valueOf(e.getMessage());
     }

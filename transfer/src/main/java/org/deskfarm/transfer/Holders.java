@@ -14,6 +14,7 @@ import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.ReadObject;
 import org.deskfarm.format.wire.ReadObjects;
@@ -74,9 +75,19 @@ public final class Holders {
   /** Computes the first {@code length} bytes of a recipe's sum, trying all its holders. */
   public <T> T sum(Recipe recipe, long length, Bytes.Receiver<T> receiver)
       throws IOException, InterruptedException {
+    return sum(recipe, List.of(), length, receiver);
+  }
+
+  /** The same, and from the same reading, parity objects for other peers. */
+  public <T> T sum(
+      Recipe recipe, List<Delivery> deliveries, long length, Bytes.Receiver<T> receiver)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        return receiver.receive(new Sum(this, recipe, length));
+        return receiver.receive(
+            deliveries.isEmpty()
+                ? new Sum(this, recipe, length)
+                : new SharedSum(this, recipe, deliveries, length));
       } catch (Sum.TermFailed e) {
         Recipe remaining = e.removeFrom(recipe);
         if (remaining.equals(recipe)) {

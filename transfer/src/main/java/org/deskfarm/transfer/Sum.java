@@ -87,7 +87,7 @@ final class Sum implements Bytes {
     }
   }
 
-  private void open(List<Summand> summands) throws IOException {
+  void open(List<Summand> summands) throws IOException {
     LocalStore local = holders.local();
     Map<Long, Term> elsewhere = new LinkedHashMap<>();
     for (Term term : recipe.getTermsList()) {

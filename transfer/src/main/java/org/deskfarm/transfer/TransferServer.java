@@ -56,6 +56,9 @@ public final class TransferServer implements Streams.Handler {
                 incoming.write(block);
               });
       incoming.commit();
+      if (request.getAnnounce()) {
+        store.announce(object.getId());
+      }
       return WriteOutcome.newBuilder()
           .addCopies(store.identity())
           .mergeFrom(onward.outcome())

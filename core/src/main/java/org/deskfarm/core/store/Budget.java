@@ -6,14 +6,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A share of every port and of every link between floors. Each link is booked for as long as a
- * transfer's bytes take at that share, and takes on nothing new until its bookings have run out.
+ * A share of every port, switch's uplink and link between floors. Each link is booked for as long
+ * as a transfer's bytes take at that share, and takes on nothing new until its bookings have run
+ * out.
  */
 final class Budget {
-  /** Bytes that a transfer reads from one peer. */
-  record Read(Member from, long bytes) {}
+  /** Bytes that go from one peer to another. */
+  record Flow(Member from, Member to, long bytes) {}
 
   private static final long USUAL_BITS_PER_SECOND = 1_000_000_000;
+
+  /** An office switch's uplink is usually this many times as fast as its ports. */
+  private static final int PORTS_PER_UPLINK = 10;
 
   /** A link may be booked this far ahead, so that it isn't idle until the next tick. */
   private static final long LOOKAHEAD_MILLIS = 100;
@@ -27,30 +31,34 @@ final class Budget {
   private enum Part {
     IN,
     OUT,
+    LEAVING_SWITCH,
+    ENTERING_SWITCH,
     LEAVING_FLOOR,
     ENTERING_FLOOR
   }
 
-  private record Lane(Part part, String name) {}
+  private record Lane(Part part, String floor, String name) {}
 
   private final Map<Lane, Double> bookedUntil = new HashMap<>();
 
   boolean canReceive(Member target, long now) {
-    return free(new Lane(Part.IN, target.name()), 0, now);
+    return free(new Lane(Part.IN, target.floor(), target.name()), 0, now);
   }
 
-  boolean allows(Member target, List<Read> reads, long now) {
-    double oneRead = reads.getFirst().bytes * 8_000.0 / port(reads.getFirst().from);
-    return fullSpeedMillis(target, reads).keySet().stream()
+  boolean allows(List<Flow> flows, long now) {
+    double oneRead = flows.getFirst().bytes * 8_000.0 / port(flows.getFirst().from);
+    return fullSpeedMillis(flows, true).keySet().stream()
         .allMatch(lane -> free(lane, oneRead, now));
   }
 
   /**
    * Books a transfer, and returns the milliseconds that it must take to keep within every share.
+   *
+   * @param summed whether another floor adds up what it sends, so that only one flow leaves it
    */
-  double book(Member target, List<Read> reads, double share, long now) {
+  double book(List<Flow> flows, boolean summed, double share, long now) {
     double longest = 0;
-    for (var use : fullSpeedMillis(target, reads).entrySet()) {
+    for (var use : fullSpeedMillis(flows, summed).entrySet()) {
       double millis = use.getValue() / share;
       double start = Math.max((double) now, bookedUntil.getOrDefault(use.getKey(), (double) now));
       bookedUntil.put(use.getKey(), start + millis);
@@ -60,31 +68,56 @@ final class Budget {
   }
 
   private boolean free(Lane lane, double readMillis, long now) {
+    double senderMillis = SENDER_LOOKAHEAD_READS * readMillis;
     double lookahead =
-        lane.part == Part.OUT
-            ? Math.max(SENDER_LOOKAHEAD_MILLIS, SENDER_LOOKAHEAD_READS * readMillis)
-            : LOOKAHEAD_MILLIS;
+        switch (lane.part) {
+          case OUT -> Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis);
+          case LEAVING_SWITCH, ENTERING_SWITCH ->
+              Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis / PORTS_PER_UPLINK);
+          case IN, LEAVING_FLOOR, ENTERING_FLOOR -> LOOKAHEAD_MILLIS;
+        };
     return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
   }
 
-  private static Map<Lane, Double> fullSpeedMillis(Member target, List<Read> reads) {
+  private static Map<Lane, Double> fullSpeedMillis(List<Flow> flows, boolean summed) {
     var uses = new HashMap<Lane, Double>();
-    var arriving = new TreeMap<String, Double>();
-    for (Read read : reads) {
-      Member from = read.from;
-      double millibits = read.bytes * 8_000.0;
-      uses.merge(new Lane(Part.OUT, from.name()), millibits / port(from), Double::sum);
-      uses.merge(new Lane(Part.IN, target.name()), millibits / port(target), Double::sum);
-      if (!from.floor().equals(target.floor())) {
-        // Another floor adds up its terms of a recipe, and sends only their sum.
-        uses.merge(new Lane(Part.LEAVING_FLOOR, from.floor()), millibits / trunk(from), Math::max);
-        arriving.merge(from.floor(), millibits / trunk(target), Math::max);
+    var crossing = new TreeMap<String, Flow>();
+    for (Flow flow : flows) {
+      Member from = flow.from;
+      Member to = flow.to;
+      add(uses, new Lane(Part.OUT, from.floor(), from.name()), flow, port(from));
+      add(uses, new Lane(Part.IN, to.floor(), to.name()), flow, port(to));
+      boolean crosses = !from.floor().equals(to.floor());
+      if (crosses || !switchName(from).equals(switchName(to))) {
+        addUplink(uses, Part.LEAVING_SWITCH, from, flow);
+        addUplink(uses, Part.ENTERING_SWITCH, to, flow);
+      }
+      if (crosses) {
+        crossing.merge(from.floor(), flow, (a, b) -> combined(a, b, summed));
       }
     }
-    for (double millis : arriving.values()) {
-      uses.merge(new Lane(Part.ENTERING_FLOOR, target.floor()), millis, Double::sum);
+    for (Flow flow : crossing.values()) {
+      add(uses, new Lane(Part.LEAVING_FLOOR, flow.from.floor(), ""), flow, trunk(flow.from));
+      add(uses, new Lane(Part.ENTERING_FLOOR, flow.to.floor(), ""), flow, trunk(flow.to));
     }
     return uses;
+  }
+
+  private static Flow combined(Flow a, Flow b, boolean summed) {
+    return new Flow(a.from, a.to, summed ? Math.max(a.bytes, b.bytes) : a.bytes + b.bytes);
+  }
+
+  private static void addUplink(Map<Lane, Double> uses, Part part, Member member, Flow flow) {
+    var lane = new Lane(part, member.floor(), switchName(member));
+    add(uses, lane, flow, PORTS_PER_UPLINK * port(member));
+  }
+
+  private static void add(Map<Lane, Double> uses, Lane lane, Flow flow, long bitsPerSecond) {
+    uses.merge(lane, flow.bytes * 8_000.0 / bitsPerSecond, Double::sum);
+  }
+
+  private static String switchName(Member member) {
+    return member.session.info().getSwitchName();
   }
 
   private static long port(Member member) {

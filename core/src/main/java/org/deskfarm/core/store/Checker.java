@@ -27,6 +27,8 @@ final class Checker {
     String top = Paths.tidy(typed);
     var report = FsckReport.newBuilder();
     var parityBuilt = new HashMap<Group, Boolean>();
+    List<Member> takers =
+        members.everyReconciled().stream().filter(member -> !member.failing()).toList();
     var lesserProblems = new ArrayList<String>();
     catalogue
         .names
@@ -37,7 +39,7 @@ final class Checker {
               for (Chunk chunk : file.getChunksList()) {
                 long id = chunk.getObject().getId();
                 report.setObjects(report.getObjects() + 1);
-                if (unprotected(id, parityBuilt)) {
+                if (unprotected(id, parityBuilt, takers)) {
                   report.setUnprotected(report.getUnprotected() + 1);
                 }
                 if (table.copies(id) < Layout.COPIES) {
@@ -72,17 +74,20 @@ final class Checker {
     }
   }
 
-  private boolean unprotected(long id, Map<Group, Boolean> parityBuilt) {
+  private boolean unprotected(long id, Map<Group, Boolean> parityBuilt, List<Member> takers) {
     Group group = table.group(id);
     if (group != null
         && !parityBuilt.computeIfAbsent(
             group, _ -> group.parity().allMatch(parity -> table.copies(parity) > 0))) {
       return true;
     }
-    // An extra copy isn't awaited while every peer that is present has one.
-    return members.confined(table.holders(id))
-        || (table.copies(id) < catalogue.holdings.wantedCopies(id)
-            && locator.present(id).size() < members.reconciledCount());
+    // An extra copy or a second floor is awaited only while a peer is present that could take it.
+    List<Peer> holders = table.holders(id);
+    if (table.copies(id) < catalogue.holdings.wantedCopies(id)) {
+      return takers.stream().anyMatch(taker -> !holders.contains(taker.peer));
+    }
+    return members.confined(holders)
+        && takers.stream().anyMatch(taker -> !taker.floor().equals(holders.getFirst().floor()));
   }
 
   private static String where(String path, Chunk chunk) {

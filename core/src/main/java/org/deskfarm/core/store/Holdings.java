@@ -218,8 +218,7 @@ final class Holdings {
     if (chunks.size() < 2 || peers.members() < Layout.FEWEST_PEERS_FOR_PARITY) {
       return;
     }
-    long bytes = chunks.longStream().map(table::size).sum();
-    int width = Layout.width(peers.members(), table.kind(chunks.getLong(0)), bytes);
+    int width = Layout.width(peers.members());
     int lease = leases.open();
     leases.close(lease);
     var planned = new ArrayList<Group>();
@@ -243,15 +242,11 @@ final class Holdings {
       enter(group);
       planned.add(group);
     }
-    if (Layout.office(peers.members())) {
-      // One group's parity all reads the same few disks, so the groups take turns.
-      for (int turn = 0; turn < width * 3 / 2; turn++) {
-        for (Group group : planned) {
-          group.parity().skip(turn).limit(1).forEach(this::changed);
-        }
+    // One group's parity all reads the same few disks, so the groups take turns.
+    for (int turn = 0; turn < width * 3 / 2; turn++) {
+      for (Group group : planned) {
+        group.parity().skip(turn).limit(1).forEach(this::changed);
       }
-    } else {
-      planned.forEach(group -> group.parity().forEach(this::changed));
     }
   }
 

@@ -16,19 +16,12 @@ final class Layout {
   /** With fewer, extra copies serve as well as parity would. */
   static final int FEWEST_PEERS_FOR_PARITY = 7;
 
-  private static final int NARROWEST = 4;
   private static final int NARROW = 8;
   private static final int MIDDLING = 12;
   private static final int WIDE = 32;
 
   /** From this width on, parity averages out bad luck well enough to do without a fourth copy. */
   private static final int NEARLY_WIDE = 24;
-
-  /**
-   * Each parity object reads its whole group. For a larger output, which may be written anew every
-   * night, wide groups would cost more traffic than all repair does.
-   */
-  private static final long LARGE_OUTPUT_BYTES_PER_PEER = 100_000_000;
 
   private Layout() {}
 
@@ -37,10 +30,10 @@ final class Layout {
     return peers >= 2 * WIDE;
   }
 
-  /** The most chunks in a group, for a put or an output of this many bytes. */
-  static int width(int peers, Kind kind, long bytes) {
+  /** The most chunks in a group. */
+  static int width(int peers) {
     if (office(peers)) {
-      return kind == Kind.OUTPUT && bytes > peers * LARGE_OUTPUT_BYTES_PER_PEER ? NARROWEST : WIDE;
+      return WIDE;
     }
     return peers >= 2 * MIDDLING ? MIDDLING : Math.min(NARROW, peers * 2 / 3);
   }

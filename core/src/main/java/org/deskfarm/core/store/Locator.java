@@ -2,6 +2,7 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -85,16 +86,21 @@ final class Locator {
     return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
   }
 
-  Recipe recipe(long id, List<Source> sources) {
+  /** What to multiply each source by, so that their sum is this object. */
+  IntList coefficients(long id, List<Source> sources) {
     int[] blocks = sources.stream().mapToInt(Source::block).toArray();
-    int[] coefficients = Cauchy.coefficients(blocks, requireNonNull(table.group(id)).block(id));
+    return IntList.of(Cauchy.coefficients(blocks, requireNonNull(table.group(id)).block(id)));
+  }
+
+  Recipe recipe(long id, List<Source> sources) {
+    IntList coefficients = coefficients(id, sources);
     var recipe = Recipe.newBuilder();
-    for (int i = 0; i < blocks.length; i++) {
+    for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
       recipe
           .addTermsBuilder()
           .setObject(table.ref(source.id))
-          .setCoefficient(coefficients[i])
+          .setCoefficient(coefficients.getInt(i))
           .addAllHolders(source.holders.stream().map(Member::contact).toList());
     }
     return recipe.build();
@@ -135,7 +141,7 @@ final class Locator {
     if (holder.name().equals(reader.name)) {
       return 0;
     }
-    if (holder.session.quiet(loop.now())) {
+    if (holder.doubtful(loop.now())) {
       return 3;
     }
     return holder.floor().equals(reader.floor) ? 1 : 2;

@@ -22,6 +22,11 @@ final class Member {
     }
   }
 
+  /** One failure may be the source's fault, or chance. */
+  private static final int FAILURES_EXCUSED = 1;
+
+  private static final long LONGEST_REST_MILLIS = 30_000;
+
   final Session session;
   final Peer peer;
 
@@ -33,6 +38,9 @@ final class Member {
 
   /** How many copies it has been ordered to acquire, and has not yet answered for. */
   int acquiring;
+
+  private int failures;
+  private long restsUntil = Long.MIN_VALUE;
 
   Member(Session session, Peer peer) {
     this.session = session;
@@ -49,6 +57,34 @@ final class Member {
 
   Contact contact() {
     return session.info().getContact();
+  }
+
+  /** Transfers that fail together count once. Each further failure doubles its rest. */
+  void failedToAcquire(long now) {
+    if (now >= restsUntil) {
+      failures++;
+      restsUntil = now + (long) Math.min(Math.scalb(1_000.0, failures), LONGEST_REST_MILLIS);
+    }
+  }
+
+  void acquired() {
+    failures = 0;
+    restsUntil = Long.MIN_VALUE;
+  }
+
+  /** Whether it has heartbeats but takes no data, as behind a firewall or with a failing disk. */
+  boolean failing() {
+    return failures > FAILURES_EXCUSED;
+  }
+
+  /** Whether it is failing, and it is too soon to try it again. */
+  boolean resting(long now) {
+    return failing() && now < restsUntil;
+  }
+
+  /** Whether a transfer to or from it is likely to fail. */
+  boolean doubtful(long now) {
+    return session.quiet(now) || resting(now);
   }
 
   long freeBytes() {

@@ -56,7 +56,7 @@ final class Placer {
 
   /**
    * The eligible peer of the lowest rank, and of those the one that has been given least. Peers
-   * that seem asleep come last.
+   * that seem asleep, or take no data, come last.
    */
   @Nullable Member choose(
       long size, Predicate<Member> eligible, ToLongFunction<Member> rank, Member.Load load) {
@@ -116,7 +116,7 @@ final class Placer {
     double bestLoad = 0;
     for (Member member : candidates) {
       if (fits.test(member)) {
-        long memberRank = rank.applyAsLong(member) + (member.session.quiet(now) ? 1L << 60 : 0);
+        long memberRank = rank.applyAsLong(member) + (member.doubtful(now) ? 1L << 60 : 0);
         // The dice keep the same three peers from being chosen together again and again.
         double given = member.loads.getOrDefault(load, 0.0) + loop.random().nextDouble();
         if (memberRank < bestRank || (memberRank == bestRank && given < bestLoad)) {

@@ -3,12 +3,49 @@ package org.deskfarm.core.store;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses where a repaired copy or a parity object goes, and which surplus copy is given up. */
 final class RepairTargets {
+  /** Where a group's blocks are, and where those that have been chosen will be. */
+  private final class ParityPlan {
+    private final long length;
+    private final Spread parity;
+    private final Spread all;
+
+    ParityPlan(Group group, List<Peer> building) {
+      length = group.length;
+      parity = new Spread(building);
+      all = new Spread(building);
+      group.parity().forEach(id -> table.holders(id).forEach(parity::add));
+      group.all().forEach(id -> table.holders(id).forEach(all::add));
+    }
+
+    @Nullable Member next(Predicate<Member> eligible, Predicate<Member> ready) {
+      ToLongFunction<Member> rank =
+          member ->
+              Spread.rank(
+                  parity.onPeer(member.peer),
+                  parity.onFloor(member.peer),
+                  all.onPeer(member.peer),
+                  all.onMachine(member.peer),
+                  all.onSwitch(member.peer),
+                  balance.avoided(member) ? 1 : 0,
+                  ready.test(member) ? 0 : 1);
+      Member chosen = placer.choose(length, eligible, rank, Member.Load.PARITY);
+      if (chosen != null) {
+        parity.add(chosen.peer);
+        all.add(chosen.peer);
+      }
+      return chosen;
+    }
+  }
+
   private final ObjectTable table;
   private final Locator locator;
   private final Placer placer;
@@ -52,23 +89,16 @@ final class RepairTargets {
    */
   @Nullable Member forParity(
       Group group, List<Peer> building, Predicate<Member> eligible, Predicate<Member> ready) {
-    var parity = new Spread(building);
-    var all = new Spread(building);
-    group.parity().forEach(id -> table.holders(id).forEach(parity::add));
-    group.all().forEach(id -> table.holders(id).forEach(all::add));
-    return placer.choose(
-        group.length,
-        eligible,
-        member ->
-            Spread.rank(
-                parity.onPeer(member.peer),
-                parity.onFloor(member.peer),
-                all.onPeer(member.peer),
-                all.onMachine(member.peer),
-                all.onSwitch(member.peer),
-                balance.avoided(member) ? 1 : 0,
-                ready.test(member) ? 0 : 1),
-        Member.Load.PARITY);
+    return new ParityPlan(group, building).next(eligible, ready);
+  }
+
+  /** Peers for up to this many more parity objects of a group, chosen in the same way. */
+  List<Member> forParity(Group group, List<Peer> building, int count, Predicate<Member> eligible) {
+    var plan = new ParityPlan(group, building);
+    return Stream.generate(() -> plan.next(eligible, _ -> true))
+        .limit(count)
+        .takeWhile(Objects::nonNull)
+        .toList();
   }
 
   /** A misplaced copy; or else the one with most in common with the others, on the fullest disk. */

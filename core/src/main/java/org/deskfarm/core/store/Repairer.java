@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.format.wire.Acquire;
-import org.deskfarm.format.wire.StoreOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
@@ -166,8 +164,7 @@ final class Repairer {
   }
 
   private @Nullable Member target(long id, RepairQueue.Need need, boolean rescue) {
-    Predicate<Member> eligible =
-        member -> !underway.failedAt(id, member) && reconcilers.apply(member).canAcquire(id);
+    Predicate<Member> eligible = member -> mayTake(member, id, need);
     if (need == RepairQueue.Need.MOVE) {
       eligible = eligible.and(placer.balance::welcomes).and(other -> !table.heldBy(id, other.peer));
     }
@@ -185,46 +182,63 @@ final class Repairer {
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
   }
 
+  /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
+  private boolean mayTake(Member member, long id, RepairQueue.Need need) {
+    return (need.repair() || !member.resting(loop.now()))
+        && !underway.failedAt(id, member)
+        && reconcilers.apply(member).canAcquire(id);
+  }
+
   private Outcome order(long id, RepairQueue.Need need, Member target) {
-    var reader = Locator.Reader.at(target);
-    List<Member> holders = locator.nearest(id, reader);
-    List<Locator.Source> sources = holders.isEmpty() ? locator.sources(id, reader) : List.of();
-    var reads = new ArrayList<Budget.Read>();
-    holders.stream().limit(1).forEach(holder -> reads.add(new Budget.Read(holder, table.size(id))));
-    sources.forEach(
-        source -> reads.add(new Budget.Read(source.holders().getFirst(), table.size(source.id()))));
+    var errand = new Errand(table, locator, id, target);
+    List<Budget.Flow> reads = errand.flows();
     if (reads.isEmpty()) {
       return Outcome.NOT_POSSIBLE;
     }
     long now = loop.now();
-    if (awaitsNearerCopies(target, sources, need) || !budget(need).allows(target, reads, now)) {
+    if (awaitsNearerCopies(errand, need) || !budget(need).allows(reads, now)) {
       return Outcome.MUST_WAIT;
     }
+    if (errand.buildsParity()) {
+      addDeliveries(errand, need);
+    }
     double share = need.lastCopy() ? LAST_COPY_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
-    double millis = budget(need).book(target, reads, share, now);
-    long rate = Math.max(1, (long) (table.size(id) * 1000.0 / millis));
-    var acquire = Acquire.newBuilder().setObject(table.ref(id)).setBytesPerSecond(rate);
-    holders.forEach(holder -> acquire.addSources(holder.contact()));
-    if (!sources.isEmpty()) {
-      acquire.setRecipe(locator.recipe(id, sources));
-    }
-    if (table.kind(id) == Kind.PARITY && holders.isEmpty()) {
-      acquire.setParity(true).getObjectBuilder().setSize(requireNonNull(table.group(id)).length);
-    }
-    target.session.order(StoreOrder.newBuilder().setAcquire(acquire).build());
-
-    underway.started(id, target, need.repair(), (long) millis);
+    double millis = budget(need).book(errand.flows(), errand.deliveries.isEmpty(), share, now);
+    errand.order(millis);
+    underway.started(errand, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
   }
 
+  /** A peer that reads a whole group builds all the parity that its floor is to have of it. */
+  private void addDeliveries(Errand errand, RepairQueue.Need need) {
+    Group group = requireNonNull(table.group(errand.id));
+    long[] unbuilt =
+        group
+            .parity()
+            .filter(id -> id != errand.id && table.copies(id) == 0 && !underway.busy(id))
+            .toArray();
+    var building = new ArrayList<>(underway.targets(group.parity()));
+    building.add(errand.target.peer);
+    List<Member> chosen =
+        targets.forParity(group, building, unbuilt.length, member -> !member.resting(loop.now()));
+    for (int i = 0; i < chosen.size(); i++) {
+      Member to = chosen.get(i);
+      if (to.floor().equals(errand.target.floor())
+          && !to.equals(errand.target)
+          && mayTake(to, unbuilt[i], need)) {
+        errand.deliveries.put(unbuilt[i], to);
+        placer.charge(to, Member.Load.PARITY);
+      }
+    }
+  }
+
   /** Parity doesn't read across floors what is about to be copied to its own floor anyway. */
-  private boolean awaitsNearerCopies(
-      Member target, List<Locator.Source> sources, RepairQueue.Need need) {
+  private boolean awaitsNearerCopies(Errand errand, RepairQueue.Need need) {
     return need.protection()
-        && sources.stream()
-            .filter(source -> !source.holders().getFirst().floor().equals(target.floor()))
-            .anyMatch(source -> queue.contains(source.id(), need) || underway.busy(source.id()));
+        && errand.terms.stream()
+            .filter(term -> !term.holders().getFirst().floor().equals(errand.target.floor()))
+            .anyMatch(term -> queue.contains(term.id(), need) || underway.busy(term.id()));
   }
 
   private Outcome trim(long id) {
@@ -247,8 +261,24 @@ final class Repairer {
   private boolean hasRoom(long id, RepairQueue.Need need) {
     boolean optional = need == RepairQueue.Need.COVERED_LAST_COPY || need == RepairQueue.Need.MOVE;
     double limit = Layout.DISK_LIMIT - (optional ? 0.2 : 0);
+    if (need == RepairQueue.Need.COVERED_LAST_COPY && copiesWithOneMore(id) > limit) {
+      // The room that map output leaves unused would be gone when its job ends.
+      return false;
+    }
     return table.copies(id) < ObjectTable.MAX_HOLDERS
         && table.storedBytes() + underway.bytes() + table.size(id) <= limit * table.dataBytes();
+  }
+
+  /** What this chunk's group would take on disk with another copy of it, over one copy of each. */
+  private double copiesWithOneMore(long id) {
+    Group group = requireNonNull(table.group(id));
+    long bytes = table.size(id);
+    for (int block = 0; block < group.blocks(); block++) {
+      long each = group.id(block);
+      int copies = table.copies(each) + (underway.busy(each) ? 1 : 0);
+      bytes += table.size(each) * Math.max(copies, catalogue.holdings.wantedCopies(each));
+    }
+    return (double) bytes / group.data().map(table::size).sum();
   }
 
   private boolean ready(Member target, RepairQueue.Need need) {

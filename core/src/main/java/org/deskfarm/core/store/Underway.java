@@ -10,13 +10,23 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** The repairs that have been ordered and not yet answered: one at a time for each object. */
 final class Underway {
   private static final long RETRY_MILLIS = 1_000;
   private static final long ANSWER_PATIENCE_MILLIS = 60_000;
 
-  private record Transfer(long id, Member target, long bytes, boolean repair, long deadline) {}
+  /** A delivery's target reports before its builder does, but its report may take longer. */
+  private static final long DELIVERY_PATIENCE_MILLIS = 2_000;
+
+  /** An object on its way to a peer: the errand's own, or one of its deliveries. */
+  private record Transfer(
+      long id, Member target, Errand errand, long bytes, boolean repair, long deadline) {
+    boolean delivered() {
+      return id != errand.id;
+    }
+  }
 
   private final Loop loop;
   private final ObjectTable table;
@@ -63,25 +73,46 @@ final class Underway {
     return transfer != null ? transfer.repair : table.contains(id) && table.kind(id) != Kind.PARITY;
   }
 
-  void started(long id, Member target, boolean repair, long expectedMillis) {
+  void started(Errand errand, boolean repair, long expectedMillis) {
     long deadline = loop.now() + ANSWER_PATIENCE_MILLIS + 4 * expectedMillis;
-    transfers.put(id, new Transfer(id, target, table.size(id), repair, deadline));
-    target.acquiring++;
-    bytes += table.size(id);
+    long size = table.size(errand.id);
+    transfers.put(
+        errand.id, new Transfer(errand.id, errand.target, errand, size, repair, deadline));
+    errand.deliveries.forEach(
+        (id, to) -> transfers.put((long) id, new Transfer(id, to, errand, size, repair, deadline)));
+    errand.target.acquiring++;
+    bytes += size * (1 + errand.deliveries.size());
   }
 
   /** Called once the log has the new copy. */
   void acquired(Member member, long id) {
-    if (end(member, id)) {
-      forgetFailures(id);
-      inspector.inspect(id);
+    Transfer transfer = end(member, id);
+    if (transfer == null) {
+      return;
+    }
+    member.acquired();
+    forgetFailures(id);
+    inspector.inspect(id);
+    for (Transfer delivery : deliveriesOf(transfer)) {
+      loop.after(DELIVERY_PATIENCE_MILLIS, () -> giveUp(delivery));
     }
   }
 
   void failed(Member member, long id) {
-    if (end(member, id) && table.contains(id)) {
+    Transfer transfer = end(member, id);
+    if (transfer == null) {
+      return;
+    }
+    for (Transfer delivery : deliveriesOf(transfer)) {
+      end(delivery.target, delivery.id);
+      loop.after(RETRY_MILLIS, rest(delivery.id));
+    }
+    if (table.contains(id)) {
       failures.computeIfAbsent(id, _ -> new HashSet<>()).add(member.peer);
       loop.after(RETRY_MILLIS, rest(id));
+      if (transfer.errand.sourcesStayed()) {
+        member.failedToAcquire(loop.now());
+      }
     }
   }
 
@@ -108,17 +139,34 @@ final class Underway {
     transfers.values().stream()
         .filter(transfer -> transfer.deadline < now || !transfer.target.reconciled)
         .toList()
-        .forEach(transfer -> failed(transfer.target, transfer.id));
+        .forEach(this::giveUp);
   }
 
-  private boolean end(Member member, long id) {
+  private void giveUp(Transfer transfer) {
+    if (transfer.equals(transfers.get(transfer.id))) {
+      failed(transfer.target, transfer.id);
+    }
+  }
+
+  /** What is still awaited of the deliveries that this transfer's target was ordered to make. */
+  private List<Transfer> deliveriesOf(Transfer transfer) {
+    if (transfer.delivered()) {
+      return List.of();
+    }
+    return transfer.errand.deliveries.keySet().stream()
+        .map(id -> transfers.get((long) id))
+        .filter(other -> other != null && other.errand.equals(transfer.errand))
+        .toList();
+  }
+
+  private @Nullable Transfer end(Member member, long id) {
     Transfer transfer = transfers.get(id);
     if (transfer == null || !transfer.target.equals(member)) {
-      return false;
+      return null;
     }
     transfers.remove(id);
-    member.acquiring--;
+    member.acquiring -= transfer.delivered() ? 0 : 1;
     bytes -= transfer.bytes;
-    return true;
+    return transfer;
   }
 }

@@ -67,6 +67,9 @@ final class FakeOffice {
   Term term;
   long commitMillis = 3;
 
+  /** How many each floor has, for the peers that are added next. */
+  int switches = 3;
+
   /** Applies the same records, and is now and then replaced by a snapshot of itself. */
   Catalogue follower = new Catalogue();
 
@@ -89,7 +92,7 @@ final class FakeOffice {
               .setContact(contact)
               .setDisk(1000L * i + 1)
               .setMachine("pc" + i)
-              .setSwitchName("switch" + i % 3)
+              .setSwitchName("switch" + i % switches)
               .setMayHoldSeat(true)
               .setTrunkBitsPerSecond(TRUNK_BITS_PER_SECOND);
       peers.add(new FakePeer(this, info.build()));

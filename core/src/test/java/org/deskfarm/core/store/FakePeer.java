@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,11 +11,14 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
@@ -125,11 +129,27 @@ final class FakePeer {
             : office.read(id, order.getSourcesList());
     if (bytes == null || failsAcquires) {
       report(List.of(StoreEvent.newBuilder().setAcquireFailed(id).build()));
-    } else {
-      assertThat(bytes).isEqualTo(office.truth.computeIfAbsent(id, _ -> bytes));
-      disk.put(id, bytes);
-      report(List.of(StoreEvent.newBuilder().setAcquired(order.getObject()).build()));
+      return;
     }
+    for (Delivery delivery : order.getDeliveriesList()) {
+      Recipe.Builder recipe = order.getRecipe().toBuilder();
+      for (int i = 0; i < recipe.getTermsCount(); i++) {
+        recipe.getTermsBuilder(i).setCoefficient(delivery.getCoefficients(i));
+      }
+      FakePeer target = office.peer(delivery.getTarget().getName());
+      if (target.up && !target.failsAcquires) {
+        target.keep(
+            order.getObject().toBuilder().setId(delivery.getObject()).build(),
+            requireNonNull(office.compute(recipe.build())));
+      }
+    }
+    keep(order.getObject(), bytes);
+  }
+
+  private void keep(ObjectRef object, byte[] bytes) {
+    assertThat(bytes).isEqualTo(office.truth.computeIfAbsent(object.getId(), _ -> bytes));
+    disk.put(object.getId(), bytes);
+    report(List.of(StoreEvent.newBuilder().setAcquired(object).build()));
   }
 
   private final class Connection implements Link {

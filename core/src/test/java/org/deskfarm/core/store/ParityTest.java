@@ -113,6 +113,30 @@ class ParityTest {
     assertThat(office.copiesOnDisks()).isEqualTo(objectsOnDisk);
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 96, 8", "24, 96, 12", "80, 96, 32"})
+  void eachFloorReadsAGroupOnceForAllItsParity(int peers, int chunks, int width) {
+    var office = new FakeOffice(peers, 7);
+    office.putProtected("/claims", chunks);
+
+    assertThat(office.acquires())
+        .filteredOn(given -> given.order().getAcquire().getParity())
+        .hasSize(2 * chunks / width);
+  }
+
+  @Test
+  void aBuilderThatLeavesHasItsDeliveriesBuiltByAnother() {
+    var office = new FakeOffice(12, 8);
+    office.put("/claims", 8);
+    while (office.acquires().stream().noneMatch(given -> given.order().getAcquire().getParity())) {
+      office.run(1);
+    }
+    office.acquires().getLast().to().leave();
+    office.run(10_000);
+
+    assertThat(office.fsck().getUnprotected()).isZero();
+  }
+
   @Test
   void aChunkWhoseEveryCopyWasDestroyedIsRebuilt() {
     var office = new FakeOffice(12, 3);

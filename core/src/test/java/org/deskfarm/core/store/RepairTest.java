@@ -139,6 +139,48 @@ class RepairTest {
   }
 
   @Test
+  void aPeerThatTakesNoDataIsSeldomTriedAndIsUsedAgainOnceItDoes() {
+    FakePeer mute = office.peer("3");
+    mute.failsAcquires = true;
+    office.put("/claims", 360);
+    office.run(3_000);
+    office.orders.clear();
+    office.run(60_000);
+    assertThat(office.fsck().getUnprotected()).isZero();
+    assertThat(office.acquires()).filteredOn(given -> given.to().equals(mute)).hasSizeLessThan(8);
+
+    mute.failsAcquires = false;
+    office.run(30_000);
+    office.putProtected("/more", 8);
+    int before = office.orders.size();
+    office.putProtected("/still-more", 80);
+    assertThat(office.orders.subList(before, office.orders.size()))
+        .anyMatch(given -> given.to().equals(mute));
+  }
+
+  @Test
+  void repairKeepsToHalfOfASwitchsUplink() {
+    var wide = new FakeOffice(3, 1);
+    wide.switches = 1;
+    wide.add(60);
+    List<FakePeer> behindOneSwitch = List.copyOf(wide.peers.subList(3, 33));
+    wide.switches = 1_000;
+    wide.add(60);
+    wide.peers.subList(33, 63).forEach(FakePeer::leave);
+    wide.peers.subList(93, 123).forEach(FakePeer::leave);
+    wide.peer("2").leave();
+    wide.run(2_000);
+    for (int i = 0; i < 2_000; i++) {
+      wide.store(Purpose.MAP_OUTPUT, behindOneSwitch.subList(i % 29, i % 29 + 2));
+    }
+    wide.run(10_000);
+
+    // A second of bookings may be ahead.
+    double half = 0.5 * 10e9 / 8;
+    assertThat((double) wide.status().getRepairBytes()).isBetween(9 * half, 11.2 * half);
+  }
+
+  @Test
   void aDamagedLastCopyIsReportedAndHealsWhenAGoodHolderReturns() {
     var small = new FakeOffice(3, 2);
     long id = small.put("/claims", 1).getFirst();
@@ -203,13 +245,17 @@ class RepairTest {
   @Test
   void disksNeverHoldMoreThanSixCopiesWorth() {
     office.putProtected("/claims", 48);
+    // Three copies of map output leave room that is gone when the job ends.
+    List<Long> shuffle =
+        LongStream.range(0, 48).mapToObj(_ -> office.store(Purpose.MAP_OUTPUT, three)).toList();
     for (int round = 0; round < 15; round++) {
       var leavers = new ArrayList<>(office.peers);
       Collections.shuffle(leavers, office.loop.random());
       leavers.subList(0, 7).forEach(FakePeer::leave);
       leavers.subList(7, 12).stream().filter(peer -> !peer.up).forEach(FakePeer::join);
       office.run(10_000);
-      assertThat(office.copiesOnDisks()).isLessThanOrEqualTo(6 * 48);
+      int ofShuffle = shuffle.stream().mapToInt(id -> office.holders(id).size()).sum();
+      assertThat(office.copiesOnDisks() - ofShuffle).isLessThanOrEqualTo(6 * 48);
     }
     assertThat(office.status().getRepairBytes()).isPositive();
   }

@@ -45,6 +45,12 @@ public final class Galois {
    * coefficient, and 0 or 1 times a byte never carries into the next.
    */
   public static void multiplyAndAdd(int coefficient, byte[] term, byte[] sum, int length) {
+    if (coefficient == 1) {
+      for (int at = 0; at < length; at++) {
+        sum[at] ^= term[at];
+      }
+      return;
+    }
     long times1 = coefficient;
     long times2 = multiply(coefficient, 2);
     long times4 = multiply(coefficient, 4);

@@ -44,10 +44,10 @@ final class Cabling {
   }
 
   /**
-   * Returns the milliseconds until this many bytes from each source have arrived. The other floor
-   * sums its terms of a recipe first, so the trunk carries them once.
+   * Returns the milliseconds until this many bytes from each source have arrived. If they are
+   * {@code summed}, the other floor adds up its terms first, and the trunk carries them once.
    */
-  long carry(List<Desk> sources, Desk target, long bytes) {
+  long carry(List<Desk> sources, Desk target, long bytes, boolean summed) {
     double done = (double) timeline.millis();
     for (Desk source : sources) {
       if (source.switchNumber != target.switchNumber) {
@@ -56,9 +56,11 @@ final class Cabling {
         uplinkBytes += bytes;
       }
     }
-    if (sources.stream().anyMatch(source -> source.floor != target.floor)) {
-      done = Math.max(done, intoFloor[target.floor].carry(bytes));
-      trunkBytes += bytes;
+    long far = sources.stream().filter(source -> source.floor != target.floor).count();
+    if (far > 0) {
+      long crossing = summed ? bytes : far * bytes;
+      done = Math.max(done, intoFloor[target.floor].carry(crossing));
+      trunkBytes += crossing;
     }
     return (long) done - timeline.millis();
   }

@@ -10,6 +10,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Inventory;
@@ -163,10 +164,29 @@ final class Desk implements Link {
       sources.add(office.holder(order.getSources(0).getName(), object.getId()));
     }
     long paced = object.getSize() * 1_000 / order.getBytesPerSecond();
-    long millis = Math.max(paced, office.cabling.carry(sources, this, object.getSize()));
+    boolean summed = order.getDeliveriesCount() == 0;
+    long millis = Math.max(paced, office.cabling.carry(sources, this, object.getSize(), summed));
+    for (Delivery delivery : order.getDeliveriesList()) {
+      Desk target = office.desk(delivery.getTarget().getName());
+      millis =
+          Math.max(millis, office.cabling.carry(List.of(this), target, object.getSize(), true));
+    }
     office.coordinator.ordered(sources.stream().anyMatch(source -> source.floor != floor));
-    office.count(order.getParity(), sources.size() * object.getSize());
-    inThisSession(millis, () -> keep(object));
+    office.count(
+        order.getParity(), (sources.size() + order.getDeliveriesCount()) * object.getSize());
+    inThisSession(
+        millis,
+        () -> {
+          order.getDeliveriesList().forEach(delivery -> deliver(delivery, object));
+          keep(object);
+        });
+  }
+
+  private void deliver(Delivery delivery, ObjectRef like) {
+    Desk target = office.desk(delivery.getTarget().getName());
+    if (target.present()) {
+      target.keep(like.toBuilder().setId(delivery.getObject()).build());
+    }
   }
 
   private void erase(long object) {

@@ -1,15 +1,12 @@
 package org.deskfarm.peer.disk;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.WritableByteChannel;
-import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.net.BulkStream;
 import org.deskfarm.transfer.Bytes;
 import org.deskfarm.transfer.Holders;
 import org.deskfarm.transfer.LocalStore;
+import org.deskfarm.transfer.ParityObject;
 
 /** One order to get a copy: from a source, or else by computing a recipe. */
 final class Acquisition {
@@ -52,6 +49,7 @@ final class Acquisition {
     }
     holders.sum(
         order.getRecipe(),
+        order.getDeliveriesList(),
         object.getSize(),
         sum -> order.getParity() ? keepParity(paced(sum, pace)) : keep(object, paced(sum, pace)));
   }
@@ -65,20 +63,18 @@ final class Acquisition {
   }
 
   private ObjectRef keepParity(Bytes payload) throws IOException, InterruptedException {
-    long size = ObjectWriter.paritySize(order.getObject().getSize());
     return keep(
-        order.getObject().toBuilder().setSize(size).build(),
+        ParityObject.ref(id(), order.getObject().getSize()),
         sink -> {
-          var writer = ObjectWriter.parity(id(), new SinkChannel(sink));
+          var parity = new ParityObject(id(), sink);
           byte[] copy = new byte[Bytes.BLOCK_BYTES];
           payload.writeTo(
               block -> {
                 int length = block.remaining();
                 block.get(copy, 0, length);
-                writer.write(copy, 0, length);
+                parity.write(copy, length);
               });
-          writer.endSection();
-          writer.finish();
+          parity.finish();
         });
   }
 
@@ -96,23 +92,5 @@ final class Acquisition {
     if (!wanted) {
       throw new IOException("it was ordered deleted");
     }
-  }
-
-  private record SinkChannel(BulkStream.Sink sink) implements WritableByteChannel {
-    @Override
-    public int write(ByteBuffer bytes) throws IOException {
-      int count = bytes.remaining();
-      sink.accept(bytes.duplicate());
-      bytes.position(bytes.limit());
-      return count;
-    }
-
-    @Override
-    public boolean isOpen() {
-      return true;
-    }
-
-    @Override
-    public void close() {}
   }
 }

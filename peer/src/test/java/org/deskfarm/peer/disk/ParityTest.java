@@ -2,6 +2,7 @@ package org.deskfarm.peer.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -56,20 +57,11 @@ class ParityTest extends OfficeTest {
 
   @Test
   void parityIsTheSumOfItsGroupAndCanBeCopied() throws Exception {
-    byte[] expected = new byte[(int) group.get(1).ref().getSize()];
-    for (int i = 0; i < group.size(); i++) {
-      byte[] term = group.get(i).array();
-      for (int at = 0; at < term.length; at++) {
-        expected[at] ^= (byte) Galois.multiply(sum.getTerms(i).getCoefficient(), term[at] & 0xff);
-      }
-    }
-
     peer(3).acquire(Acquire.newBuilder().setObject(parity).addSources(peer(8).contact));
 
     assertThat(peer(3).nextEvent().getAcquired()).isEqualTo(parity);
-    var file = ByteSource.of(ByteBuffer.wrap(Files.readAllBytes(peer(3).fileOf(parityId))));
-    assertThat(SectionReader.ofObject(parityId, null, 0, file, parity.getSize()).readAll())
-        .isEqualTo(expected);
+    assertThat(payload(3, parityId))
+        .isEqualTo(weighted(sum.getTermsList().stream().map(Term::getCoefficient).toList()));
   }
 
   @Test
@@ -130,6 +122,62 @@ class ParityTest extends OfficeTest {
 
     assertThat(peer(3).nextEvent().getAcquireFailed()).isEqualTo(parityId + 1);
     assertThat(peer(4).nextEvent().getDamaged()).isEqualTo(group.get(1).id());
+  }
+
+  @Test
+  void oneReadingGivesOtherPeersTheirParityEvenIfOneOfThemHasLeft() throws Exception {
+    Acquire.Builder order = withDeliveries(0, 4);
+
+    peer(3).acquire(order);
+
+    assertThat(peer(3).nextEvent().getAcquired().getId()).isEqualTo(parityId + 1);
+    assertThat(peer(4).nextEvent().getAcquired().getId()).isEqualTo(parityId + 3);
+    assertThat(payload(3, parityId + 1))
+        .isEqualTo(
+            weighted(order.getRecipe().getTermsList().stream().map(Term::getCoefficient).toList()));
+    assertThat(payload(4, parityId + 3))
+        .isEqualTo(weighted(order.getDeliveries(1).getCoefficientsList()));
+  }
+
+  @Test
+  void noParityIsDeliveredFromATermThatRottedInItsLastByte() throws Exception {
+    peer(4).rot(group.get(1).id(), -1);
+
+    peer(3).acquire(withDeliveries(5));
+
+    assertThat(peer(3).nextEvent().getAcquireFailed()).isEqualTo(parityId + 1);
+    assertThat(peer(5).inventory()).doesNotContain(parityId + 2);
+  }
+
+  /** An order for parity over all chunks but the lost one. */
+  private Acquire.Builder withDeliveries(int... targets) {
+    Acquire.Builder order = parityOrder().setRecipe(sum.clone().removeTerms(0));
+    order.getObjectBuilder().setId(parityId + 1);
+    for (int i = 0; i < targets.length; i++) {
+      order
+          .addDeliveriesBuilder()
+          .setObject(parityId + 2 + i)
+          .setTarget(peer(targets[i]).contact)
+          .addAllCoefficients(List.of(1, 255, 7 + i, 90, 3));
+    }
+    return order;
+  }
+
+  /** The sum of the group's last chunks, one for each coefficient. */
+  private byte[] weighted(List<Integer> coefficients) {
+    byte[] expected = new byte[(int) group.get(1).ref().getSize()];
+    for (int i = 0; i < coefficients.size(); i++) {
+      byte[] term = group.get(group.size() - coefficients.size() + i).array();
+      for (int at = 0; at < term.length; at++) {
+        expected[at] ^= (byte) Galois.multiply(coefficients.get(i), term[at] & 0xff);
+      }
+    }
+    return expected;
+  }
+
+  private byte[] payload(int holder, long id) throws IOException {
+    var file = ByteSource.of(ByteBuffer.wrap(Files.readAllBytes(peer(holder).fileOf(id))));
+    return SectionReader.ofObject(id, null, 0, file, parity.getSize()).readAll();
   }
 
   private Acquire.Builder parityOrder() {

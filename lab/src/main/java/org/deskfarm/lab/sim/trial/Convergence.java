@@ -50,10 +50,7 @@ final class Convergence {
     var request = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath("/"));
     FsckReport report =
         user.<Reply>await("fsck answered", done -> user.ask(request, done)).getStore().getFsck();
-    // The copies beyond three may be owed to a PC that can take none.
-    boolean protectable = office.pcs.stream().noneMatch(pc -> office.dropsStreams(pc.name()));
-    return report.getUnderReplicated() + report.getUnreachable() == 0
-            && (report.getUnprotected() == 0 || !protectable)
+    return report.getUnderReplicated() + report.getUnreachable() + report.getUnprotected() == 0
         ? Optional.empty()
         : Optional.of("fsck reports " + report.toString().replace('\n', ' '));
   }

@@ -10,6 +10,7 @@ import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.Message;
@@ -134,6 +135,7 @@ final class ModelStorage implements Storage {
 
   private final class Acquisition {
     final Acquire order;
+    final Reader reader = new Reader(station, ModelStorage.this);
     boolean wanted = true;
 
     Acquisition(Acquire order) {
@@ -142,7 +144,6 @@ final class ModelStorage implements Storage {
 
     void start() {
       acquisitions.add(this);
-      var reader = new Reader(station, ModelStorage.this);
       reader.readAny(
           order.getObject(),
           order.getSourcesList(),
@@ -161,15 +162,39 @@ final class ModelStorage implements Storage {
     }
 
     private void finish(Optional<Long> bytes) {
-      acquisitions.remove(this);
       var object = order.getObject().toBuilder();
       if (order.getParity()) {
         object.setSize(ObjectWriter.paritySize(object.getSize()));
       }
-      if (wanted && bytes.isPresent()) {
-        write(object.build(), bytes.get());
+      if (!wanted || bytes.isEmpty()) {
+        acquisitions.remove(this);
+        announce(object.getId());
+        return;
       }
-      announce(object.getId());
+      Station.together(
+          order.getDeliveriesList(),
+          (delivery, done) ->
+              deliver(delivery, object.clone().setId(delivery.getObject()).build(), done),
+          () -> {
+            if (wanted) {
+              write(object.build(), bytes.get());
+            }
+            acquisitions.remove(this);
+            announce(object.getId());
+          });
+    }
+
+    private void deliver(Delivery delivery, ObjectRef object, Runnable done) {
+      long sum = reader.sumAgain(order.getRecipe(), delivery.getCoefficientsList());
+      station.stream(
+          delivery.getTarget(),
+          object.getSize(),
+          storage -> {
+            Optional<Copy> copy = storage.write(object, sum);
+            copy.ifPresent(_ -> storage.announce(object.getId()));
+            return copy;
+          },
+          _ -> done.run());
     }
   }
 }

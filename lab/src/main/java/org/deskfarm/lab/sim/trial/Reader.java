@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -18,6 +20,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.Term;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch, after {@code Fetch}: reads from holders, and rebuilds what none of them has. */
@@ -26,6 +29,7 @@ final class Reader {
   private final @Nullable ModelStorage local;
   private final Set<Long> missing = new LinkedHashSet<>();
   private final Set<String> failed = new TreeSet<>();
+  private final Long2LongMap terms = new Long2LongOpenHashMap();
   private LongConsumer progress = _ -> {};
 
   /** A client has no {@code local} store. */
@@ -73,7 +77,7 @@ final class Reader {
 
   /** Computes a recipe over GF(256), which must give the object's own bytes. */
   void sum(ObjectRef object, Recipe recipe, Consumer<Optional<Long>> done) {
-    byte[] sum = new byte[Long.BYTES];
+    List<Integer> coefficients = recipe.getTermsList().stream().map(Term::getCoefficient).toList();
     var lacking = new AtomicInteger(recipe.getTermsCount());
     Station.together(
         recipe.getTermsList(),
@@ -83,8 +87,7 @@ final class Reader {
                 term.getHoldersList(),
                 bytes -> {
                   if (bytes.isPresent()) {
-                    byte[] block = ByteBuffer.allocate(Long.BYTES).putLong(bytes.get()).array();
-                    Galois.multiplyAndAdd(term.getCoefficient(), block, sum, Long.BYTES);
+                    terms.put(term.getObject().getId(), (long) bytes.get());
                     lacking.decrementAndGet();
                   }
                   added.run();
@@ -93,7 +96,18 @@ final class Reader {
             done.accept(
                 lacking.get() > 0
                     ? Optional.empty()
-                    : Optional.of(checked(object.getId(), ByteBuffer.wrap(sum).getLong()))));
+                    : Optional.of(checked(object.getId(), sumAgain(recipe, coefficients)))));
+  }
+
+  /** Adds up the terms that {@link #sum} has read, with these coefficients. */
+  long sumAgain(Recipe recipe, List<Integer> coefficients) {
+    byte[] sum = new byte[Long.BYTES];
+    for (int i = 0; i < coefficients.size(); i++) {
+      long term = terms.get(recipe.getTerms(i).getObject().getId());
+      byte[] block = ByteBuffer.allocate(Long.BYTES).putLong(term).array();
+      Galois.multiplyAndAdd(coefficients.get(i), block, sum, Long.BYTES);
+    }
+    return ByteBuffer.wrap(sum).getLong();
   }
 
   private long checked(long object, long sum) {
