@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,9 @@ final class Fetch<T> {
   private static final int MOST_STREAMS = 8;
   private static final int MOST_REBUILDS = 2;
   private static final int MOST_PER_LOCATE = 10_000;
+
+  /** A request is one message, so it names only about this many pieces. */
+  private static final int MOST_PER_READ = 20_000;
 
   private record Lacked(long object, String peer) {}
 
@@ -191,19 +195,16 @@ final class Fetch<T> {
   }
 
   private void readFrom(Contact holder, List<Long> objects, boolean hasty) throws IOException {
-    var read = ReadObjects.newBuilder();
-    for (long id : objects) {
-      ReadObject.Builder object = ReadObject.newBuilder().setObject(id);
-      for (Piece piece : piecesOf(id)) {
-        object.addRanges(SectionRange.newBuilder().setFirst(piece.first()).setCount(piece.count()));
-      }
-      read.addObjects(object);
-    }
-    try (BulkStream stream =
-        holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
-      for (long id : objects) {
-        if (!receive(id, stream)) {
-          lacked.add(new Lacked(id, holder.getName()));
+    try {
+      for (Iterator<Long> rest = objects.iterator(); rest.hasNext(); ) {
+        ReadObjects.Builder read = nextRequest(rest);
+        try (BulkStream stream =
+            holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
+          for (ReadObject object : read.getObjectsList()) {
+            if (!receive(object.getObject(), stream)) {
+              lacked.add(new Lacked(object.getObject(), holder.getName()));
+            }
+          }
         }
       }
     } catch (BulkStream.Broken e) {
@@ -214,6 +215,19 @@ final class Fetch<T> {
       lacked.add(new Lacked(e.object(), holder.getName()));
       holders.reportDamage(holder, e);
     }
+  }
+
+  private ReadObjects.Builder nextRequest(Iterator<Long> objects) {
+    var read = ReadObjects.newBuilder();
+    for (int pieces = 0; pieces < MOST_PER_READ && objects.hasNext(); ) {
+      ReadObject.Builder object = ReadObject.newBuilder().setObject(objects.next());
+      for (Piece piece : piecesOf(object.getObject())) {
+        object.addRanges(SectionRange.newBuilder().setFirst(piece.first()).setCount(piece.count()));
+      }
+      read.addObjects(object);
+      pieces += object.getRangesCount();
+    }
+    return read;
   }
 
   private boolean receive(long id, BulkStream stream) throws IOException {

@@ -1,19 +1,19 @@
 package org.deskfarm.transfer;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ObjectRef;
@@ -22,23 +22,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends all that one fetch gets to one scratch file, which is never synced. Closing it deletes
- * what it wrote, unless {@link #keep} was called.
+ * Appends what one fetch gets to scratch files, which are never synced. Closing it takes back what
+ * it wrote, unless {@link #keep} was called.
  */
 final class ScratchDestination implements Destination<Extent>, Closeable {
   private static final Logger log = LoggerFactory.getLogger(ScratchDestination.class);
-  private static final AtomicLong FILES = new AtomicLong();
+  private static final AtomicLong REBUILDS = new AtomicLong();
 
-  private final Path folder;
-  private final Path file;
+  /** A file that had {@code start} bytes before this fetch. */
+  private record Tail(FileChannel channel, long start, AtomicLong end) {}
+
+  private final Function<Piece, Path> fileOf;
   private final @Nullable LocalStore local;
-  private final AtomicLong end = new AtomicLong();
-  private final Queue<Path> unkept = new ConcurrentLinkedQueue<>();
-  private @Nullable FileChannel channel;
+  private final Map<Path, Tail> tails = new HashMap<>();
+  private boolean kept;
 
-  ScratchDestination(Path folder, @Nullable LocalStore local) {
-    this.folder = folder;
-    this.file = newName();
+  ScratchDestination(Function<Piece, Path> fileOf, @Nullable LocalStore local) {
+    this.fileOf = fileOf;
     this.local = local;
   }
 
@@ -60,8 +60,10 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   @Override
   public Extent receive(Piece piece, long length, Bytes bytes) throws IOException {
     requireRoom(length);
-    long start = end.getAndAdd(length);
-    write(bytes, channel(), start);
+    Path file = fileOf.apply(piece);
+    Tail tail = tail(file);
+    long start = tail.end.getAndAdd(length);
+    write(bytes, tail.channel, start);
     return Extent.newBuilder()
         .setObject(piece.object())
         .setFile(file.toString())
@@ -74,8 +76,9 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   public Map<Piece, Extent> rebuilt(ObjectRef object, List<Piece> pieces, Bytes bytes)
       throws IOException, InterruptedException {
     requireRoom(object.getSize());
-    Path whole = newName();
-    try (FileChannel out = FileChannel.open(whole, CREATE_NEW, WRITE)) {
+    Path whole =
+        fileOf.apply(pieces.getFirst()).resolveSibling("rebuilt-" + REBUILDS.incrementAndGet());
+    try (FileChannel out = tail(whole).channel) {
       write(bytes, out, 0);
     }
     if (local != null) {
@@ -90,16 +93,29 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   }
 
   void keep() {
-    unkept.clear();
+    kept = true;
   }
 
   @Override
   public synchronized void close() throws IOException {
-    if (channel != null) {
-      channel.close();
+    for (Tail tail : tails.values()) {
+      tail.channel.close();
     }
-    for (Path written : unkept) {
-      Files.deleteIfExists(written);
+    if (!kept) {
+      for (var tail : tails.entrySet()) {
+        cutBack(tail.getKey(), tail.getValue().start);
+      }
+    }
+  }
+
+  /** Not through a channel, which would refuse a thread that has been interrupted. */
+  private static void cutBack(Path file, long length) throws IOException {
+    if (length == 0) {
+      Files.deleteIfExists(file);
+    } else {
+      try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+        open.setLength(length);
+      }
     }
   }
 
@@ -117,17 +133,14 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     }
   }
 
-  private Path newName() {
-    Path name = folder.resolve("fetched-" + FILES.incrementAndGet());
-    unkept.add(name);
-    return name;
-  }
-
-  private synchronized FileChannel channel() throws IOException {
-    if (channel == null) {
-      channel = FileChannel.open(file, CREATE_NEW, WRITE);
+  private synchronized Tail tail(Path file) throws IOException {
+    Tail tail = tails.get(file);
+    if (tail == null) {
+      long start = file.toFile().length();
+      tail = new Tail(FileChannel.open(file, CREATE, WRITE), start, new AtomicLong(start));
+      tails.put(file, tail);
     }
-    return channel;
+    return tail;
   }
 
   private static void write(Bytes bytes, FileChannel out, long start) throws IOException {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Contact;
@@ -63,15 +64,19 @@ public final class Transfers {
 
   /**
    * Makes pieces of many objects local, any number of each. An extent lies in this peer's own copy,
-   * or in a new file in {@code scratch}, which the caller deletes. Its digest is not set.
+   * or in a scratch file, in a folder that the caller clears up. Its digest is not set.
    *
+   * @param fileOf the scratch file to append a piece to; no other fetch may be writing to it
    * @param known spares a request to the coordinator; it may be stale, partial or empty
    * @param progress hears each number of bytes that arrives, from any thread
    */
   public Fetched<Extent> fetchToFiles(
-      Collection<Piece> pieces, Locations known, Path scratch, LongConsumer progress)
+      Collection<Piece> pieces,
+      Locations known,
+      Function<Piece, Path> fileOf,
+      LongConsumer progress)
       throws IOException, InterruptedException {
-    try (var files = new ScratchDestination(scratch, holders.local())) {
+    try (var files = new ScratchDestination(fileOf, holders.local())) {
       Fetched<Extent> fetched = fetch(pieces, known, files, progress);
       files.keep();
       return fetched;

@@ -84,6 +84,9 @@ final class AttemptRun implements Runnable {
       fail(Blame.HOST, "The PC could not run the task: " + e);
     } finally {
       tools.loop().execute(() -> ticket.close(done));
+      if (task.hasReduce()) {
+        space.gathering().release(name.getRange());
+      }
       Folders.delete(scratch);
     }
   }

@@ -45,7 +45,7 @@ final class ChunkFetcher {
             transfers.fetchToFiles(
                 lacking.stream().map(Piece::ofChunk).toList(),
                 Locations.getDefaultInstance(),
-                folder,
+                _ -> folder.resolve("chunks"),
                 progress);
         extents.addAll(fetched.found().values());
         lacking = fetched.missing();

@@ -1,12 +1,16 @@
 package org.deskfarm.peer.tasks;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -38,6 +42,9 @@ final class Gathering implements AutoCloseable {
 
   private static final long PROGRESS_MILLIS = 200;
 
+  /** Each range's pieces go to a file of their own, unless there are more ranges than this. */
+  private static final int MOST_FILES = 128;
+
   private final long job;
   private final Requests requests;
   private final Transfers transfers;
@@ -49,6 +56,7 @@ final class Gathering implements AutoCloseable {
   private final Condition changed = lock.newCondition();
   private final Pieces pieces = new Pieces();
   private final List<Integer> awaited = new ArrayList<>();
+  private final List<Integer> inUse = new ArrayList<>();
   private final Set<Integer> unreachable = new TreeSet<>();
   private List<Integer> ordered = List.of();
   private Locations locations = Locations.getDefaultInstance();
@@ -76,7 +84,8 @@ final class Gathering implements AutoCloseable {
   }
 
   /**
-   * Waits until a range's piece of every winning map is here.
+   * Waits until a range's piece of every winning map is here. Whatever the outcome, the range is
+   * kept until it is {@linkplain #release released}.
    *
    * @param progress hears now and then of all the bytes that have been gathered
    * @throws IOException if this peer's own disk fails
@@ -85,6 +94,7 @@ final class Gathering implements AutoCloseable {
     lock.lock();
     try {
       failure = null;
+      inUse.add(range);
       change(() -> awaited.add(range));
       while (!complete || !pieces.whole(range)) {
         if (failure != null) {
@@ -99,6 +109,10 @@ final class Gathering implements AutoCloseable {
       awaited.remove(Integer.valueOf(range));
       lock.unlock();
     }
+  }
+
+  void release(int range) {
+    change(() -> inUse.remove(Integer.valueOf(range)));
   }
 
   @Override
@@ -173,6 +187,7 @@ final class Gathering implements AutoCloseable {
 
   private void fetchWhatLacks() throws IOException, InterruptedException {
     List<Pieces.Share> lacking;
+    List<Path> spent;
     Locations known;
     lock.lock();
     try {
@@ -181,7 +196,9 @@ final class Gathering implements AutoCloseable {
       }
       fetchDue = false;
       SortedSet<Integer> ranges = new TreeSet<>(ordered);
-      ranges.addAll(awaited);
+      ranges.addAll(inUse);
+      spent = new ArrayList<>(pieces.keepOnly(ranges).stream().map(this::fileOf).toList());
+      spent.removeAll(ranges.stream().map(this::fileOf).collect(toSet()));
       lacking = pieces.lacking(ranges);
       known = locations;
     } finally {
@@ -189,11 +206,19 @@ final class Gathering implements AutoCloseable {
     }
 
     Files.createDirectories(folder);
-    // Neighbouring ranges may share a section of an early map.
-    List<Piece> wanted =
-        lacking.stream().flatMap(share -> share.pieces().stream()).distinct().toList();
+    spent.forEach(Folders::delete);
+    Map<Piece, Path> wanted = new LinkedHashMap<>();
+    for (Pieces.Share share : lacking) {
+      // Neighbouring ranges may share a section of an early map, so those stay until the job ends.
+      Path file = share.early() ? folder.resolve("early") : fileOf(share.range());
+      share.pieces().forEach(piece -> wanted.put(piece, file));
+    }
     Fetched<Extent> fetched =
-        transfers.fetchToFiles(wanted, known, folder, fetchedBytes::addAndGet);
+        transfers.fetchToFiles(
+            wanted.keySet(),
+            known,
+            piece -> requireNonNull(wanted.get(piece)),
+            fetchedBytes::addAndGet);
     signal(
         () -> {
           unreachable.clear();
@@ -203,6 +228,10 @@ final class Gathering implements AutoCloseable {
             }
           }
         });
+  }
+
+  private Path fileOf(int range) {
+    return folder.resolve(Integer.toString(range % MOST_FILES));
   }
 
   /** Makes a change that may leave something to fetch. */

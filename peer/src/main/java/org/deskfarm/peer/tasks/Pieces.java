@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -16,9 +17,13 @@ import org.deskfarm.transfer.Piece;
 final class Pieces {
   /** What one range needs of one map's output. */
   record Share(WinningMap map, int range) {
-    /** One section, unless the map was cut before its job had ranges. */
+    /** Whether the map was cut before its job had ranges. Otherwise a share is one section. */
+    boolean early() {
+      return map.getFirstSectionCount() > 0;
+    }
+
     List<Piece> pieces() {
-      if (map.getFirstSectionCount() == 0) {
+      if (!early()) {
         return List.of(Piece.ofSection(map.getObject(), range));
       }
       return IntStream.rangeClosed(map.getFirstSection(range), map.getLastSection(range))
@@ -63,7 +68,14 @@ final class Pieces {
   }
 
   void drop(int range) {
-    held.remove(range);
+    of(range).clear();
+  }
+
+  /** Forgets every other range, and returns those. */
+  List<Integer> keepOnly(Set<Integer> ranges) {
+    List<Integer> others = held.keySet().stream().filter(r -> !ranges.contains(r)).toList();
+    others.forEach(held::remove);
+    return others;
   }
 
   boolean whole(int range) {

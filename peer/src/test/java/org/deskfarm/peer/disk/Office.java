@@ -127,7 +127,8 @@ final class Office implements Requests, Closeable {
     return reader
         .storage
         .transfers(this)
-        .fetchToFiles(pieces, Locations.getDefaultInstance(), scratch, _ -> {});
+        .fetchToFiles(
+            pieces, Locations.getDefaultInstance(), _ -> scratch.resolve("pieces"), _ -> {});
   }
 
   @Override

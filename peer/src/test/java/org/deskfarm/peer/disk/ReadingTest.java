@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Locations;
@@ -52,6 +53,21 @@ class ReadingTest extends OfficeTest {
     assertThat(office.peers.stream().map(peer -> peer.callers.size()))
         .as("requests served; none by the other floor")
         .containsExactly(0, 1, 1, 0, 0, 0);
+  }
+
+  @Test
+  void aFetchOfVeryManyPiecesFromOneHolderIsAskedForInParts() throws Exception {
+    open("abba");
+    List<Piece> pieces = new ArrayList<>();
+    for (int map = 0; map < 3; map++) {
+      Sample output = Sample.of(new int[10_000]);
+      office.putOn(output, 0, 1, 2);
+      IntStream.range(0, 10_000).mapToObj(output::piece).forEach(pieces::add);
+    }
+    peer(0).callers.clear();
+
+    assertThat(office.fetch(peer(3), pieces).found()).hasSize(30_000);
+    assertThat(peer(0).callers).hasSize(2);
   }
 
   @Test
@@ -188,7 +204,9 @@ class ReadingTest extends OfficeTest {
     Transfers transfers = peer(3).storage.transfers(office);
 
     assertThatThrownBy(
-            () -> transfers.fetchToFiles(pieces, Locations.getDefaultInstance(), scratch, _ -> {}))
+            () ->
+                transfers.fetchToFiles(
+                    pieces, Locations.getDefaultInstance(), _ -> scratch.resolve("a"), _ -> {}))
         .hasMessageContaining("disk is full");
 
     assertThat(scratch).isEmptyDirectory();
