@@ -154,9 +154,9 @@ public final class JobLeader implements Roster.Listener {
     if (run == null) {
       throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
     }
-    wanted(request, run.job).forEach(winner -> run.needed(winner, office.now()));
+    wanted(request, run.job).forEach(winner -> run.losses.needed(winner, office.now()));
     hold(
-        (request.getWantedCount() > 0 || run.losses.anyOutOfReach())
+        (request.getWantedCount() > 0 || run.losses.any())
             ? WANTING_HOLD_MILLIS
             : LONGEST_HOLD_MILLIS,
         () ->

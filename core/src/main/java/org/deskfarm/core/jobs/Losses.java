@@ -1,7 +1,5 @@
 package org.deskfarm.core.jobs;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,68 +17,79 @@ final class Losses {
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
 
-  private record Need(Winner winner, long since, long lastAsked) {}
+  private static final class Loss {
+    final Winner winner;
+    long since;
+    long neededUntil = Long.MIN_VALUE;
+
+    Loss(Winner winner, long since) {
+      this.winner = winner;
+      this.since = since;
+    }
+  }
 
   private final Job job;
   private final Whereabouts store;
-  private final Map<Long, Need> needs = new LinkedHashMap<>();
 
-  /** Since when each winning map's output has been out of reach, needed or not. */
-  private Map<Long, Long> outOfReach = Map.of();
+  /** The outputs that are out of reach, needed or not, by winning attempt. */
+  private final Map<Long, Loss> losses = new LinkedHashMap<>();
+
+  private boolean surveyDue = true;
 
   Losses(Job job, Whereabouts store) {
     this.job = job;
     this.store = store;
   }
 
-  /**
-   * Starts the grace periods before anyone asks. In an exodus, an output is often gone for seconds
-   * before a reducer's new home needs it.
-   *
-   * @param settled whether the leader can tell yet what is out of reach
-   */
-  void survey(boolean settled, long now) {
-    Map<Long, Long> found = new HashMap<>();
-    for (Winner map : job.winners.maps()) {
-      if (settled && map.getOutput().hasMap() && !readable(map)) {
-        found.put(map.getAttempt(), outOfReach.getOrDefault(map.getAttempt(), now));
-      }
-    }
-    outOfReach = found;
+  /** An output is often gone for seconds before a reducer's new home asks for it. */
+  void peerLeft() {
+    surveyDue = true;
   }
 
-  boolean anyOutOfReach() {
-    return !outOfReach.isEmpty();
+  /** A leader that was paused can't tell who was in reach meanwhile. */
+  void restart(long now) {
+    losses.values().forEach(loss -> loss.since = now);
   }
 
   void needed(Winner winner, long now) {
     if (!readable(winner)) {
-      Need known = needs.get(winner.getAttempt());
-      long since = known == null ? outOfReach.getOrDefault(winner.getAttempt(), now) : known.since;
-      needs.put(winner.getAttempt(), new Need(winner, since, now));
+      lose(winner, now).neededUntil = now + NEED_LASTS_MILLIS;
     }
   }
 
-  boolean isEmpty() {
-    return needs.isEmpty();
+  boolean any() {
+    return !losses.isEmpty();
+  }
+
+  boolean anyNeeded(long now) {
+    return losses.values().stream().anyMatch(loss -> now < loss.neededUntil);
+  }
+
+  void review(long now) {
+    if (surveyDue) {
+      surveyDue = false;
+      job.winners.maps().stream()
+          .filter(map -> map.getOutput().hasMap() && !readable(map))
+          .forEach(map -> lose(map, now));
+    }
+    losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
   }
 
   /** The tasks to run again now. */
   List<TaskName> due(long now) {
-    needs.values().removeIf(need -> !stands(need, now));
-    List<TaskName> due = new ArrayList<>();
-    for (Need need : needs.values()) {
-      if (now - need.since >= Math.max(LEAST_GRACE_MILLIS, need.winner.getMillis())) {
-        due.add(need.winner.getTask());
-      }
-    }
-    return due;
+    return losses.values().stream()
+        .filter(loss -> now < loss.neededUntil)
+        .filter(loss -> now - loss.since >= Math.max(LEAST_GRACE_MILLIS, loss.winner.getMillis()))
+        .map(loss -> loss.winner.getTask())
+        .toList();
   }
 
-  private boolean stands(Need need, long now) {
-    return need.winner.equals(job.winners.of(need.winner.getTask()))
-        && now - need.lastAsked < NEED_LASTS_MILLIS
-        && !readable(need.winner);
+  private Loss lose(Winner winner, long now) {
+    return losses.computeIfAbsent(winner.getAttempt(), _ -> new Loss(winner, now));
+  }
+
+  private boolean replaced(Winner winner) {
+    return !winner.equals(job.winners.of(winner.getTask()));
   }
 
   private boolean readable(Winner winner) {

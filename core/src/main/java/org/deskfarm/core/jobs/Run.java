@@ -163,10 +163,15 @@ final class Run {
   void tick() {
     long now = office.now();
     if (job.winners.complete()) {
-      job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> needed(p, now));
+      job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> losses.needed(p, now));
     }
-    losses.survey(office.roster.settled(), now);
-    planner.review(attempts.values(), losses.due(now), !losses.isEmpty());
+    if (now - tickedAt >= Losses.LEAST_GRACE_MILLIS) {
+      losses.restart(now);
+    }
+    losses.review(now);
+    // Holders may still be on their way to a leader that is new.
+    List<TaskName> lost = office.roster.settled() ? losses.due(now) : List.of();
+    planner.review(attempts.values(), lost, losses.anyNeeded(now));
     if (attempts.isEmpty() && !planner.stranded().isEmpty()) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
     }
@@ -185,13 +190,6 @@ final class Run {
     } else if (job.ready() || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
       awaitingLog = true;
       append(JobRecord.newBuilder(), () -> awaitingLog = false);
-    }
-  }
-
-  /** A leader that is new, or was paused, doesn't yet know what is out of reach. */
-  void needed(Winner winner, long now) {
-    if (office.roster.settled()) {
-      losses.needed(winner, now);
     }
   }
 

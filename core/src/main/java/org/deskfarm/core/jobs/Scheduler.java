@@ -107,6 +107,7 @@ final class Scheduler {
   }
 
   void left(Session session) {
+    runs.values().forEach(run -> run.losses.peerLeft());
     Hand hand = office.leave(session);
     if (hand != null) {
       stirred.remove(hand);
