@@ -85,7 +85,7 @@ final class Custody implements Roster.Listener, Holdings.Watcher {
     if (member != null) {
       members.remove(member);
       reconcilers.remove(member);
-      recorder.loop().after(Members.GRACE_MILLIS, () -> repairer.inspector.suspect(member.peer));
+      repairer.left(member.peer);
     }
   }
 

@@ -88,11 +88,12 @@ final class Inspector {
       return null;
     }
     List<Peer> holders = table.holders(id);
+    Kind kind = table.kind(id);
     int present = 0;
     for (Peer holder : holders) {
-      present += members.around(holder) ? 1 : 0;
+      // In an exodus, a map output's last holder may go within the grace of the one before.
+      present += (kind == Kind.MAP_OUTPUT ? members.here(holder) : members.around(holder)) ? 1 : 0;
     }
-    Kind kind = table.kind(id);
     if (kind == Kind.PARITY) {
       if (holders.isEmpty()) {
         return RepairQueue.protectionOf(table.kind(requireNonNull(table.group(id)).id(0)));

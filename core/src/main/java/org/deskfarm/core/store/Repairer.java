@@ -26,6 +26,11 @@ final class Repairer {
 
   private static final long LULL_PATIENCE_MILLIS = Duration.ofHours(1).toMillis();
 
+  /** A put's protection waits for jobs this long at most, and only if there is much of it to do. */
+  static final long YIELD_MILLIS = 30_000;
+
+  private static final int QUICKLY_PROTECTED_PER_PEER = 4;
+
   /**
    * While most peers are away, as on a working morning, nearly everything is down to a last copy.
    * Then only this much for each present peer is rescued, of what no job reads.
@@ -89,6 +94,13 @@ final class Repairer {
     shuffling = value;
   }
 
+  void left(Peer peer) {
+    if (shuffling) {
+      inspector.suspect(peer);
+    }
+    loop.after(Members.GRACE_MILLIS, () -> inspector.suspect(peer));
+  }
+
   int backlog() {
     return queue.size() + underway.size();
   }
@@ -110,6 +122,9 @@ final class Repairer {
   void pass() {
     for (RepairQueue.Need need : RepairQueue.Need.values()) {
       if (need == RepairQueue.Need.OUTPUT_PROTECTION && !outputMayBeProtected()) {
+        continue;
+      }
+      if (need == RepairQueue.Need.PROTECTION && protectionYields()) {
         continue;
       }
       if (need == RepairQueue.Need.MOVE && (lullAt < loop.now() || mostlyAway())) {
@@ -292,6 +307,15 @@ final class Repairer {
 
   private boolean mostlyAway() {
     return members.reconciledCount() * 2 < catalogue.peers.members();
+  }
+
+  /** A job that follows a put has the disks to itself, until any peer's absence shows a risk. */
+  private boolean protectionYields() {
+    int peers = catalogue.peers.members();
+    return shuffling
+        && loop.now() - lullAt < YIELD_MILLIS
+        && members.reconciledCount() >= peers
+        && queue.size(RepairQueue.Need.PROTECTION) > QUICKLY_PROTECTED_PER_PEER * peers;
   }
 
   private boolean outputMayBeProtected() {

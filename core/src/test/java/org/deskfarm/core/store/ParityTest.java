@@ -163,6 +163,23 @@ class ParityTest {
     assertThat(office.status().getObjects()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"96, false, true", "96, true, false", "8, false, false"})
+  void aLargePutsProtectionYieldsToAJobForAWhileUnlessAPeerIsAway(
+      int chunks, boolean away, boolean yields) {
+    var office = new FakeOffice(12, 5);
+    office.leader().shuffling(true);
+    office.put("/claims", chunks);
+    if (away) {
+      office.peer("0").leave();
+    }
+    office.run(10_000);
+    assertThat(office.acquires().isEmpty()).isEqualTo(yields);
+
+    office.run(Repairer.YIELD_MILLIS);
+    assertThat(office.acquires()).isNotEmpty();
+  }
+
   @Test
   void outputIsProtectedOnceJobsPauseAndRegroupedWhenPartOfItGoes() {
     var office = new FakeOffice(12, 5);

@@ -219,7 +219,7 @@ class RepairTest {
             Purpose.MAP_OUTPUT, List.of(office.peer("0"), office.peer("2"), office.peer("3")));
     office.peer("2").leave();
     office.peer("3").leave();
-    office.run(1_500);
+    office.run(Members.GRACE_MILLIS * 3 / 4);
     assertThat(office.leader().presentHolders(id)).hasSize(2);
   }
 
