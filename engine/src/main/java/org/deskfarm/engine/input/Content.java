@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.Head;
@@ -20,9 +21,10 @@ import org.deskfarm.format.wire.TextOptions;
  * A span of a file as plain UTF-8: unpacked, converted, and with no byte order mark.
  *
  * @param head the file's first rows, likewise
+ * @param passesThrough whether the bytes to come are just those that the span has yet to give
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record Content(InputStream bytes, byte[] head) {
+record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   static Content of(InputStream stored, Source.Span span, TextOptions options) throws IOException {
@@ -32,18 +34,22 @@ record Content(InputStream bytes, byte[] head) {
       throw new BadRecordException(
           "the file doesn't look like " + charset + "; check --encoding, or convert it to UTF-8");
     }
+    boolean verbatim = !span.wholeFile() && charset.equals(UTF_8);
     if (span.head() != null) {
       byte[] head = toUtf8(new ByteArrayInputStream(span.head()), charset).readAllBytes();
       int mark = markLength(head);
-      return new Content(toUtf8(stored, charset), Arrays.copyOfRange(head, mark, head.length));
+      return new Content(
+          toUtf8(stored, charset), Arrays.copyOfRange(head, mark, head.length), () -> verbatim);
     }
     InputStream text = decode(stored, span.wholeFile(), charset);
     byte[] start = text.readNBytes(Head.LOOKAHEAD);
     byte[] head = Head.of(start, start.length);
     int mark = markLength(start);
+    var readAhead = new ByteArrayInputStream(start, mark, start.length);
     return new Content(
-        prepend(start, mark, text),
-        Arrays.copyOfRange(head, Math.min(mark, head.length), head.length));
+        new SequenceInputStream(readAhead, text),
+        Arrays.copyOfRange(head, Math.min(mark, head.length), head.length),
+        () -> verbatim && readAhead.available() == 0);
   }
 
   /** Reads from a file's start, whose first bytes say what it is. */
@@ -51,7 +57,7 @@ record Content(InputStream bytes, byte[] head) {
       throws IOException {
     byte[] start = stored.readNBytes(FileKind.LOOKAHEAD);
     FileKind kind = FileKind.of(start, start.length);
-    InputStream bytes = prepend(start, 0, stored);
+    InputStream bytes = new SequenceInputStream(new ByteArrayInputStream(start), stored);
     if (kind == FileKind.TEXT) {
       return toUtf8(bytes, charset);
     }
@@ -91,9 +97,5 @@ record Content(InputStream bytes, byte[] head) {
     return Arrays.equals(start, 0, Math.min(length, start.length), BYTE_ORDER_MARK, 0, length)
         ? length
         : 0;
-  }
-
-  private static InputStream prepend(byte[] bytes, int from, InputStream rest) {
-    return new SequenceInputStream(new ByteArrayInputStream(bytes, from, bytes.length), rest);
   }
 }

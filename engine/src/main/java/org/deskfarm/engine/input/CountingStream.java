@@ -19,6 +19,11 @@ final class CountingStream extends BulkInputStream {
     return read;
   }
 
+  /** Counts bytes that went round this stream. */
+  void add(int length) {
+    count += length;
+  }
+
   long count() {
     return count;
   }

@@ -1,6 +1,6 @@
 package org.deskfarm.engine.input;
 
-import static org.deskfarm.format.text.Words.HIGH_BITS;
+import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
 import java.time.LocalDate;
 import java.time.Month;
@@ -13,25 +13,17 @@ import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.text.TextOptionsCheck;
-import org.deskfarm.format.text.Words;
 
 /**
  * Reads dates: YYYY-MM-DD fast, and other spellings where only one reading is possible. A date is
  * passed around as a long, with its year above its epoch day.
  */
 final class Dates {
-  static final long NOT_PLAIN = Long.MIN_VALUE;
-
   private static final int FIRST_YEAR = 1900;
   private static final int YEARS = 256;
-  private static final int PLAIN_LENGTH = "YYYY-MM-DD".length();
   private static final int LAST_YEAR = 9999;
-
-  /** "0000-00-" as a word, and where its dashes are. */
-  private static final long TEMPLATE = 0x2d30302d30303030L;
-
-  private static final long DASHES = 0xff0000ff00000000L;
 
   /** The epoch day on which each month from {@link #FIRST_YEAR} starts. */
   private static final int[] MONTH_STARTS = new int[12 * YEARS + 1];
@@ -87,30 +79,24 @@ final class Dates {
     return (int) (date >> Integer.SIZE);
   }
 
-  /** A real date as YYYY-MM-DD, perhaps in quotes, or else {@link #NOT_PLAIN}. */
+  /** A real date as YYYY-MM-DD, perhaps in quotes, or else {@code NOT_PLAIN}. */
   long plain(byte[] bytes, int from, int to) {
     int quote = bytes[from] == '"' ? 1 : 0;
-    int start = from + quote;
-    if (to - quote - start != PLAIN_LENGTH || !plainIsIso) {
-      return NOT_PLAIN;
-    }
-    long front = Words.at(bytes, start) ^ TEMPLATE;
-    long back = (Words.at(bytes, start + 2) ^ Numbers.ZEROS) >>> 48;
-    long tooHigh = (front + Numbers.ABOVE_NINE) | front | (back + Numbers.ABOVE_NINE) | back;
-    if (((tooHigh & HIGH_BITS) | (front & DASHES)) != 0) {
-      return NOT_PLAIN;
-    }
-    // Each byte becomes ten times itself plus the next.
-    long pairs = 10 * front + (front >>> 8);
-    int year = 100 * ((int) pairs & 0xff) + ((int) (pairs >>> 16) & 0xff);
-    int month = ((int) (pairs >>> 40) & 0xff) - 1;
-    int day = ((int) (10 * back + (back >>> 8)) & 0xff) - 1;
+    long written = Digits.date(bytes, from + quote, to - quote);
+    return written == NOT_PLAIN ? NOT_PLAIN : inCalendar(written);
+  }
+
+  /** The real date that a {@link Digits#date} stands for, or else {@code NOT_PLAIN}. */
+  long inCalendar(long written) {
+    int year = Digits.year(written);
+    int month = Digits.month(written) - 1;
+    int day = Digits.day(written) - 1;
     if (year < FIRST_YEAR || year >= FIRST_YEAR + YEARS || month < 0 || month >= 12 || day < 0) {
       return NOT_PLAIN;
     }
     int index = 12 * (year - FIRST_YEAR) + month;
     int epochDay = MONTH_STARTS[index] + day;
-    return epochDay < MONTH_STARTS[index + 1] ? pack(year, epochDay) : NOT_PLAIN;
+    return plainIsIso && epochDay < MONTH_STARTS[index + 1] ? pack(year, epochDay) : NOT_PLAIN;
   }
 
   long parse(Column column, Text text) {

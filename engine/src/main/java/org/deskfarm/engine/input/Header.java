@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.scan.Marker;
 import org.deskfarm.format.text.RecordScanner;
 import org.deskfarm.format.wire.TextOptions;
 

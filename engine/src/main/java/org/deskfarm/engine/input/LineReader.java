@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import java.io.IOException;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Line;
+import org.deskfarm.format.scan.Marker;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 

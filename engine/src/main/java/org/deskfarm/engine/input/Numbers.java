@@ -1,6 +1,6 @@
 package org.deskfarm.engine.input;
 
-import static org.deskfarm.format.text.Words.HIGH_BITS;
+import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
@@ -8,35 +8,14 @@ import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
-import org.deskfarm.format.text.Words;
+import org.deskfarm.format.scan.Digits;
 
 /** Reads numbers: plain ones fast, and as people write them where only one reading is possible. */
 final class Numbers {
-  static final long NOT_PLAIN = Long.MIN_VALUE;
-
-  static final long ZEROS = Words.repeat('0');
-
-  /** Added to a byte of 0 to 9, this leaves the high bit clear. */
-  static final long ABOVE_NINE = Words.repeat(0x7f - 9);
-
-  private static final int PLAIN_DIGITS = 2 * Long.BYTES;
-
-  /** By a number's length, which bytes of the word that ends where it does are its own. */
-  private static final long[] LAST_WORD = new long[PLAIN_DIGITS + 1];
-
-  private static final long[] WORD_BEFORE = new long[PLAIN_DIGITS + 1];
-
   /** Up to this many digits, both a number and its power of ten are exact as doubles. */
   private static final int EXACT_DIGITS = 15;
 
   private static final int LONGEST = 1000;
-
-  static {
-    for (int digits = 1; digits <= PLAIN_DIGITS; digits++) {
-      LAST_WORD[digits] = -1L << (Byte.SIZE * Math.max(0, Long.BYTES - digits));
-      WORD_BEFORE[digits] = digits > Long.BYTES ? LAST_WORD[digits - Long.BYTES] : 0;
-    }
-  }
 
   /** Compiled only if a file has a number that isn't plain. */
   private static final class Spellings {
@@ -65,33 +44,10 @@ final class Numbers {
     this.doubtPoints = decimalMark.isEmpty() && delimiter == ';';
   }
 
-  /**
-   * An optional minus and up to 16 digits, perhaps in quotes, or else {@link #NOT_PLAIN}. Signs and
-   * lengths vary from row to row, so neither is branched on. 16 bytes must precede {@code to}.
-   */
+  /** A {@link Digits#number}, perhaps in quotes. */
   static long plainLong(byte[] bytes, int from, int to) {
     int quote = bytes[from] == '"' ? 1 : 0;
-    int start = from + quote;
-    int end = to - quote;
-    int minus = (((bytes[start] & 0xff) ^ '-') - 1) >>> 31;
-    int digits = end - start - minus;
-    if (digits < 1 || digits > PLAIN_DIGITS) {
-      return NOT_PLAIN;
-    }
-    long last = (Words.at(bytes, end - Long.BYTES) ^ ZEROS) & LAST_WORD[digits];
-    long before = (Words.at(bytes, end - PLAIN_DIGITS) ^ ZEROS) & WORD_BEFORE[digits];
-    if ((((last + ABOVE_NINE) | last | (before + ABOVE_NINE) | before) & HIGH_BITS) != 0) {
-      return NOT_PLAIN;
-    }
-    long value = eightDigits(before) * 100_000_000 + eightDigits(last);
-    return (value ^ -minus) + minus;
-  }
-
-  /** Joins neighbouring digits into pairs, then fours, then the whole. */
-  private static long eightDigits(long digits) {
-    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
-    long fours = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000ffff0000ffffL;
-    return (fours * (1 + (10_000L << 32))) >>> 32;
+    return Digits.number(bytes, from + quote, to - quote);
   }
 
   long toLong(Column column, Text text) {

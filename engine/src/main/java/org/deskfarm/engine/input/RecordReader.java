@@ -2,11 +2,14 @@ package org.deskfarm.engine.input;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.function.Predicate;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.InputRecord;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.scan.Marker;
+import org.deskfarm.format.table.Table;
+import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
@@ -26,14 +29,12 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
   private final Text text = new Text();
 
   /** A source that is open, and has yet to get a reader. */
-  record Opened(
-      Source source, InputStream stored, CountingStream counted, Content content, long line) {
+  record Opened(Source source, Source.Span span, CountingStream counted, Content content) {
     static Opened of(Source source, RecordKind kind, TextOptions options) throws IOException {
       Source.Span span = source.open(kind);
       var counted = new CountingStream(span.bytes());
       try {
-        return new Opened(
-            source, span.bytes(), counted, Content.of(counted, span, options), span.line());
+        return new Opened(source, span, counted, Content.of(counted, span, options));
       } catch (BadRecordException e) {
         span.bytes().close();
         throw new TaskException(Blame.INPUT, source.path() + ": " + e.getMessage(), e);
@@ -47,7 +48,7 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
   RecordReader(Opened opened, Marker marker) {
     this.source = opened.source();
     this.opened = opened;
-    window = new Window(opened.content().bytes(), marker, opened.line(), source.size());
+    window = new Window(opened.content().bytes(), marker, opened.span().line(), source.size());
   }
 
   public static RecordReader open(Source source, RecordKind kind, TextOptions options)
@@ -76,7 +77,21 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
   }
 
   public final String location() {
-    return file() + ", line " + lineNumber();
+    return location(this);
+  }
+
+  public static String location(InputRecord record) {
+    return record.file() + ", line " + record.lineNumber();
+  }
+
+  /** As {@link TableSource#readTable}, for the bytes that the window would get next. */
+  final boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+    if (!opened.content().passesThrough().getAsBoolean()
+        || !opened.span().tables().readTable(into, wanted)) {
+      return false;
+    }
+    opened.counted().add(into.textLength());
+    return true;
   }
 
   /** How much of the source has been read, from 0 to 1. */
@@ -91,7 +106,7 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
 
   @Override
   public final void close() throws IOException {
-    try (var _ = opened.stored()) {
+    try (var _ = opened.span().bytes()) {
       opened.content().bytes().close();
     }
   }

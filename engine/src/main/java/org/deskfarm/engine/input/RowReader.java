@@ -8,9 +8,13 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.scan.Marker;
+import org.deskfarm.format.table.Table;
 import org.deskfarm.format.text.Head;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a source's CSV rows, leaving out the header, the rows above it, and blank rows. */
 public final class RowReader extends RecordReader implements Row {
@@ -21,6 +25,7 @@ public final class RowReader extends RecordReader implements Row {
   private final Numbers numbers;
   private final Dates dates;
   private final Places places;
+  private final TableRows tableRows;
 
   public RowReader(Source source, TextOptions options) throws IOException {
     Opened opened = Opened.of(source, RecordKind.CSV_ROWS, options);
@@ -44,6 +49,20 @@ public final class RowReader extends RecordReader implements Row {
     Arrays.setAll(values, _ -> new Text());
     numbers = new Numbers(options.getDecimalMark(), header.delimiter());
     dates = new Dates(options.getDateFormat());
+    tableRows = new TableRows(this, places, numbers, dates, values);
+  }
+
+  /**
+   * Moves past the rows that come next, if they are stored as a table, and returns them. That is
+   * much the quickest way to read them, but {@link #next} gives the same rows.
+   */
+  public @Nullable TableRows nextTable() throws IOException {
+    if (!window.isUsedUp() || !readTable(tableRows.table, this::isSplitAlike)) {
+      return null;
+    }
+    tableRows.start(window.nextLine);
+    window.nextLine += tableRows.table.lines();
+    return tableRows;
   }
 
   @Override
@@ -105,7 +124,7 @@ public final class RowReader extends RecordReader implements Row {
   public long getLong(Column column) {
     int field = places.of(column);
     long value = Numbers.plainLong(window.bytes, splitter.start(field), splitter.end(field));
-    return value != Numbers.NOT_PLAIN ? value : numbers.toLong(column, field(field));
+    return value != Digits.NOT_PLAIN ? value : numbers.toLong(column, field(field));
   }
 
   @Override
@@ -126,7 +145,13 @@ public final class RowReader extends RecordReader implements Row {
   private long date(Column column) {
     int field = places.of(column);
     long date = dates.plain(window.bytes, splitter.start(field), splitter.end(field));
-    return date != Dates.NOT_PLAIN ? date : dates.parse(column, field(field));
+    return date != Digits.NOT_PLAIN ? date : dates.parse(column, field(field));
+  }
+
+  private boolean isSplitAlike(Table table) {
+    return table.delimiter() == header.delimiter()
+        && table.columnCount() == fieldCount
+        && !header.padded();
   }
 
   private static Text withoutSpaces(Text value) {

@@ -64,10 +64,12 @@ final class RowSplitter {
 
   /** Points {@code into} at a field's value. */
   Text value(int field, Text into) {
-    byte[] bytes = window.bytes;
-    int start = start(field);
-    int end = end(field);
-    return bytes[start] == '"'
+    return value(window.bytes, start(field), end(field), into);
+  }
+
+  /** Points {@code into} at the value of a field as it was written. */
+  static Text value(byte[] bytes, int start, int end, Text into) {
+    return bytes[start] == '"' && start < end
         ? unquote(bytes, start + 1, end - 1, into)
         : into.wrap(bytes, start, end - start);
   }

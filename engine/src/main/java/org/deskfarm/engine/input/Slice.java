@@ -2,7 +2,10 @@ package org.deskfarm.engine.input;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Predicate;
 import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.table.Table;
+import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.RecordScanner;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
@@ -12,10 +15,10 @@ import org.deskfarm.format.wire.RecordKind;
  * The records whose first byte lies in a range of a chunk. Nothing marks where a row starts inside
  * a chunk, so the bytes before the range are scanned from the chunk's first record.
  */
-final class Slice extends BulkInputStream {
+final class Slice extends BulkInputStream implements TableSource {
   private final InputStream bodies;
+  private final TableSource tables;
   private final RecordKind kind;
-  private final RecordScanner scanner;
   private final long end;
 
   /** The range runs to the chunk's end, so the bodies stop where it does and need no scan. */
@@ -27,13 +30,16 @@ final class Slice extends BulkInputStream {
   /** Bytes that were read while looking for the first record, and are not yet handed over. */
   private byte[] pending = {};
 
+  private RecordScanner scanner;
   private int position;
   private int limit;
   private boolean ended;
 
   /** {@code bodies} runs from the chunk's first byte to the end of its last record. */
-  Slice(InputStream bodies, Chunk chunk, RecordKind kind, long from, long to) throws IOException {
+  Slice(InputStream bodies, TableSource tables, Chunk chunk, RecordKind kind, long from, long to)
+      throws IOException {
     this.bodies = bodies;
+    this.tables = tables;
     this.kind = kind;
     this.end = chunk.getOffset() + to;
     this.last = to == chunk.getLength();
@@ -78,6 +84,20 @@ final class Slice extends BulkInputStream {
     int owned = seek(end, into, at, at + count) - at;
     ended = owned < count;
     return owned > 0 ? owned : -1;
+  }
+
+  /** Only between records, where the scanner has no state but its place. */
+  @Override
+  public boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+    long room = last ? Long.MAX_VALUE : end - scanner.offset();
+    if (ended
+        || position < limit
+        || !tables.readTable(into, wanted.and(table -> table.textLength() <= room))) {
+      return false;
+    }
+    scanner =
+        new RecordScanner(scanner.offset() + into.textLength(), scanner.line() + into.lines());
+    return true;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
@@ -20,13 +21,15 @@ public final class Source {
   /**
    * The bytes of a source's records and no others, as the file stores them.
    *
+   * @param tables another way to read on in the same bytes
    * @param line the number of the first line
    * @param head the file's first rows, or null if the bytes are themselves the file's start
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  record Span(InputStream bytes, long line, byte @Nullable [] head, boolean wholeFile) {
+  record Span(
+      InputStream bytes, TableSource tables, long line, byte @Nullable [] head, boolean wholeFile) {
     static Span ofWholeFile(InputStream bytes) {
-      return new Span(bytes, 1, null, true);
+      return new Span(bytes, TableSource.NONE, 1, null, true);
     }
   }
 

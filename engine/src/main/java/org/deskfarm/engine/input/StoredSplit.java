@@ -3,11 +3,15 @@ package org.deskfarm.engine.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.object.SectionStream;
+import org.deskfarm.format.table.Table;
+import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.Head;
 import org.deskfarm.format.text.Splits;
@@ -16,6 +20,7 @@ import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the bytes of the records that belong to a split. Ownership is settled here, before any
@@ -50,9 +55,9 @@ final class StoredSplit {
       int slices = Math.max(1, split.getSlices());
       long from = (long) first.getLength() * split.getSlice() / slices;
       long to = (long) first.getLength() * (split.getSlice() + 1) / slices;
-      var slice = new Slice(bodies, first, kind, from, to);
+      var slice = new Slice(bodies, bodies, first, kind, from, to);
       byte[] head = slice.offset() == 0 ? null : head(first, kind);
-      return new Source.Span(slice, slice.line(), head, false);
+      return new Source.Span(slice, slice, slice.line(), head, false);
     } catch (IOException | RuntimeException e) {
       bodies.close();
       throw e;
@@ -100,9 +105,9 @@ final class StoredSplit {
   }
 
   /** The first so many bytes of the split's chunks, one after another. */
-  private final class Bodies extends BulkInputStream {
+  private final class Bodies extends BulkInputStream implements TableSource {
     private final ExtentFiles files = new ExtentFiles();
-    private InputStream body = InputStream.nullInputStream();
+    private @Nullable SectionStream body;
     private int opened;
     private int leftInChunk;
     private long left;
@@ -116,13 +121,9 @@ final class StoredSplit {
       if (left == 0) {
         return -1;
       }
-      if (leftInChunk == 0) {
-        Chunk chunk = split.getChunks(opened++);
-        body = section(files, chunk, Cut.BODY_SECTION).asStream();
-        leftInChunk = chunk.getLength();
-      }
+      SectionStream current = current();
       try {
-        int count = body.read(into, offset, (int) Math.min(length, Math.min(left, leftInChunk)));
+        int count = current.read(into, offset, (int) Math.min(length, Math.min(left, leftInChunk)));
         if (count < 0) {
           throw new DamagedObjectException(
               split.getChunks(opened - 1).getObject().getId(), "it is shorter than its chunk");
@@ -136,8 +137,34 @@ final class StoredSplit {
     }
 
     @Override
+    public boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+      try {
+        if (left == 0
+            || !current()
+                .readTable(
+                    into, wanted.and(table -> table.textLength() <= Math.min(left, leftInChunk)))) {
+          return false;
+        }
+        leftInChunk -= into.textLength();
+        left -= into.textLength();
+        return true;
+      } catch (DamagedObjectException e) {
+        throw damaged(e);
+      }
+    }
+
+    @Override
     public void close() throws IOException {
       files.close();
+    }
+
+    private SectionStream current() {
+      if (body == null || leftInChunk == 0) {
+        Chunk chunk = split.getChunks(opened++);
+        body = section(files, chunk, Cut.BODY_SECTION).asStream();
+        leftInChunk = chunk.getLength();
+      }
+      return body;
     }
   }
 }

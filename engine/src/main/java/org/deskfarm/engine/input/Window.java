@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.util.Arrays;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.scan.Marker;
 
 /**
  * The part of the input that is in memory, its {@link Marker marks}, and the current record in it.
@@ -17,7 +19,7 @@ final class Window {
   static final int MAX_RECORD_BYTES = 64_000_000;
 
   /** Readable bytes before the text: numbers are loaded in two words that end where they do. */
-  private static final int FRONT = 2 * Long.BYTES;
+  private static final int FRONT = Digits.MOST;
 
   /** Room for a supplied line end, and the zeros that complete the last group. */
   private static final int BACK = 1 + Marker.GROUP;
@@ -89,6 +91,11 @@ final class Window {
   /** Whether there are bytes after the current record. */
   boolean hasUnfinishedRecord() {
     return marks[cursor] + 1 < limit;
+  }
+
+  /** Whether the next record starts with the input's next byte. */
+  boolean isUsedUp() {
+    return !hasUnfinishedRecord() && !heldReturn;
   }
 
   /** Keeps the unfinished record and reads on. Returns false if the input had already ended. */

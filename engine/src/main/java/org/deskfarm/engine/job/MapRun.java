@@ -7,12 +7,14 @@ import org.deskfarm.api.CsvJob;
 import org.deskfarm.api.Emitter;
 import org.deskfarm.api.GeneratorJob;
 import org.deskfarm.api.LineJob;
+import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.LineReader;
 import org.deskfarm.engine.input.RecordReader;
 import org.deskfarm.engine.input.RowReader;
 import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.TableRows;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.TaskOutput;
@@ -95,10 +97,14 @@ final class MapRun {
 
   private void count(RecordReader reader) {
     if (++inputRecords % RECORDS_PER_REPORT == 1) {
-      context.progress((sourcesDone + reader.progress()) / sourceCount);
+      report(reader);
     } else {
       context.alive();
     }
+  }
+
+  private void report(RecordReader reader) {
+    context.progress((sourcesDone + reader.progress()) / sourceCount);
   }
 
   private void mapLines(LineJob job, Source source, Emitter out) throws IOException {
@@ -115,15 +121,35 @@ final class MapRun {
   }
 
   private void mapRows(CsvJob job, Source source, Emitter out) throws IOException {
-    try (RowReader row = new RowReader(source, options)) {
-      while (row.next()) {
-        count(row);
-        try {
-          job.map(row, out);
-        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
-          throw Thrown.failure(row.location(), "map", e);
+    try (RowReader reader = new RowReader(source, options)) {
+      while (true) {
+        TableRows table = reader.nextTable();
+        if (table != null) {
+          mapTable(job, table, out);
+          report(reader);
+        } else if (reader.next()) {
+          count(reader);
+          mapRow(job, reader, out);
+        } else {
+          return;
         }
       }
+    }
+  }
+
+  private void mapTable(CsvJob job, TableRows rows, Emitter out) {
+    while (rows.next()) {
+      inputRecords++;
+      context.alive();
+      mapRow(job, rows, out);
+    }
+  }
+
+  private static void mapRow(CsvJob job, Row row, Emitter out) {
+    try {
+      job.map(row, out);
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      throw Thrown.failure(RecordReader.location(row), "map", e);
     }
   }
 }

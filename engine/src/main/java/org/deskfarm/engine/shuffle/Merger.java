@@ -1,6 +1,7 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -22,8 +23,8 @@ final class Merger {
 
   private final PriorityQueue<PieceReader> unfinished =
       new PriorityQueue<>(PieceReader::compareEnds);
-  private final ColumnCodec codec = new ColumnCodec(PieceHeader.BLOCK_ROWS);
-  private final Bits bits;
+  private final long[] column = new long[PieceHeader.BLOCK_ROWS];
+  private final ByteBuffer packed;
   private final RowSorter sorter;
   private final PieceHeader header;
   private int[] order = {};
@@ -32,7 +33,7 @@ final class Merger {
   Merger(Layout layout, List<PieceReader> pieces) throws IOException {
     batch = new Rows(layout);
     sorter = new RowSorter(batch);
-    bits = new Bits(layout.fields() * ColumnCodec.maxBits(PieceHeader.BLOCK_ROWS));
+    packed = PieceHeader.blockBuffer(layout);
     long rows = 0;
     int largestText = 0;
     for (PieceReader piece : pieces) {
@@ -85,7 +86,7 @@ final class Merger {
   }
 
   private void advance(PieceReader piece) throws IOException {
-    if (piece.nextBlock(codec, bits)) {
+    if (piece.nextBlock(packed, column)) {
       unfinished.add(piece);
     }
   }

@@ -3,6 +3,8 @@ package org.deskfarm.engine.shuffle;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.deskfarm.format.column.ColumnCodec;
 
 /**
  * Starts a piece: one key range of one map's output, or of a spill. It tells a reader how much
@@ -21,6 +23,11 @@ record PieceHeader(long rows, int largestText) {
   /** A reader holds one frame of each piece that it merges. Smaller frames compress worse. */
   static int frameBytes(Layout layout) {
     return layout.hasText() ? 64 << 10 : 16 << 10;
+  }
+
+  /** Has room for the columns of any block. */
+  static ByteBuffer blockBuffer(Layout layout) {
+    return ByteBuffer.allocate(layout.fields() * ColumnCodec.maxBytes(BLOCK_ROWS));
   }
 
   static PieceHeader read(DataInput in) throws IOException {

@@ -2,6 +2,8 @@ package org.deskfarm.engine.shuffle;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.object.SectionReader;
 
 /** Decodes a piece a block at a time, and hands its rows over in order. */
@@ -39,7 +41,8 @@ final class PieceReader {
   }
 
   /** Decodes the next block. Returns false only once the section's sealed end has been read. */
-  boolean nextBlock(ColumnCodec codec, Bits bits) throws IOException {
+  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
+  boolean nextBlock(ByteBuffer packed, long[] column) throws IOException {
     block.clear();
     taken = 0;
     if (rowsLeft <= 0) {
@@ -50,11 +53,11 @@ final class PieceReader {
     }
     int count = in.readUnsignedShort();
     int length = in.readInt();
-    in.readFully(bits.bytes(), 0, length);
-    bits.load(length);
+    in.readFully(packed.clear().array(), 0, length);
     block.reserveRows(count);
     for (int field = 0; field < block.width; field++) {
-      codec.read(bits, count, block.cells, field, block.width);
+      ColumnCodec.read(packed, count, column);
+      block.setColumn(field, column, count);
     }
     block.size = count;
     rowsLeft -= count;

@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.ObjectRef;
 
@@ -22,13 +24,13 @@ final class PieceWriter implements AutoCloseable {
   private final DataOutputStream out;
   private final ColumnCodec[] codecs;
   private final long[] column = new long[PieceHeader.BLOCK_ROWS];
-  private final Bits bits;
+  private final ByteBuffer block;
   private final List<Long> pieceBytes = new ArrayList<>();
 
   PieceWriter(Layout layout, long id, byte[] key, Path path) throws IOException {
-    bits = new Bits(layout.fields() * ColumnCodec.maxBits(PieceHeader.BLOCK_ROWS));
+    block = PieceHeader.blockBuffer(layout);
     codecs = new ColumnCodec[layout.fields()];
-    Arrays.setAll(codecs, _ -> new ColumnCodec(PieceHeader.BLOCK_ROWS));
+    Arrays.setAll(codecs, _ -> new ColumnCodec());
     frames = new Frames(PieceHeader.frameBytes(layout));
     out = new DataOutputStream(frames);
     file = FileChannel.open(path, CREATE_NEW, WRITE);
@@ -89,15 +91,16 @@ final class PieceWriter implements AutoCloseable {
     return count;
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
   private void writeBlock(Rows rows, int[] order, int from, int count) throws IOException {
     for (int field = 0; field < rows.width; field++) {
       gather(rows, order, from, count, field);
-      codecs[field].write(column, count, bits);
+      codecs[field].write(column, count, block);
     }
-    int length = bits.export();
     out.writeShort(count);
-    out.writeInt(length);
-    frames.write(bits.bytes(), 0, length);
+    out.writeInt(block.position());
+    frames.write(block.array(), 0, block.position());
+    block.clear();
     if (rows.textFields.length > 0) {
       writeText(rows, order, from, count);
     }

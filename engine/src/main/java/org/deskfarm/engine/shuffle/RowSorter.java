@@ -1,6 +1,7 @@
 package org.deskfarm.engine.shuffle;
 
 import java.util.Arrays;
+import org.deskfarm.format.column.Bits;
 
 /**
  * Sorts row numbers by their rows' keys, mostly without comparing them. Stable.

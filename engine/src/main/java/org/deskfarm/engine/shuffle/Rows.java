@@ -51,6 +51,13 @@ public final class Rows {
     cells[row * width + field] = value;
   }
 
+  /** Sets a field of the first {@code count} rows. */
+  void setColumn(int field, long[] values, int count) {
+    for (int row = 0, at = field; row < count; row++, at += width) {
+      cells[at] = values[row];
+    }
+  }
+
   public void setText(int row, int field, byte[] bytes, int offset, int length) {
     reserveText(length);
     System.arraycopy(bytes, offset, text, textSize, length);

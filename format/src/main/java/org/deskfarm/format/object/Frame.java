@@ -20,6 +20,9 @@ record Frame(int flags, int storedLength, int plainLength, int section) {
   /** The frame ends the object, and its body is the index. */
   static final int INDEX = 4;
 
+  /** The body is a {@code Table} of the bytes that the writer gave. */
+  static final int TABLE = 8;
+
   static Frame parse(long id, byte[] bytes, int offset) throws DamagedObjectException {
     ByteBuffer header = ByteBuffer.wrap(bytes, offset, HEADER_BYTES);
     int first = header.getInt();

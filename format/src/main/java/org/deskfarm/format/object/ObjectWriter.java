@@ -123,6 +123,24 @@ public final class ObjectWriter {
     }
   }
 
+  /** Appends {@code textLength} bytes, given as the table that a {@code TableWriter} made. */
+  public void writeTable(byte[] table, int size, int textLength) throws IOException {
+    requireUnfinished();
+    addGathered();
+    int body = startFrame(size);
+    System.arraycopy(table, 0, output, body, size);
+    hold(Frame.TABLE, size, textLength);
+  }
+
+  /** What a frame of these bytes would shrink to. */
+  public static int compressedSize(byte[] bytes, int offset, int length) {
+    int room = (int) Zstd.compressBound(length);
+    try (Workspace workspace = Workspace.borrow()) {
+      return workspace.compressor.compressByteArray(
+          workspace.buffer(room), 0, room, bytes, offset, length);
+    }
+  }
+
   /** Ends the current section, which may be empty, and returns its size as stored. */
   public long endSection() throws IOException {
     requireUnfinished();
@@ -167,11 +185,9 @@ public final class ObjectWriter {
   }
 
   private void addFrame(byte[] bytes, int offset, int length) throws IOException {
-    sealPending(0);
     boolean tryCompressing = compress && length >= SMALLEST_COMPRESSED;
     int room = tryCompressing ? (int) Zstd.compressBound(length) : length;
-    int body = outputLength + Frame.HEADER_BYTES;
-    output = grown(output, body + room + FrameCipher.TAG_BYTES + Frame.CHECKSUM_BYTES);
+    int body = startFrame(room);
     int packed = length;
     if (tryCompressing) {
       try (Workspace workspace = Workspace.borrow()) {
@@ -182,8 +198,20 @@ public final class ObjectWriter {
       packed = length;
       System.arraycopy(bytes, offset, output, body, length);
     }
+    hold(packed < length ? Frame.COMPRESSED : 0, packed, length);
+  }
+
+  /** Makes room for a body, and returns where it goes. */
+  private int startFrame(int room) throws IOException {
+    sealPending(0);
+    int body = outputLength + Frame.HEADER_BYTES;
+    output = grown(output, body + room + FrameCipher.TAG_BYTES + Frame.CHECKSUM_BYTES);
+    return body;
+  }
+
+  private void hold(int flags, int packed, int plainLength) {
     int stored = key == null ? packed : packed + FrameCipher.TAG_BYTES;
-    pending = new Frame(packed < length ? Frame.COMPRESSED : 0, stored, length, index.sections());
+    pending = new Frame(flags, stored, plainLength, index.sections());
   }
 
   private void sealPending(int flags) throws IOException {

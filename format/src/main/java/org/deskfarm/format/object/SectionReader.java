@@ -2,11 +2,12 @@ package org.deskfarm.format.object;
 
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import javax.crypto.SecretKey;
+import org.deskfarm.format.table.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,8 +96,24 @@ public final class SectionReader {
   }
 
   /** The rest of the section. A read with room for a whole frame is spared a copy. */
-  public InputStream asStream() {
+  public SectionStream asStream() {
     return new SectionStream(this);
+  }
+
+  boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+    if (nextLength() < 0 || !nextFrame().has(Frame.TABLE)) {
+      return false;
+    }
+    Frame frame = nextFrame();
+    try (Workspace workspace = Workspace.borrow()) {
+      byte[] bytes = fetch(workspace, frame);
+      load(workspace, frame, bytes, into);
+      if (!wanted.test(into)) {
+        return false;
+      }
+      pass(frame, bytes);
+      return true;
+    }
   }
 
   private Frame nextFrame() throws IOException {
@@ -121,51 +138,75 @@ public final class SectionReader {
   }
 
   private void decode(Frame frame, byte[] into, int offset) throws IOException {
+    try (Workspace workspace = Workspace.borrow()) {
+      byte[] bytes = fetch(workspace, frame);
+      Objects.checkFromIndexSize(offset, frame.plainLength(), into.length);
+      if (frame.has(Frame.TABLE)) {
+        load(workspace, frame, bytes, workspace.table);
+        workspace.table.spell(into, offset);
+      } else if (frame.has(Frame.COMPRESSED)) {
+        open(workspace, frame, bytes, bytes, Frame.HEADER_BYTES);
+        decompress(workspace, bytes, packedLength(frame), into, offset, frame.plainLength());
+      } else {
+        open(workspace, frame, bytes, into, offset);
+      }
+      pass(frame, bytes);
+    }
+  }
+
+  /** Reads and checks a frame as it is stored. */
+  private byte[] fetch(Workspace workspace, Frame frame) throws IOException {
     int length = frame.totalLength();
     requireWithin(length);
-    // The following header comes along, which halves the number of reads.
-    boolean readAhead = !frame.has(Frame.LAST) && position + length + Frame.HEADER_BYTES <= end;
-    int wanted = readAhead ? length + Frame.HEADER_BYTES : length;
-    try (Workspace workspace = Workspace.borrow()) {
-      byte[] bytes = workspace.buffer(wanted);
-      source.readFully(id, position, bytes, 0, wanted);
-      int checksum = ByteBuffer.wrap(bytes).getInt(length - Frame.CHECKSUM_BYTES);
-      if (checksum != frame.checksum(id, frameNumber, bytes, 0)) {
-        throw damaged("fails its checksum");
-      }
-      if (frame.section() != section
-          || frame.has(Frame.INDEX)
-          || !frame.equals(Frame.parse(id, bytes, 0))) {
-        throw damaged("is not where it should be");
-      }
-      Objects.checkFromIndexSize(offset, frame.plainLength(), into.length);
-      unpack(workspace, frame, bytes, into, offset);
-      next = readAhead ? Frame.parse(id, bytes, length) : null;
+    int wanted = readsAhead(frame) ? length + Frame.HEADER_BYTES : length;
+    byte[] bytes = workspace.buffer(wanted);
+    source.readFully(id, position, bytes, 0, wanted);
+    int checksum = ByteBuffer.wrap(bytes).getInt(length - Frame.CHECKSUM_BYTES);
+    if (checksum != frame.checksum(id, frameNumber, bytes, 0)) {
+      throw damaged("fails its checksum");
     }
-    position += length;
+    if (frame.section() != section
+        || frame.has(Frame.INDEX)
+        || !frame.equals(Frame.parse(id, bytes, 0))) {
+      throw damaged("is not where it should be");
+    }
+    int packed = packedLength(frame);
+    if (frame.has(Frame.COMPRESSED | Frame.TABLE) ? packed < 0 : packed != frame.plainLength()) {
+      throw damaged("has a frame of the wrong length");
+    }
+    return bytes;
+  }
+
+  /** The following header comes along with a frame, which halves the number of reads. */
+  private boolean readsAhead(Frame frame) {
+    return !frame.has(Frame.LAST) && position + frame.totalLength() + Frame.HEADER_BYTES <= end;
+  }
+
+  /** Moves past a frame that has been fetched into {@code bytes}. */
+  private void pass(Frame frame, byte[] bytes) throws DamagedObjectException {
+    next = readsAhead(frame) ? Frame.parse(id, bytes, frame.totalLength()) : null;
+    position += frame.totalLength();
     frameNumber++;
     ended = frame.has(Frame.LAST);
   }
 
-  private void unpack(Workspace workspace, Frame frame, byte[] bytes, byte[] into, int offset)
+  private int packedLength(Frame frame) {
+    return frame.storedLength() - (key == null ? 0 : FrameCipher.TAG_BYTES);
+  }
+
+  private void open(Workspace workspace, Frame frame, byte[] bytes, byte[] into, int offset)
       throws DamagedObjectException {
-    int packed = frame.storedLength() - (key == null ? 0 : FrameCipher.TAG_BYTES);
-    boolean compressed = frame.has(Frame.COMPRESSED);
-    if (compressed ? packed < 0 : packed != frame.plainLength()) {
-      throw damaged("has a frame of the wrong length");
+    if (key == null) {
+      System.arraycopy(bytes, Frame.HEADER_BYTES, into, offset, packedLength(frame));
+    } else if (!workspace.cipher.open(key, frame, frameNumber, bytes, into, offset)) {
+      throw damaged("was altered, or sealed under another key");
     }
-    if (key != null) {
-      byte[] target = compressed ? bytes : into;
-      int start = compressed ? Frame.HEADER_BYTES : offset;
-      if (!workspace.cipher.open(key, frame, frameNumber, bytes, target, start)) {
-        throw damaged("was altered, or sealed under another key");
-      }
-    } else if (!compressed) {
-      System.arraycopy(bytes, Frame.HEADER_BYTES, into, offset, packed);
-    }
-    if (compressed) {
-      decompress(workspace, bytes, packed, into, offset, frame.plainLength());
-    }
+  }
+
+  private void load(Workspace workspace, Frame frame, byte[] bytes, Table table)
+      throws DamagedObjectException {
+    open(workspace, frame, bytes, table.buffer(packedLength(frame)), 0);
+    table.load(packedLength(frame), frame.plainLength());
   }
 
   private void decompress(

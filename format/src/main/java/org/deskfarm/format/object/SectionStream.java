@@ -3,9 +3,12 @@ package org.deskfarm.format.object;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.deskfarm.format.table.Table;
+import org.deskfarm.format.table.TableSource;
 
 /** A section as a plain stream, for readers that don't care where its frames end. */
-final class SectionStream extends InputStream {
+public final class SectionStream extends InputStream implements TableSource {
   private final SectionReader reader;
   private byte[] frame = new byte[0];
   private int position;
@@ -36,6 +39,11 @@ final class SectionStream extends InputStream {
     System.arraycopy(frame, position, into, offset, count);
     position += count;
     return count;
+  }
+
+  @Override
+  public boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+    return position == limit && reader.readTable(into, wanted);
   }
 
   private boolean fill() throws IOException {

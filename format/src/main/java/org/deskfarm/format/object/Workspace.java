@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.deskfarm.format.table.Table;
 
 /**
  * The contexts and the buffer that coding one frame takes. They are borrowed for that frame alone,
@@ -15,6 +16,7 @@ final class Workspace implements AutoCloseable {
   final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1);
   final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
   final FrameCipher cipher = new FrameCipher();
+  final Table table = new Table();
 
   private byte[] buffer = new byte[0];
 

@@ -44,7 +44,7 @@ public final class Cut {
     var writer = new ObjectWriter(id, key, out);
     writer.write(head, 0, head.length);
     writer.endSection();
-    writer.write(bytes(), 0, chunk.getLength());
+    new Body(bytes(), chunk.getLength(), writer).write(chunk.getOffset() == 0);
     writer.endSection();
     return chunk.toBuilder().setObject(writer.finish()).build();
   }

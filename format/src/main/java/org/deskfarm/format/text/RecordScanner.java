@@ -1,5 +1,6 @@
 package org.deskfarm.format.text;
 
+import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.wire.RecordKind;
 
 /**

@@ -1,18 +1,17 @@
-package org.deskfarm.engine.input;
+package org.deskfarm.format.scan;
 
-import static org.deskfarm.format.text.Words.HIGH_BITS;
-import static org.deskfarm.format.text.Words.LOW_BITS;
+import static org.deskfarm.format.scan.Words.HIGH_BITS;
+import static org.deskfarm.format.scan.Words.LOW_BITS;
 
 import java.util.Arrays;
-import org.deskfarm.format.text.Words;
 
 /**
  * Lists where the bytes that give text its structure are: line ends, and for CSV the quotes and
  * delimiters. No branch depends on a single byte, so field lengths cost no mispredictions.
  */
-final class Marker {
+public final class Marker {
   /** Bytes are marked in groups of this many, so the last group needs zeros after the text. */
-  static final int GROUP = Long.SIZE;
+  public static final int GROUP = Long.SIZE;
 
   private static final int BLOCK = 4096;
   private static final int UNROLLED = 12;
@@ -37,16 +36,16 @@ final class Marker {
     quotes = Words.repeat(quote);
   }
 
-  static Marker forLines() {
+  public static Marker forLines() {
     return new Marker('\n', '\n');
   }
 
-  static Marker forRows(byte delimiter) {
+  public static Marker forRows(byte delimiter) {
     return new Marker(delimiter, '"');
   }
 
   /** Returns {@code from - 1}, the marks in order, and {@code to}, in an array that is reused. */
-  int[] mark(byte[] bytes, int from, int to) {
+  public int[] mark(byte[] bytes, int from, int to) {
     marks[0] = from - 1;
     int count = 1;
     for (int block = from; block < to; block += BLOCK) {

@@ -1,4 +1,4 @@
-package org.deskfarm.format.text;
+package org.deskfarm.format.scan;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -18,13 +18,23 @@ public final class Words {
     return (long) LONGS.get(bytes, index);
   }
 
+  public static void put(byte[] bytes, int index, long word) {
+    LONGS.set(bytes, index, word);
+  }
+
+  /** The first {@code count} bytes of a word, and zeros in place of any others. */
+  public static long first(long word, int count) {
+    int halfBits = Math.min(count, Long.BYTES) * (Byte.SIZE / 2);
+    return word & ~(-1L << halfBits << halfBits);
+  }
+
   /** An ASCII character in all eight bytes. */
   public static long repeat(int character) {
     return character * 0x0101010101010101L;
   }
 
   /** The high bit of each byte of the word that equals the repeated character. */
-  static long matches(long word, long repeated) {
+  public static long matches(long word, long repeated) {
     return ~((((word & LOW_BITS) ^ repeated) + LOW_BITS) | word) & HIGH_BITS;
   }
 }

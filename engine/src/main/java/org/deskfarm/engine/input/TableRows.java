@@ -1,0 +1,140 @@
+package org.deskfarm.engine.input;
+
+import java.util.Arrays;
+import java.util.List;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Row;
+import org.deskfarm.api.Text;
+import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.table.Cells;
+import org.deskfarm.format.table.Table;
+
+/**
+ * Steps through the rows of a stored table, and is itself the current one. It gives just what
+ * {@link RowReader} would for their text.
+ */
+public final class TableRows implements Row {
+  final Table table = new Table();
+
+  private final RowReader reader;
+  private final Places places;
+  private final Numbers numbers;
+  private final Dates dates;
+  private final Text[] values;
+
+  // By place, the columns that have been asked for so far, if they are stored in that form.
+  private final long[][] numberColumns;
+  private final long[][] dateColumns;
+
+  private long firstLine;
+  private int row;
+  private int rows;
+
+  TableRows(RowReader reader, Places places, Numbers numbers, Dates dates, Text[] values) {
+    this.reader = reader;
+    this.places = places;
+    this.numbers = numbers;
+    this.dates = dates;
+    this.values = values;
+    numberColumns = new long[values.length][];
+    dateColumns = new long[values.length][];
+  }
+
+  /** Moves to just before the first row of the table that has been loaded. */
+  void start(long firstLine) {
+    this.firstLine = firstLine;
+    row = -1;
+    rows = table.rows();
+    Arrays.fill(numberColumns, null);
+    Arrays.fill(dateColumns, null);
+  }
+
+  public boolean next() {
+    return ++row < rows;
+  }
+
+  @Override
+  public String file() {
+    return reader.file();
+  }
+
+  @Override
+  public long lineNumber() {
+    return firstLine + table.linesBefore(row);
+  }
+
+  @Override
+  public List<String> columnNames() {
+    return reader.columnNames();
+  }
+
+  @Override
+  public boolean has(Column column) {
+    return places.has(column);
+  }
+
+  @Override
+  public boolean isEmpty(Column column) {
+    return getText(column).isEmpty();
+  }
+
+  @Override
+  public Text getText(Column column) {
+    int place = places.of(column);
+    Cells cells = table.column(place).cells();
+    return RowSplitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
+  }
+
+  @Override
+  public long getLong(Column column) {
+    long[] decoded = numberColumns[places.of(column)];
+    return decoded != null ? decoded[row] : findLong(column);
+  }
+
+  @Override
+  public double getDouble(Column column) {
+    return numbers.toDouble(column, getText(column));
+  }
+
+  @Override
+  public int getEpochDay(Column column) {
+    return Dates.epochDay(date(column));
+  }
+
+  @Override
+  public int getYear(Column column) {
+    return Dates.year(date(column));
+  }
+
+  private long findLong(Column column) {
+    int place = places.of(column);
+    long[] decoded = table.column(place).numbers();
+    if (decoded != null) {
+      numberColumns[place] = decoded;
+      return decoded[row];
+    }
+    Cells cells = table.column(place).cells();
+    long value = Numbers.plainLong(cells.bytes(), cells.start(row), cells.end(row));
+    return value != Digits.NOT_PLAIN ? value : numbers.toLong(column, getText(column));
+  }
+
+  private long date(Column column) {
+    long[] decoded = dateColumns[places.of(column)];
+    long date = decoded != null ? dates.inCalendar(decoded[row]) : Digits.NOT_PLAIN;
+    return date != Digits.NOT_PLAIN ? date : findDate(column);
+  }
+
+  private long findDate(Column column) {
+    int place = places.of(column);
+    long[] decoded = table.column(place).dates();
+    long date;
+    if (decoded != null) {
+      dateColumns[place] = decoded;
+      date = dates.inCalendar(decoded[row]);
+    } else {
+      Cells cells = table.column(place).cells();
+      date = dates.plain(cells.bytes(), cells.start(row), cells.end(row));
+    }
+    return date != Digits.NOT_PLAIN ? date : dates.parse(column, getText(column));
+  }
+}

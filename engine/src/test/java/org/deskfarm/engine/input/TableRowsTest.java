@@ -1,0 +1,145 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.engine.input.Records.DEFAULTS;
+import static org.deskfarm.format.wire.RecordKind.CSV_ROWS;
+import static org.deskfarm.format.wire.RecordKind.LINES;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Row;
+import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A job can't tell whether its rows were stored as tables: the same file as text is the oracle. */
+class TableRowsTest {
+  private static final int ROWS = 12_000;
+  private static final Column ID = Column.named("id");
+  private static final Column CODE = Column.named("code");
+  private static final Column DAY = Column.named("day");
+  private static final Column AMOUNT = Column.named("amount");
+  private static final Column NOTE = Column.named("note");
+
+  @TempDir Path folder;
+  private int rowsFromTables;
+
+  @ParameterizedTest
+  @CsvSource({
+    "',', false, false, 22000000, 1",
+    "';', true,  true,  22000000, 1",
+    "'|', true,  false, 300000,   1",
+    "',', false, true,  400000,   2",
+    "',', true,  false, 22000000, 2"
+  })
+  void tablesGiveTheSameValuesErrorsAndLines(
+      String delimiter, boolean windows, boolean quoted, int chunkSize, int slices)
+      throws IOException {
+    byte[] file = file(delimiter, windows, quoted);
+    StoredFile stored = StoredFile.put(folder, file, chunkSize);
+
+    assertThat(read(stored.sources(CSV_ROWS, slices), DEFAULTS))
+        .isEqualTo(read(Records.local(file), DEFAULTS));
+    assertThat(rowsFromTables).isGreaterThan(ROWS / 10);
+    assertThat(Records.lines(stored.sources(LINES, slices), DEFAULTS))
+        .isEqualTo(Records.lines(Records.local(file), DEFAULTS));
+  }
+
+  @Test
+  void aJobsOwnDateFormatStillApplies() throws IOException {
+    assertReadAlike(file(",", false, false), DEFAULTS.toBuilder().setDateFormat("yyyy-dd-MM"));
+    assertThat(rowsFromTables).isPositive();
+  }
+
+  @Test
+  void tablesAreReadAsTextIfTheJobSplitsOrDecodesThemOtherwise() throws IOException {
+    assertReadAlike(file(", ", false, false), DEFAULTS.toBuilder());
+    assertReadAlike(file(",", false, false), DEFAULTS.toBuilder().setEncoding("windows-1252"));
+    assertThat(rowsFromTables).isZero();
+  }
+
+  private void assertReadAlike(byte[] file, TextOptions.Builder options) throws IOException {
+    assertThat(read(StoredFile.put(folder, file, 22_000_000).sources(CSV_ROWS, 1), options.build()))
+        .isEqualTo(read(Records.local(file), options.build()));
+  }
+
+  /** Has a few blank rows, impossible dates and odd amounts, and no last line end. */
+  private static byte[] file(String delimiter, boolean windows, boolean quoted) {
+    var random = new Random(1);
+    String end = windows ? "\r\n" : "\n";
+    List<String> notes =
+        delimiter.length() > 1
+            ? List.of("", "café")
+            : List.of("", "café", "\"\"", "\"a, \"\"b\"\"\"", "\"c\n1,2\r\n\"");
+    var text = new StringBuilder(windows ? "\ufeff" : "");
+    text.append(String.join(delimiter, "id", "code", "day", "amount", "note", "padding"));
+    for (int row = 0; row < ROWS; row++) {
+      String quote = quoted ? "\"" : "";
+      Object day = row % 997 == 0 ? "2023-02-30" : LocalDate.ofEpochDay(random.nextLong(12) * 31);
+      Object amount = row == 6000 ? "1e3" : row == 6001 ? "" : random.nextInt() >> (row % 32);
+      text.append(row == 11_000 ? end + end : end)
+          .append(
+              String.join(
+                  delimiter,
+                  quote + row + quote,
+                  quote + "P%07d".formatted(random.nextInt(5_000_000)) + quote,
+                  quote + day + quote,
+                  quote + amount + quote,
+                  notes.get(random.nextInt(notes.size())),
+                  "-".repeat(40) + random.nextInt(3)));
+    }
+    return text.toString().getBytes(UTF_8);
+  }
+
+  private List<String> read(List<Source> sources, TextOptions options) throws IOException {
+    List<String> rows = new ArrayList<>();
+    for (Source source : sources) {
+      try (var reader = new RowReader(source, options)) {
+        for (boolean more = true; more; ) {
+          TableRows table = reader.nextTable();
+          while (table != null && table.next()) {
+            rowsFromTables++;
+            rows.add(describe(table));
+          }
+          more = table != null || (reader.next() && rows.add(describe(reader)));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static String describe(Row row) {
+    // Errors are slow to make, so only some rows are asked for what they can't give.
+    boolean misread = row.getLong(ID) % 100 == 0;
+    return List.of(
+            RecordReader.location(row),
+            row.getLong(ID),
+            row.getString(ID),
+            row.getString(CODE),
+            row.getString(NOTE),
+            row.isEmpty(NOTE),
+            outcome(() -> row.getDate(DAY) + " in " + row.getYear(DAY)),
+            outcome(() -> row.getLong(AMOUNT) + " or " + row.getDouble(AMOUNT)),
+            misread ? outcome(() -> row.getLong(CODE)) + outcome(() -> row.getLong(DAY)) : "",
+            misread ? outcome(() -> row.getYear(ID)) + outcome(() -> row.getLong(NOTE)) : "")
+        .toString();
+  }
+
+  private static String outcome(Supplier<Object> value) {
+    try {
+      return value.get().toString();
+    } catch (BadRecordException e) {
+      return e.toString();
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package org.deskfarm.format.scan;
+
+import static org.deskfarm.format.scan.Words.HIGH_BITS;
+
+/** Reads and spells decimal digits eight at a time, with no branch on how many there are. */
+public final class Digits {
+  public static final long NOT_PLAIN = Long.MIN_VALUE;
+
+  /** The most digits in a plain number. So many bytes must be readable before a number's end. */
+  public static final int MOST = 2 * Long.BYTES;
+
+  public static final int DATE_LENGTH = "YYYY-MM-DD".length();
+
+  /** The first number that is more than a word of digits. */
+  public static final long WORD_LIMIT = 100_000_000;
+
+  private static final long ZEROS = Words.repeat('0');
+
+  /** Added to a byte of 0 to 9, this leaves the high bit clear. */
+  private static final long ABOVE_NINE = Words.repeat(0x7f - 9);
+
+  /** "0000-00-" as a word, and where its dashes are. */
+  private static final long DATE_TEMPLATE = 0x2d30302d30303030L;
+
+  private static final long DASHES = 0xff0000ff00000000L;
+
+  /** By a number's length, which bytes of the word that ends where it does are its own. */
+  private static final long[] LAST_WORD = new long[MOST + 1];
+
+  private static final long[] WORD_BEFORE = new long[MOST + 1];
+
+  static {
+    for (int digits = 1; digits <= MOST; digits++) {
+      LAST_WORD[digits] = -1L << (Byte.SIZE * Math.max(0, Long.BYTES - digits));
+      WORD_BEFORE[digits] = digits > Long.BYTES ? LAST_WORD[digits - Long.BYTES] : 0;
+    }
+  }
+
+  private Digits() {}
+
+  /** An optional minus and up to 16 digits, or else {@link #NOT_PLAIN}. */
+  public static long number(byte[] bytes, int start, int end) {
+    int minus = minus(bytes[start]);
+    int digits = end - start - minus;
+    if (digits < 1 || digits > MOST) {
+      return NOT_PLAIN;
+    }
+    long last = (Words.at(bytes, end - Long.BYTES) ^ ZEROS) & LAST_WORD[digits];
+    long before = (Words.at(bytes, end - MOST) ^ ZEROS) & WORD_BEFORE[digits];
+    if ((((last + ABOVE_NINE) | last | (before + ABOVE_NINE) | before) & HIGH_BITS) != 0) {
+      return NOT_PLAIN;
+    }
+    long value = join(before) * WORD_LIMIT + join(last);
+    return (value ^ -minus) + minus;
+  }
+
+  /** 1 for a minus sign, and otherwise 0. */
+  public static int minus(byte character) {
+    return (((character & 0xff) ^ '-') - 1) >>> 31;
+  }
+
+  /**
+   * YYYY-MM-DD as the bits of its year, month and day, or else {@link #NOT_PLAIN}. It needn't be in
+   * the calendar.
+   */
+  public static long date(byte[] bytes, int start, int end) {
+    if (end - start != DATE_LENGTH) {
+      return NOT_PLAIN;
+    }
+    long front = Words.at(bytes, start) ^ DATE_TEMPLATE;
+    long back = (Words.at(bytes, start + 2) ^ ZEROS) >>> 48;
+    long tooHigh = (front + ABOVE_NINE) | front | (back + ABOVE_NINE) | back;
+    // Each byte becomes ten times itself plus the next.
+    long pairs = 10 * front + (front >>> 8);
+    long year = 100 * (pairs & 0xff) + ((pairs >>> 16) & 0xff);
+    long month = (pairs >>> 40) & 0xff;
+    long day = (10 * back + (back >>> 8)) & 0xff;
+    return ((tooHigh & HIGH_BITS) | (front & DASHES) | month >>> 4 | day >>> 5) != 0
+        ? NOT_PLAIN
+        : year << 9 | month << 5 | day;
+  }
+
+  public static int year(long date) {
+    return (int) date >>> 9;
+  }
+
+  public static int month(long date) {
+    return (int) date >>> 5 & 15;
+  }
+
+  public static int day(long date) {
+    return (int) date & 31;
+  }
+
+  /** Writes what {@link #date} read. */
+  public static void spellDate(long date, byte[] into, int start) {
+    long digits = split(10_000L * year(date) + 100L * month(date) + day(date));
+    long front = ((digits & 0xffffffffL) | (digits & 0xffff00000000L) << 8) ^ DATE_TEMPLATE;
+    Words.put(into, start + 2, digits ^ ZEROS);
+    Words.put(into, start, front);
+  }
+
+  /**
+   * Writes all 16 digits of a magnitude up to {@code end}, and returns how many are significant.
+   */
+  public static int spell(long magnitude, byte[] into, int end) {
+    long upper = magnitude / WORD_LIMIT;
+    long before = split(upper);
+    long last = split(magnitude - upper * WORD_LIMIT);
+    Words.put(into, end - MOST, before ^ ZEROS);
+    Words.put(into, end - Long.BYTES, last ^ ZEROS);
+    int zeros = Long.numberOfTrailingZeros(before) / Byte.SIZE;
+    return MOST - zeros - (zeros / Long.BYTES) * (Long.numberOfTrailingZeros(last) / Byte.SIZE);
+  }
+
+  /** Joins neighbouring digits into pairs, then fours, then the whole. */
+  private static long join(long digits) {
+    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
+    long fours = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000ffff0000ffffL;
+    return (fours * (1 + (10_000L << 32))) >>> 32;
+  }
+
+  /** The reverse of {@link #join}. Each product and shift is an exact division in its range. */
+  private static long split(long value) {
+    long upper = (value * 109_951_163) >>> 40;
+    long fours = upper | (value - 10_000 * upper) << 32;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
+    long pairs = hundreds | (fours - 100 * hundreds) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
+    return tens | (pairs - 10 * tens) << 8;
+  }
+}

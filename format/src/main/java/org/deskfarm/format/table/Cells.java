@@ -1,0 +1,45 @@
+package org.deskfarm.format.table;
+
+import org.deskfarm.format.scan.Digits;
+
+/** One column's fields as they were written, quotes included: a range of bytes for each row. */
+public final class Cells {
+  /** So many bytes can be read before and after any field. */
+  static final int MARGIN = Digits.MOST;
+
+  byte[] bytes = {};
+  int[] starts = {};
+  int[] ends = {};
+
+  Cells() {}
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int start(int row) {
+    return starts[row];
+  }
+
+  public int end(int row) {
+    return ends[row];
+  }
+
+  int length(int row) {
+    return ends[row] - starts[row];
+  }
+
+  void reserveRows(int rows) {
+    if (starts.length < rows) {
+      starts = new int[rows + rows / 8];
+      ends = new int[starts.length];
+    }
+  }
+
+  /** Makes room for text from {@link #MARGIN} on. What was there is lost. */
+  void reserveBytes(int length) {
+    if (bytes.length < length + 2 * MARGIN) {
+      bytes = new byte[length + length / 8 + 2 * MARGIN];
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.deskfarm.format.table;
+
+import com.github.luben.zstd.Zstd;
+import java.nio.ByteBuffer;
+import org.deskfarm.format.column.ColumnCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of a {@link Table}. It is decoded when it is first asked for, into arrays that are
+ * reused for the next table.
+ */
+public final class TableColumn {
+  // How a column is stored.
+  static final byte NUMERALS = 0;
+  static final byte CODES = 1;
+  static final byte TEXTS = 2;
+
+  private final Cells cells = new Cells();
+  private final Cells entries = new Cells();
+  private ByteBuffer stored = ByteBuffer.allocate(0);
+  private long[] values = {};
+  private long[] lengths = {};
+  private int rows;
+  private byte kind;
+  private @Nullable Numeral numeral;
+  private boolean hasValues;
+  private boolean hasCells;
+
+  TableColumn() {}
+
+  void load(ByteBuffer stored, int rows) {
+    this.stored = stored;
+    this.rows = rows;
+    kind = stored.get();
+    numeral = kind == NUMERALS ? Numeral.read(stored) : null;
+    hasValues = false;
+    hasCells = false;
+  }
+
+  /** Each row's value, if every field is a plain whole number. */
+  public long @Nullable [] numbers() {
+    return numeral != null && numeral.isBare() && !numeral.isDate() ? values() : null;
+  }
+
+  /** Each row's value as {@code Digits.date} gives it, if every field is written YYYY-MM-DD. */
+  public long @Nullable [] dates() {
+    return numeral != null && numeral.isBare() && numeral.isDate() ? values() : null;
+  }
+
+  public Cells cells() {
+    if (!hasCells) {
+      if (numeral != null) {
+        numeral.spell(values(), rows, cells);
+      } else if (kind == CODES) {
+        lookUp(values());
+      } else {
+        readTexts(cells);
+      }
+      hasCells = true;
+    }
+    return cells;
+  }
+
+  private long[] values() {
+    if (!hasValues) {
+      values = atLeast(values, rows);
+      ColumnCodec.read(stored, rows, values);
+      hasValues = true;
+    }
+    return values;
+  }
+
+  private void lookUp(long[] codes) {
+    readTexts(entries);
+    cells.reserveRows(rows);
+    cells.bytes = entries.bytes;
+    for (int row = 0; row < rows; row++) {
+      cells.starts[row] = entries.start((int) codes[row]);
+      cells.ends[row] = entries.end((int) codes[row]);
+    }
+  }
+
+  private void readTexts(Cells into) {
+    int count = stored.getInt();
+    lengths = atLeast(lengths, count);
+    ColumnCodec.read(stored, count, lengths);
+    into.reserveRows(count);
+    int end = Cells.MARGIN;
+    for (int i = 0; i < count; i++) {
+      into.starts[i] = end;
+      end += (int) lengths[i];
+      into.ends[i] = end;
+    }
+    int total = end - Cells.MARGIN;
+    into.reserveBytes(total);
+    long unpacked =
+        Zstd.decompressByteArray(
+            into.bytes, Cells.MARGIN, total, stored.array(), stored.position(), stored.remaining());
+    if (unpacked != total) {
+      throw new IllegalStateException("a column's text is not as long as its fields");
+    }
+  }
+
+  private static long[] atLeast(long[] array, int length) {
+    return array.length < length ? new long[length + length / 8] : array;
+  }
+}

@@ -1,0 +1,83 @@
+package org.deskfarm.format.text;
+
+import static org.deskfarm.format.object.ObjectWriter.FRAME_BYTES;
+
+import java.io.IOException;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.table.TableWriter;
+
+/** Writes a chunk's bytes: as tables where they are rows that pack better so, and else as text. */
+final class Body {
+  /** Less than this isn't worth a table. It is also the sample that shows the delimiter. */
+  private static final int SMALLEST_TABLE = 8 << 10;
+
+  /** After so many frames in a row with no table, the rest of the chunk is taken to have none. */
+  private static final int MOST_MISSES = 3;
+
+  private final byte[] bytes;
+  private final int length;
+  private final ObjectWriter out;
+  private int at;
+
+  Body(byte[] bytes, int length, ObjectWriter out) {
+    this.bytes = bytes;
+    this.length = length;
+    this.out = out;
+  }
+
+  void write(boolean startsFile) throws IOException {
+    if (startsFile) {
+      // Readers look here for the file's kind and its header.
+      writeLines();
+    }
+    if (length - at >= SMALLEST_TABLE) {
+      try (var tables = new TableWriter(commonestDelimiter())) {
+        writeTables(tables);
+      }
+    }
+    out.write(bytes, at, length - at);
+  }
+
+  private void writeTables(TableWriter tables) throws IOException {
+    boolean proven = false;
+    for (int misses = 0; misses < MOST_MISSES && length - at >= SMALLEST_TABLE; ) {
+      int taken = tables.encode(bytes, at, Math.min(FRAME_BYTES, length - at));
+      // Rows that repeat each other can suit zstd better, so it has a try at the first table.
+      if (taken > 0
+          && tables.size() < (proven ? taken : ObjectWriter.compressedSize(bytes, at, taken))) {
+        out.writeTable(tables.bytes(), tables.size(), taken);
+        at += taken;
+        proven = true;
+        misses = 0;
+      } else {
+        writeLines();
+        misses++;
+      }
+    }
+  }
+
+  /** Writes a frame of text. If it can, it ends at a line's end, where a table may follow. */
+  private void writeLines() throws IOException {
+    int limit = Math.min(at + FRAME_BYTES, length);
+    int end = limit;
+    while (limit < length && end > at && bytes[end - 1] != '\n') {
+      end--;
+    }
+    end = end - at < FRAME_BYTES / 2 ? limit : end;
+    out.writeFrame(bytes, at, end - at);
+    at = end;
+  }
+
+  private byte commonestDelimiter() {
+    int[] counts = new int[1 << Byte.SIZE];
+    for (int i = at; i < at + SMALLEST_TABLE; i++) {
+      counts[bytes[i] & 0xff]++;
+    }
+    char best = ',';
+    for (int i = 0; i < RecordScanner.DELIMITERS.length(); i++) {
+      char candidate = RecordScanner.DELIMITERS.charAt(i);
+      best = counts[candidate] > counts[best] ? candidate : best;
+    }
+    return (byte) best;
+  }
+}

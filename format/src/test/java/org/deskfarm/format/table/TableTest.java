@@ -1,0 +1,135 @@
+package org.deskfarm.format.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever becomes a table must come back byte for byte. */
+class TableTest {
+  private static final int ROWS = 100;
+  private static final int SEEDS = Boolean.getBoolean("slow") ? 200_000 : 3000;
+
+  @AutoClose private final TableWriter writer = new TableWriter((byte) ',');
+  private final Table table = new Table();
+
+  @Test
+  void numbersAndDatesAreStoredAsValues() {
+    String text = rows(i -> "%d,\"%05d\",2024-02-%02d,INV-%04d".formatted(i - 50, i, i % 32, i));
+
+    assertThat(roundTrip(text)).isEqualTo(text.length());
+
+    assertThat(table.column(0).numbers()).startsWith(-50, -49);
+    assertThat(table.column(1).numbers()).startsWith(0, 1);
+    assertThat(table.column(2).dates()).isNotNull();
+    assertThat(table.column(3).numbers()).as("a job must still see the prefix").isNull();
+    assertThat(writer.size()).isLessThan(text.length() / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"-0", "007", "-07", "+7", "7 ", "", "-", "\"7\"", "7.0", "12345678901234567"})
+  void oneNumberThatIsSpelledOtherwiseKeepsItsSpelling(String odd) {
+    for (int at : new int[] {0, 50}) {
+      String text = rows(i -> (i == at ? odd : "" + i) + ",x");
+      assertThat(roundTrip(text)).isEqualTo(text.length());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", ",", " ,\"\"", "1", "1,2,3", "1,2\r", "1\r,2", "1,a\"b", "1,\"a\"b", "1,\"a"})
+  void aTableEndsBeforeAnIrregularRow(String row) {
+    String regular = rows(i -> i + ",x");
+    assertThat(roundTrip(regular + row + "\n" + regular)).isEqualTo(regular.length());
+  }
+
+  @Test
+  void linesInsideQuotesAreCounted() {
+    roundTrip(rows(i -> i + (i == 1 ? ",\"a\nb\r\nc\rd\"" : ",x")));
+
+    assertThat(table.lines()).isEqualTo(ROWS + 3);
+    assertThat(IntStream.range(0, 3).mapToLong(table::linesBefore)).containsExactly(0L, 1L, 5L);
+  }
+
+  @Test
+  void randomColumnsWithRandomDamageComeBackUnchanged() {
+    int tables = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      List<IntFunction<String>> columns =
+          Stream.generate(() -> column(random)).limit(2 + random.nextInt(4)).toList();
+      String end = random.nextBoolean() ? "\r" : "";
+      var text =
+          new StringBuilder(
+              rows(i -> String.join(",", columns.stream().map(c -> c.apply(i)).toList()) + end));
+      for (int damage = random.nextInt(4); damage > 0; damage--) {
+        int at = random.nextInt(text.length());
+        text.replace(at, at + random.nextInt(2), any(random, "00--19,\"\r\n \0\u00b0\u00ad/:", 1));
+      }
+      tables += Integer.signum(roundTrip(text.toString()));
+    }
+    assertThat(tables).isGreaterThan(SEEDS / 2);
+  }
+
+  private static IntFunction<String> column(Random random) {
+    String prefix = random.nextBoolean() ? "" : any(random, "P-- \0\u00ff", random.nextInt(10));
+    int digits = 1 + random.nextInt(18);
+    long limit = Math.powExact(10L, 1 + random.nextInt(17));
+    String number = random.nextBoolean() ? "%d" : "%0" + digits + "d";
+    IntFunction<String> field =
+        switch (random.nextInt(6)) {
+          case 0 -> _ -> number.formatted(random.nextLong(limit) >> random.nextInt(digits));
+          case 1 -> _ -> number.formatted(random.nextLong(-limit, limit));
+          case 2 -> row -> number.formatted(limit - 50 + row);
+          case 3 ->
+              _ ->
+                  "%04d-%02d-%02d"
+                      .formatted(random.nextInt(10_000), random.nextInt(16), random.nextInt(32));
+          case 4 -> _ -> "x".repeat(digits - 1) + any(random, "a\0", 2) + "y".repeat(digits / 2);
+          default -> _ -> any(random, "ab1\0", random.nextInt(2 * digits));
+        };
+    String quote = random.nextInt(3) == 0 ? "\"" : "";
+    return row -> quote + prefix + field.apply(row) + quote;
+  }
+
+  private static String any(Random random, String characters, int length) {
+    return random
+        .ints(length, 0, characters.length())
+        .mapToObj(i -> characters.substring(i, i + 1))
+        .collect(Collectors.joining());
+  }
+
+  private static String rows(IntFunction<String> row) {
+    return IntStream.range(0, ROWS).mapToObj(row).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  /** Checks the table that the text starts with, if any, and returns how much of the text it is. */
+  private int roundTrip(String text) {
+    byte[] bytes = text.getBytes(ISO_8859_1);
+    int taken = writer.encode(bytes, 0, bytes.length);
+    if (taken > 0) {
+      byte[] stored = Arrays.copyOf(writer.bytes(), writer.size());
+      System.arraycopy(stored, 0, table.buffer(stored.length), 0, stored.length);
+      table.load(stored.length, taken);
+      byte[] back = new byte[taken];
+      table.spell(back, 0);
+      assertThat(new String(back, ISO_8859_1)).isEqualTo(text.substring(0, taken));
+      try (var fresh = new TableWriter((byte) ',')) {
+        fresh.encode(bytes, 0, bytes.length);
+        assertThat(Arrays.copyOf(fresh.bytes(), fresh.size())).isEqualTo(stored);
+      }
+    }
+    return taken;
+  }
+}
