@@ -2,7 +2,10 @@ package org.deskfarm.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
 
 /**
@@ -16,8 +19,13 @@ import java.time.LocalDate;
 public abstract class Output {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_DIGITS = 20;
-  private static final long[] POWERS_OF_TEN = powersOfTen();
-  private static final byte[] DIGIT_PAIRS = digitPairs();
+  private static final long WORD_LIMIT = 100_000_000;
+  private static final long ZEROS = 0x3030303030303030L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** The four digits of each number below 10,000, one to a byte. */
+  private static final int[] FOURS = fours();
 
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int size;
@@ -139,26 +147,24 @@ public abstract class Output {
     return this;
   }
 
+  /** Eight digits at a time, with no branch on how many of them there are. */
   private Output digits(long unsigned, int atLeast) {
-    if (unsigned < 0) {
-      digits(Long.divideUnsigned(unsigned, 10), Math.max(atLeast - 1, 1));
-      return put('0' + (int) Long.remainderUnsigned(unsigned, 10));
+    if (Long.compareUnsigned(unsigned, WORD_LIMIT) < 0 && atLeast <= Long.BYTES) {
+      return word((int) unsigned, atLeast);
     }
-    if (MAX_DIGITS > BUFFER_BYTES - size) {
+    // Halving first keeps the division right for numbers with their top bit set.
+    long upper = (unsigned >>> 1) / (WORD_LIMIT / 2);
+    digits(upper, atLeast - Long.BYTES);
+    return word((int) (unsigned - upper * WORD_LIMIT), Long.BYTES);
+  }
+
+  private Output word(int number, int atLeast) {
+    if (size > BUFFER_BYTES - Long.BYTES) {
       flush();
     }
-    // 1233 / 4096 is just under log10(2), so the estimate is right or one too small.
-    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(unsigned)) * 1233) >>> 12;
-    int count = Math.max(atLeast, estimate + (unsigned >= POWERS_OF_TEN[estimate] ? 1 : 0));
-    int at = size + count;
-    for (; at - size >= 2; unsigned /= 100) {
-      int pair = 2 * (int) (unsigned % 100);
-      buffer[--at] = DIGIT_PAIRS[pair + 1];
-      buffer[--at] = DIGIT_PAIRS[pair];
-    }
-    if (at > size) {
-      buffer[size] = (byte) ('0' + unsigned);
-    }
+    long digits = (long) FOURS[number / 10_000] << Integer.SIZE | FOURS[number % 10_000];
+    int count = Math.max(atLeast, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE);
+    WORDS.set(buffer, size, (digits | ZEROS) << (Long.SIZE - Byte.SIZE * count));
     size += count;
     return this;
   }
@@ -173,21 +179,11 @@ public abstract class Output {
     return false;
   }
 
-  private static long[] powersOfTen() {
-    long[] powers = new long[19];
-    powers[0] = 1;
-    for (int i = 1; i < powers.length; i++) {
-      powers[i] = 10 * powers[i - 1];
+  private static int[] fours() {
+    int[] fours = new int[10_000];
+    for (int i = 1; i < fours.length; i++) {
+      fours[i] = fours[i / 10] << Byte.SIZE | i % 10;
     }
-    return powers;
-  }
-
-  private static byte[] digitPairs() {
-    byte[] pairs = new byte[200];
-    for (int i = 0; i < 100; i++) {
-      pairs[2 * i] = (byte) ('0' + i / 10);
-      pairs[2 * i + 1] = (byte) ('0' + i % 10);
-    }
-    return pairs;
+    return fours;
   }
 }

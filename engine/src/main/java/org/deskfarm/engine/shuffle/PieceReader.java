@@ -11,6 +11,8 @@ final class PieceReader {
   /** Roughly the objects and the cipher key behind an open piece. */
   private static final int READER_BYTES = 1024;
 
+  private static final int FIRST_STEP = 8;
+
   final PieceHeader header;
 
   /** The current block. Rows before {@link #taken} have been handed over. */
@@ -80,10 +82,15 @@ final class PieceReader {
   /** Hands over the current block's rows whose keys are below that of row {@code bound}. */
   void moveBelow(Rows batch, int bound) {
     int low = taken;
-    int high = block.size;
+    int high = taken;
+    // With many pieces each gives few rows, so the search starts among those that will be copied.
+    for (int step = FIRST_STEP; high < block.size && isBelow(high, batch, bound); step *= 2) {
+      low = high + 1;
+      high = Math.min(high + step, block.size);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (block.compare(middle, batch, bound, 0, block.keyFields) < 0) {
+      if (isBelow(middle, batch, bound)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -91,6 +98,10 @@ final class PieceReader {
     }
     batch.append(block, taken, low);
     taken = low;
+  }
+
+  private boolean isBelow(int row, Rows batch, int bound) {
+    return block.compare(row, batch, bound, 0, block.keyFields) < 0;
   }
 
   /** Turns the lengths that were decoded into text cells, and reads the bytes. */

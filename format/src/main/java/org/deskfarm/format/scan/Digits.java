@@ -94,7 +94,7 @@ public final class Digits {
 
   /** Writes what {@link #date} read. */
   public static void spellDate(long date, byte[] into, int start) {
-    long digits = split(10_000L * year(date) + 100L * month(date) + day(date));
+    long digits = split(year(date), 100L * month(date) + day(date));
     long front = ((digits & 0xffffffffL) | (digits & 0xffff00000000L) << 8) ^ DATE_TEMPLATE;
     Words.put(into, start + 2, digits ^ ZEROS);
     Words.put(into, start, front);
@@ -104,13 +104,20 @@ public final class Digits {
    * Writes all 16 digits of a magnitude up to {@code end}, and returns how many are significant.
    */
   public static int spell(long magnitude, byte[] into, int end) {
+    // Most columns are all short or all long, so the processor foresees this.
+    if (magnitude < WORD_LIMIT) {
+      Words.put(into, end - MOST, ZEROS);
+      return spellWord(magnitude, into, end);
+    }
     long upper = magnitude / WORD_LIMIT;
-    long before = split(upper);
-    long last = split(magnitude - upper * WORD_LIMIT);
-    Words.put(into, end - MOST, before ^ ZEROS);
-    Words.put(into, end - Long.BYTES, last ^ ZEROS);
-    int zeros = Long.numberOfTrailingZeros(before) / Byte.SIZE;
-    return MOST - zeros - (zeros / Long.BYTES) * (Long.numberOfTrailingZeros(last) / Byte.SIZE);
+    spellWord(magnitude - upper * WORD_LIMIT, into, end);
+    return Long.BYTES + spellWord(upper, into, end - Long.BYTES);
+  }
+
+  private static int spellWord(long value, byte[] into, int end) {
+    long digits = split(value);
+    Words.put(into, end - Long.BYTES, digits ^ ZEROS);
+    return Long.BYTES - (Long.numberOfTrailingZeros(digits) >>> 3);
   }
 
   /** Joins neighbouring digits into pairs, then fours, then the whole. */
@@ -123,7 +130,11 @@ public final class Digits {
   /** The reverse of {@link #join}. Each product and shift is an exact division in its range. */
   private static long split(long value) {
     long upper = (value * 109_951_163) >>> 40;
-    long fours = upper | (value - 10_000 * upper) << 32;
+    return split(upper, value - 10_000 * upper);
+  }
+
+  private static long split(long firstFour, long lastFour) {
+    long fours = firstFour | lastFour << 32;
     long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
     long pairs = hundreds | (fours - 100 * hundreds) << 16;
     long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
