@@ -40,6 +40,10 @@ final class Fetch<T> {
   private static final Logger log = LoggerFactory.getLogger(Fetch.class);
 
   private static final int MOST_STREAMS = 8;
+
+  /** More would only crowd a full trunk, until some stood still for seconds on lost packets. */
+  private static final int MOST_FAR_STREAMS = 4;
+
   private static final int MOST_REBUILDS = 2;
   private static final int MOST_PER_LOCATE = 10_000;
 
@@ -53,7 +57,8 @@ final class Fetch<T> {
   private final Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
   private final Destination<T> destination;
   private final LongConsumer progress;
-  private final Semaphore streams = new Semaphore(MOST_STREAMS);
+  private final Semaphore nearStreams = new Semaphore(MOST_STREAMS);
+  private final Semaphore farStreams = new Semaphore(MOST_FAR_STREAMS);
   private final Semaphore rebuilds = new Semaphore(MOST_REBUILDS);
   private final Map<Long, Map<Piece, T>> found = new ConcurrentHashMap<>();
 
@@ -178,13 +183,17 @@ final class Fetch<T> {
         share -> {
           Contact holder = share.getKey();
           boolean hasty = !lastChance.containsAll(share.getValue());
+          boolean far = holders.isFar(holder);
+          Semaphore streams = far ? farStreams : nearStreams;
           streams.acquire();
+          holders.meter().reads(far, 1);
           try {
             // Another share may have found it silent while this one waited its turn.
             if (!unreachable.contains(holder) && !(hasty && doubted.contains(holder))) {
               readFrom(holder, share.getValue(), hasty);
             }
           } finally {
+            holders.meter().reads(far, -1);
             streams.release();
           }
           List<Long> rest = share.getValue().stream().filter(id -> !found.containsKey(id)).toList();
@@ -195,13 +204,15 @@ final class Fetch<T> {
   }
 
   private void readFrom(Contact holder, List<Long> objects, boolean hasty) throws IOException {
+    LongConsumer counter =
+        holders.isFar(holder) ? progress.andThen(holders.meter()::crossed) : progress;
     try {
       for (Iterator<Long> rest = objects.iterator(); rest.hasNext(); ) {
         ReadObjects.Builder read = nextRequest(rest);
         try (BulkStream stream =
             holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
           for (ReadObject object : read.getObjectsList()) {
-            if (!receive(object.getObject(), stream)) {
+            if (!receive(object.getObject(), stream, counter)) {
               lacked.add(new Lacked(object.getObject(), holder.getName()));
             }
           }
@@ -230,7 +241,7 @@ final class Fetch<T> {
     return read;
   }
 
-  private boolean receive(long id, BulkStream stream) throws IOException {
+  private boolean receive(long id, BulkStream stream, LongConsumer counter) throws IOException {
     Map<Piece, T> received = new HashMap<>();
     for (Piece piece : piecesOf(id)) {
       long length = Holders.receiveLength(stream);
@@ -238,7 +249,7 @@ final class Fetch<T> {
         return false;
       }
       var verifier = ObjectVerifier.ofSections(id, piece.first(), piece.count());
-      Bytes bytes = Bytes.of(stream, length).checkedBy(verifier).countedBy(progress);
+      Bytes bytes = Bytes.of(stream, length).checkedBy(verifier).countedBy(counter);
       received.put(piece, destination.receive(piece, length, bytes));
     }
     found.put(id, received);

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.ReadObject;
 import org.deskfarm.format.wire.ReadObjects;
+import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.net.BulkStream;
@@ -40,6 +41,7 @@ public final class Holders {
   private final String floor;
   private final @Nullable LocalStore local;
   private final Suspects suspects = new Suspects();
+  private final ReadMeter meter = new ReadMeter();
 
   /** {@code local} is null in a client. */
   public Holders(Streams streams, String floor, @Nullable LocalStore local) {
@@ -114,6 +116,20 @@ public final class Holders {
   public void avoid(String peer) {
     suspects.add(peer);
     streams.abort(peer);
+  }
+
+  /** How fetches have gone since the last call. */
+  public Reading takeReading() {
+    return meter.take();
+  }
+
+  ReadMeter meter() {
+    return meter;
+  }
+
+  /** Whether the peer is known to be on another floor. */
+  boolean isFar(Contact peer) {
+    return !floor.isEmpty() && !floor.equals(peer.getFloor());
   }
 
   Suspects suspects() {

@@ -10,18 +10,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a job to one floor when the link between floors, not the number of slots, would set its
  * time. Nearly every chunk has a copy on each floor, so then almost nothing has to cross.
+ *
+ * <p>Where the link could be the limit, a job starts on one floor on trial. If that was needless,
+ * it costs the other floor one wave of maps. One wave's output can take far longer to cross.
  */
 final class HomeFloor {
   /** A job that is spread over two floors sends a quarter of its shuffle each way. */
   private static final int SHUFFLE_PER_CROSSING = 4;
 
+  /** The output that a slot is taken to make in a second, until maps show otherwise. */
+  private static final double FEARED_BYTES_PER_SECOND = 50e6;
+
+  /** The most that a new process is taken to slow its first map. */
+  private static final int COLD_SLOWDOWN = 10;
+
+  private static final long LONGEST_TRIAL_MILLIS = 5_000;
+
+  /** A job has no trial if a shuffle as large as its input would cross in this time. */
+  private static final double HARMLESS_SECONDS = 0.5;
+
   private final Job job;
   private final Office office;
+  private final long trialEndsAt;
   private @Nullable String floor;
+  private boolean onTrial;
 
-  HomeFloor(Job job, Office office) {
+  // Of the maps that were not their peer's first.
+  private long warmMaps;
+  private long warmBytes;
+  private long warmMillis;
+
+  HomeFloor(Job job, Office office, Homes homes) {
     this.job = job;
     this.office = office;
+    trialEndsAt = office.now() + LONGEST_TRIAL_MILLIS;
+    onTrial =
+        job.spec.getReducers() > 0
+            && job.winners.splitsWon() == 0
+            && job.story.status().getInputBytes() > HARMLESS_SECONDS * shuffleRateLimit();
+    review(homes);
   }
 
   /** Null while the job uses every floor. */
@@ -29,33 +56,72 @@ final class HomeFloor {
     return floor;
   }
 
+  /** Whether the job may well spread yet, so that it is too soon to give its ranges homes. */
+  boolean onTrial() {
+    return onTrial;
+  }
+
   boolean includes(Hand hand) {
     return floor == null || floor.equals(hand.session.floor());
   }
 
-  /** A floor is chosen as soon as finished maps show the need, and kept while it can do the job. */
+  void warmMapFinished(long outputBytes, long runMillis) {
+    warmMaps++;
+    warmBytes += outputBytes;
+    warmMillis += runMillis;
+  }
+
+  /** A floor is chosen as soon as there is a need, and kept while it can do the job. */
   void review(Homes homes) {
+    long now = office.now();
     Map<String, Integer> slots = new TreeMap<>();
-    long trunkBytesPerSecond = Long.MAX_VALUE;
+    Map<String, Integer> idle = new TreeMap<>();
     for (Hand hand : office.hands()) {
       slots.merge(hand.session.floor(), hand.slots(), Integer::sum);
-      long trunk = hand.session.info().getTrunkBitsPerSecond() / Byte.SIZE;
-      trunkBytesPerSecond = trunk == 0 ? trunkBytesPerSecond : Math.min(trunkBytesPerSecond, trunk);
+      idle.merge(hand.session.floor(), hand.slots() - hand.load(now), Integer::sum);
     }
-    JobFigures figures = job.story.status().getFigures();
-    double perSlot =
-        1000.0 * figures.getShuffleBytes() / Math.max(1, figures.getMapTimes().getRunMillis());
-    double slotsToFillTrunk = SHUFFLE_PER_CROSSING * (double) trunkBytesPerSecond / perSlot;
-    if (floor != null && 2 * slots.getOrDefault(floor, 0) < slotsToFillTrunk) {
+    int homeSlots = floor == null ? 0 : slots.getOrDefault(floor, 0);
+    // Once ranges have homes, moving them has a price.
+    int reluctance = onTrial ? 1 : 2;
+    onTrial &= now < trialEndsAt && warmMaps <= homeSlots && !job.winners.mapsComplete();
+    double slotsToFillTrunk = shuffleRateLimit() / bytesPerSlotSecond();
+    if (reluctance * homeSlots < slotsToFillTrunk) {
       floor = null;
     }
     if (floor == null && slots.size() > 1 && worthMoving(homes, slots.keySet())) {
       floor =
           slots.keySet().stream()
               .filter(each -> slots.getOrDefault(each, 0) > slotsToFillTrunk)
-              .max(Comparator.comparingInt(homes::rangesOn).thenComparing(slots::get))
+              .max(Comparator.comparingInt(homes::rangesOn).thenComparing(idle::get))
               .orElse(null);
     }
+    onTrial &= floor != null;
+  }
+
+  /** The most bytes a second that a job on both floors can shuffle. */
+  private double shuffleRateLimit() {
+    long trunk = office.trunk.bytesPerSecond(office.now());
+    for (Hand hand : office.hands()) {
+      long stated = hand.session.info().getTrunkBitsPerSecond() / Byte.SIZE;
+      trunk = stated == 0 ? trunk : Math.min(trunk, stated);
+    }
+    return SHUFFLE_PER_CROSSING * (double) trunk;
+  }
+
+  private double bytesPerSlotSecond() {
+    JobFigures figures = job.story.status().getFigures();
+    double overall = rate(figures.getShuffleBytes(), figures.getMapTimes().getRunMillis());
+    double seen = Math.max(overall, rate(warmBytes, warmMillis));
+    if (!onTrial) {
+      return seen;
+    }
+    return job.winners.splitsWon() == 0
+        ? FEARED_BYTES_PER_SECOND
+        : Math.max(seen, Math.min(FEARED_BYTES_PER_SECOND, COLD_SLOWDOWN * overall));
+  }
+
+  private static double rate(long bytes, long millis) {
+    return 1000.0 * bytes / Math.max(1, millis);
   }
 
   /** Late in a job, what has been gathered on another floor is worth more than the trunk saved. */

@@ -88,6 +88,7 @@ public final class JobLeader implements Roster.Listener {
   }
 
   public void tick() {
+    office.trunk.tick(office.now());
     scheduler.tick();
     answerHeld();
   }
@@ -112,6 +113,7 @@ public final class JobLeader implements Roster.Listener {
 
   @Override
   public void reported(Session peer, Report report) {
+    office.trunk.reported(peer.name(), peer.floor(), report.getReading());
     scheduler.reported(peer, report);
   }
 

@@ -23,6 +23,7 @@ final class Office {
   final Roster roster;
   final Whereabouts store;
   final Chronicle chronicle;
+  final Trunk trunk;
 
   /** Tells this leader's leases from those of the leaders before it. */
   final long mark;
@@ -38,6 +39,7 @@ final class Office {
     this.store = store;
     this.log = log;
     chronicle = new Chronicle(loop);
+    trunk = new Trunk(loop.now());
     mark = loop.random().nextLong();
     changedAt = loop.now();
   }

@@ -6,9 +6,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of one job's tasks a peer should run next. */
@@ -53,7 +55,7 @@ final class Planner {
     this.office = office;
     backlog = new Backlog(job, office.store);
     homes = new Homes(job);
-    floor = new HomeFloor(job, office);
+    floor = new HomeFloor(job, office, homes);
     smallInput = job.story.status().getInputBytes() < SMALL_INPUT_BYTES;
     progressedAt = office.now();
   }
@@ -121,7 +123,12 @@ final class Planner {
     stragglers.remove(attempt);
   }
 
-  void succeeded(Attempt attempt, long runMillis) {
+  void succeeded(Attempt attempt, AttemptDone done) {
+    long runMillis = done.getTimes().getRunMillis();
+    TaskOutput output = done.getResult().getOutput();
+    if (output.hasMap() && backlog.warm(attempt.hand.session)) {
+      floor.warmMapFinished(output.getMap().getObject().getSize(), runMillis);
+    }
     suspects.succeeded(attempt.hand.name());
     backlog.warmedUp(attempt.hand.session);
     pace(attempt.task).finished(bytes(attempt.task), runMillis);
@@ -156,7 +163,8 @@ final class Planner {
     backlog.survey();
     homes.review();
     floor.review(homes);
-    if (!job.shuffle.sampling() && (job.winners.splitsWon() > 0 || job.winners.mapsComplete())) {
+    boolean begun = job.winners.splitsWon() > 0 || job.winners.mapsComplete();
+    if (begun && !job.shuffle.sampling() && !floor.onTrial()) {
       Set<Hand> fit = new LinkedHashSet<>(office.hands());
       fit.removeIf(hand -> !trusted(hand, now) || !floor.includes(hand));
       homes.settle(fit);

@@ -227,7 +227,7 @@ final class Run {
     attempt.reported = true;
     pastComputing.add(attempt);
     attempt.hand.attempts.remove(attempt);
-    planner.succeeded(attempt, done.getTimes().getRunMillis());
+    planner.succeeded(attempt, done);
     if (planner.contested(attempt.task)) {
       attempts.values().stream()
           .filter(rival -> !rival.reported && rival.overlaps(attempt.task))

@@ -215,6 +215,7 @@ public final class Attendance implements Network.Receiver {
             .setSession(session)
             .setNumber(nextReport++)
             .setDisk(storage.state())
+            .setReading(storage.takeReading())
             .setBusy(agenda.busy())
             .build();
     report = Report.newBuilder();

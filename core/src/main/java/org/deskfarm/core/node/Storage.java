@@ -1,11 +1,15 @@
 package org.deskfarm.core.node;
 
 import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.StoreOrder;
 
 /** The doing side of a peer's stored objects. It is called on the loop, so it must not block. */
 public interface Storage {
   DiskState state();
+
+  /** How reading from other peers has gone since the last call. */
+  Reading takeReading();
 
   /** Orders are carried out in the order given. */
   void execute(StoreOrder order);

@@ -13,6 +13,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.net.PeerConfig;
@@ -83,6 +84,11 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public DiskState state() {
     return holdings.state();
+  }
+
+  @Override
+  public Reading takeReading() {
+    return holders.takeReading();
   }
 
   @Override

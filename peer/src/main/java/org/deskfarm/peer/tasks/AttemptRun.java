@@ -28,6 +28,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Workload;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,7 @@ final class AttemptRun implements Runnable {
       log.warn("An attempt at job {} failed on this PC", task.getJob(), e);
       fail(Blame.HOST, "The PC could not run the task: " + e);
     } finally {
+      logTimes();
       tools.loop().execute(() -> ticket.close(done));
       if (task.hasReduce()) {
         space.gathering().release(name.getRange());
@@ -168,6 +170,20 @@ final class AttemptRun implements Runnable {
   private void fail(Blame blame, String message) {
     var failure = TaskFailure.newBuilder().setBlame(blame).setMessage(message);
     done.setResult(TaskResult.newBuilder().setFailure(failure));
+  }
+
+  private void logTimes() {
+    TaskTimes times = done.getTimes();
+    log.debug(
+        "Job {}, {} {}: {} after {} ms of fetching, {} of computing, {} of storing, {} unfinished",
+        task.getJob(),
+        task.hasReduce() ? "reduce" : "map",
+        task.hasReduce() ? name.getRange() : task.getMap().getIndex(),
+        done.getResult().getResultCase(),
+        times.getFetchMillis(),
+        times.getRunMillis(),
+        times.getStoreMillis(),
+        lap());
   }
 
   private long lap() {

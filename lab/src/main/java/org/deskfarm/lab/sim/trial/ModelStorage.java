@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 
@@ -44,6 +45,11 @@ final class ModelStorage implements Storage {
   @Override
   public DiskState state() {
     return disk.state();
+  }
+
+  @Override
+  public Reading takeReading() {
+    return Reading.getDefaultInstance();
   }
 
   @Override

@@ -24,10 +24,14 @@ final class Scene {
 
   /** Starts PCs with one slot each, puts an input of 12 chunks and waits until it is protected. */
   Scene(long seed, int pcs) {
-    office = new Office(seed, new Office.Plan(pcs, 1, 1, 0), null);
+    this(seed, new Office.Plan(pcs, 1, 1, 0), 12);
+  }
+
+  Scene(long seed, Office.Plan plan, int chunks) {
+    office = new Office(seed, plan, null);
     user = new User(office);
     user.await("the code is put", user::putCode);
-    user.<Reply>await("the input is put", done -> user.put(INPUT, 12, done));
+    user.<Reply>await("the input is put", done -> user.put(INPUT, chunks, done));
     office.runFor(5_000);
   }
 

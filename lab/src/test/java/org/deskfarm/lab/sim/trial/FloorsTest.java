@@ -1,0 +1,52 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Which floors a job runs on, when its shuffle is as large as its input. */
+class FloorsTest {
+  private static final int CHUNKS = 96;
+  private static final long SLOW_TRUNK = 40_000_000;
+
+  @EverySeed
+  void aJobThatWouldFillTheTrunkKeepsToOneFloorFromItsFirstMap(long seed) {
+    Scene scene = run(seed, SLOW_TRUNK, 50);
+
+    assertThat(floors(scene, _ -> true)).hasSize(1);
+  }
+
+  @EverySeed
+  void aJobThatTurnsOutToLeaveRoomSpreadsWithItsReduces(long seed) {
+    Scene scene = run(seed, SLOW_TRUNK, 2_000);
+
+    assertThat(firstFloors(scene)).hasSize(1);
+    assertThat(floors(scene, attempt -> attempt.task.hasMap())).hasSize(2);
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(2);
+  }
+
+  @EverySeed
+  void withAFastTrunkAJobStartsOnBothFloors(long seed) {
+    Scene scene = run(seed, 20_000_000_000L, 50);
+
+    assertThat(firstFloors(scene)).hasSize(2);
+  }
+
+  private static Scene run(long seed, long trunk, long taskMillis) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, trunk), CHUNKS);
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, taskMillis, 12).setMaps(CHUNKS)));
+    return scene;
+  }
+
+  private static List<String> firstFloors(Scene scene) {
+    long start = scene.office.attempts.getFirst().startedAt;
+    return floors(scene, attempt -> attempt.startedAt < start + 20);
+  }
+
+  private static List<String> floors(Scene scene, Predicate<ModelAttempt> wanted) {
+    Stream<ModelAttempt> attempts = scene.office.attempts.stream().filter(wanted);
+    return attempts.map(attempt -> attempt.pc.info.getContact().getFloor()).distinct().toList();
+  }
+}
