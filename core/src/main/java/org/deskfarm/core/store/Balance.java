@@ -1,14 +1,21 @@
 package org.deskfarm.core.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
 
-/** Says which peers should have less: those that miss the jobs, and those with crowded disks. */
+/**
+ * Says which peers should have less: those that miss the jobs, those with crowded disks, and those
+ * that were given much of one group's parity while few others were present.
+ */
 final class Balance {
-  /** A disk is crowded if its share in use is this far above the whole cluster's. */
+  /** A disk is crowded if it is half again as full as the mean, by a margin within these. */
+  private static final double LEAST_CROWDING = 0.01;
+
   private static final double CROWDING = 0.15;
 
   private static final long SURVEY_MILLIS = Duration.ofMinutes(2).toMillis();
@@ -16,6 +23,7 @@ final class Balance {
   /** The part that a crowded disk gives up is drawn afresh this often. */
   private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
 
+  private final ObjectTable table;
   private final Peers peers;
   private final Members members;
   private final BitSet shunned = new BitSet();
@@ -23,9 +31,11 @@ final class Balance {
   private double meanFill = 1;
   private long surveyAt = Long.MIN_VALUE;
   private long draw;
+  private int unwelcoming;
 
-  Balance(Peers peers, Members members) {
-    this.peers = peers;
+  Balance(Catalogue catalogue, Members members) {
+    table = catalogue.objects;
+    peers = catalogue.peers;
     this.members = members;
   }
 
@@ -52,8 +62,9 @@ final class Balance {
       }
     }
     meanFill = room == 0 ? 1 : used / room;
+    unwelcoming = (int) present.stream().filter(member -> !welcomes(member)).count();
     crowded.clear();
-    present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + CROWDING));
+    present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + margin()));
   }
 
   /** Whether new copies should go elsewhere, if they can. */
@@ -63,7 +74,12 @@ final class Balance {
 
   /** Whether a copy that is moved here could stay. */
   boolean welcomes(Member member) {
-    return !shunned(member.peer) && fill(member) <= meanFill + CROWDING / 2;
+    return !shunned(member.peer) && fill(member) <= meanFill + margin() / 2;
+  }
+
+  /** Whether this object is parity, and the peer has its share of that group's without it. */
+  boolean hasItsShare(long id, Peer peer) {
+    return shareFilledBefore(id, Long.MAX_VALUE, peer);
   }
 
   /** The holders but for those whose copy should move. */
@@ -78,13 +94,34 @@ final class Balance {
 
   /** A crowded disk gives up a random part of what it has: enough to bring it to the mean. */
   boolean misplaced(long id, Peer holder) {
+    if (shareFilledBefore(id, id, holder)) {
+      return true;
+    }
     Member member = crowded.get(holder.number) ? members.reconciled(holder) : null;
     double fill = member == null ? 0 : fill(member);
-    if (fill <= meanFill + CROWDING) {
+    if (fill <= meanFill + margin()) {
       return shunned(holder);
     }
     double dice = (ObjectIds.hash(ObjectIds.hash(id + draw) + holder.number) >>> 32) / 0x1p32;
     return shunned(holder) || dice * fill > meanFill;
+  }
+
+  /**
+   * Whether the parity objects with ids below {@code end} make up the peer's share of the group's.
+   */
+  private boolean shareFilledBefore(long id, long end, Peer peer) {
+    if (table.kind(id) != Kind.PARITY) {
+      return false;
+    }
+    Group group = requireNonNull(table.group(id));
+    int takers = Math.max(1, members.reconciledCount() - unwelcoming);
+    int share = Math.ceilDiv(group.parityCount(), takers);
+    return group.parity().filter(other -> other < end && table.heldBy(other, peer)).count()
+        >= share;
+  }
+
+  private double margin() {
+    return Math.clamp(meanFill / 2, LEAST_CROWDING, CROWDING);
   }
 
   private boolean shunned(Peer peer) {

@@ -209,5 +209,6 @@ public final class Catalogue implements JobStorage {
     code.expire();
     puts.expire();
     holdings.regroup();
+    holdings.widen();
   }
 }

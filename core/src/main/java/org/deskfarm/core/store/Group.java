@@ -21,12 +21,16 @@ final class Group {
   /** How many copies each chunk should have. */
   final int copies;
 
+  /** The width that the cluster allowed, if a larger one would have made it wider; else 0. */
+  final int widthLimit;
+
   Group(GroupFact fact) {
     data = fact.getDataList().stream().mapToLong(Long::longValue).toArray();
     firstParity = fact.getFirstParity();
     parityCount = fact.getParityCount();
     length = fact.getLength();
     copies = fact.getCopies();
+    widthLimit = fact.getWidthLimit();
   }
 
   /** Unique, and the same on every seat. */
@@ -36,6 +40,10 @@ final class Group {
 
   int width() {
     return data.length;
+  }
+
+  int parityCount() {
+    return parityCount;
   }
 
   int blocks() {
@@ -68,6 +76,7 @@ final class Group {
         .setFirstParity(firstParity)
         .setParityCount(parityCount)
         .setLength(length)
-        .setCopies(copies);
+        .setCopies(copies)
+        .setWidthLimit(widthLimit);
   }
 }

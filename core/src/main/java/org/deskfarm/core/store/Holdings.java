@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.CopiesChanged;
@@ -31,6 +32,8 @@ final class Holdings {
     void discarded(long object, List<Peer> holders);
   }
 
+  private static final int WIDENED_AT_ONCE = 64;
+
   private final ObjectTable table;
   private final Peers peers;
   private final Leases leases;
@@ -38,6 +41,9 @@ final class Holdings {
 
   /** Groups with a chunk that nothing holds. It stays for as long as the parity depends on it. */
   private final NavigableMap<Long, Group> broken = new TreeMap<>();
+
+  /** Groups that a larger cluster would have made wider. */
+  private final NavigableMap<Long, Group> narrow = new TreeMap<>();
 
   private long repairBytes;
   private @Nullable Watcher watcher;
@@ -112,17 +118,26 @@ final class Holdings {
    * survivors are short of copies waits, since it may be what can still rebuild them.
    */
   void regroup() {
-    var survivorsByPlan = new TreeMap<Integer, LongList>();
-    for (Group group : List.copyOf(broken.values())) {
-      var survivors = LongArrayList.toList(group.data().filter(id -> table.holds(id) > 0));
-      if (survivors.longStream().allMatch(this::safeWithoutParity)) {
-        dissolve(group);
-        survivorsByPlan
-            .computeIfAbsent(ObjectIds.lease(group.key()), _ -> new LongArrayList())
-            .addAll(survivors);
-      }
+    replan(
+        broken.values().stream()
+            .filter(group -> survivors(group).allMatch(this::safeWithoutParity))
+            .toList());
+  }
+
+  /**
+   * Regroups what the cluster has outgrown. Chunks have only their copies until the new parity is
+   * built, so it takes a few groups at a time, and none that a job reads or that has holders away.
+   */
+  void widen() {
+    int width = Layout.width(peers.members());
+    List<Group> outgrown =
+        narrow.values().stream()
+            .filter(group -> group.widthLimit < width && group.data().allMatch(this::atRest))
+            .limit(WIDENED_AT_ONCE)
+            .toList();
+    if (!outgrown.isEmpty() && newestParityIsBuilt()) {
+      replan(outgrown);
     }
-    survivorsByPlan.values().forEach(this::group);
   }
 
   /** Plans parity for what was committed while the cluster was too small to have any. */
@@ -219,6 +234,7 @@ final class Holdings {
       return;
     }
     int width = Layout.width(peers.members());
+    boolean cramped = chunks.size() > width && !Layout.office(peers.members());
     int lease = leases.open();
     leases.close(lease);
     var planned = new ArrayList<Group>();
@@ -235,6 +251,7 @@ final class Holdings {
                   .setParityCount(count)
                   .setLength(sizes.getMax())
                   .setCopies(Layout.copies(data.size()))
+                  .setWidthLimit(cramped ? width : 0)
                   .build());
       for (int i = 0; i < count; i++) {
         table.insert(ObjectRef.newBuilder().setId(next++).setSize(paritySize).build(), Kind.PARITY);
@@ -250,7 +267,36 @@ final class Holdings {
     }
   }
 
+  private void replan(List<Group> old) {
+    var survivorsByPlan = new TreeMap<Integer, LongList>();
+    for (Group group : old) {
+      int plan = ObjectIds.lease(group.key());
+      survivors(group)
+          .forEach(survivorsByPlan.computeIfAbsent(plan, _ -> new LongArrayList())::add);
+      dissolve(group);
+    }
+    survivorsByPlan.values().forEach(this::group);
+  }
+
+  private LongStream survivors(Group group) {
+    return group.data().filter(id -> table.holds(id) > 0);
+  }
+
+  private boolean atRest(long id) {
+    return table.holds(id) == 1
+        && table.holders(id).stream().filter(peer -> !peer.away).count() >= Layout.COPIES;
+  }
+
+  private boolean newestParityIsBuilt() {
+    return groups.descendingMap().values().stream()
+        .limit(WIDENED_AT_ONCE)
+        .allMatch(group -> group.parity().allMatch(id -> table.copies(id) > 0));
+  }
+
   private void enter(Group group) {
+    if (group.widthLimit > 0) {
+      narrow.put(group.key(), group);
+    }
     groups.put(group.key(), group);
     group.all().forEach(id -> table.setGroup(id, group));
   }
@@ -258,6 +304,7 @@ final class Holdings {
   private void dissolve(Group group) {
     groups.remove(group.key());
     broken.remove(group.key());
+    narrow.remove(group.key());
     group.all().forEach(id -> table.setGroup(id, null));
     group.all().filter(id -> table.holds(id) == 0).forEach(this::discard);
   }

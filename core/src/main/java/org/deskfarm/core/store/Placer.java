@@ -29,11 +29,11 @@ final class Placer {
   private final Members members;
   final Balance balance;
 
-  Placer(Loop loop, Peers peers, Members members) {
+  Placer(Loop loop, Catalogue catalogue, Members members) {
     this.loop = loop;
-    this.peers = peers;
+    peers = catalogue.peers;
     this.members = members;
-    balance = new Balance(peers, members);
+    balance = new Balance(catalogue, members);
   }
 
   Placements place(Place request, String writerFloor) {

@@ -181,7 +181,12 @@ final class Repairer {
   private @Nullable Member target(long id, RepairQueue.Need need, boolean rescue) {
     Predicate<Member> eligible = member -> mayTake(member, id, need);
     if (need == RepairQueue.Need.MOVE) {
-      eligible = eligible.and(placer.balance::welcomes).and(other -> !table.heldBy(id, other.peer));
+      eligible =
+          eligible
+              .and(placer.balance::welcomes)
+              .and(
+                  other ->
+                      !table.heldBy(id, other.peer) && !placer.balance.hasItsShare(id, other.peer));
     }
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != Kind.PARITY) {

@@ -65,7 +65,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     recorder = new Recorder(loop, log);
     members = new Members(loop, roster);
     locator = new Locator(loop, catalogue.objects, members);
-    placer = new Placer(loop, catalogue.peers, members);
+    placer = new Placer(loop, catalogue, members);
     checker = new Checker(catalogue, members, locator);
     custody =
         new Custody(

@@ -89,6 +89,44 @@ class HabitsTest {
     assertThat(office.copiesOnDisks()).isEqualTo(16 * 4 + 24);
   }
 
+  @Test
+  void whatWasPutWhileFewWerePresentCanBeReadWhenTheyAllHaveGoneHome() {
+    var office = new FakeOffice(24, 6);
+    List<FakePeer> atWork =
+        office.peers.stream().filter(peer -> Integer.parseInt(peer.name) % 5 != 0).toList();
+    atWork.forEach(FakePeer::leave);
+    office.run(2_000);
+    List<Long> ids = office.putProtected("/claims", 48);
+    atWork.forEach(FakePeer::join);
+    office.run(60_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(48 * 11 / 2);
+
+    office.peers.stream().filter(peer -> !atWork.contains(peer)).forEach(FakePeer::leave);
+    office.run(10);
+    assertThat(ids)
+        .allSatisfy(id -> assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id)));
+  }
+
+  @Test
+  void groupsAreWidenedOnceWhenTheClusterHasGrownButNotWhileAJobReadsThem() {
+    var office = new FakeOffice(12, 7);
+    List<Long> ids = office.putProtected("/claims", 64);
+    ids.forEach(office.catalogue::pin);
+    office.add(52);
+    office.run(30_000);
+    assertThat(office.status().getObjects()).isEqualTo(64 + 96);
+    assertThat(Catalogue.restore(office.catalogue.snapshot()).snapshot())
+        .isEqualTo(office.catalogue.snapshot());
+
+    ids.forEach(office.catalogue::release);
+    office.run(60_000);
+    assertThat(office.status().getObjects()).isEqualTo(64 + 64);
+    assertThat(office.fsck().getUnprotected()).isZero();
+    office.orders.clear();
+    office.run(30_000);
+    assertThat(office.acquires()).isEmpty();
+  }
+
   /** A job that the absent peers miss, and then the rest of a day. */
   private static void night(FakeOffice office, List<Long> input, List<FakePeer> absent) {
     absent.forEach(FakePeer::leave);
