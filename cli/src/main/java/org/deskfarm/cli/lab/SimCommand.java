@@ -14,6 +14,7 @@ import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.lab.office.Forecast;
 import org.deskfarm.lab.office.Forecast.Day;
+import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.OfficeModel;
 import org.deskfarm.lab.office.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +40,32 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   @Option(names = "--peers", paramLabel = "N", description = "PCs. Default: 4000.")
   private int peers = 4_000;
 
+  @Option(names = "--cores", paramLabel = "N", description = "That each PC gives. Default: 2.")
+  private double cores = 2;
+
+  @Option(names = "--disk", paramLabel = "SIZE", description = "Spare on each PC. Default: 100GB.")
+  private Size disk = new Size(100_000_000_000L);
+
+  @Option(names = "--disk-speed", paramLabel = "SIZE", description = "A second. Default: 100MB.")
+  private Size diskSpeed = new Size(100_000_000);
+
+  @Option(names = "--port-gbit", paramLabel = "N", description = "Each PC's port. Default: 1.")
+  private double portGigabits = 1;
+
   @Option(names = "--data", paramLabel = "SIZE", description = "Before compression. Default: 60TB.")
   private Size data = new Size(60_000_000_000_000L);
 
   @Option(names = "--reads", paramLabel = "SIZE", description = "The job's input. Default: all.")
   private @Nullable Size reads;
+
+  @Option(
+      names = "--cpu-per-gb",
+      paramLabel = "SECONDS",
+      description = "CPU time for a GB of the job's input. Default: 11.")
+  private double cpuPerGigabyte = 11;
+
+  @Option(names = "--warm", description = "The PCs have just run the job, so its code is compiled.")
+  private boolean warm;
 
   @Option(names = "--nights", paramLabel = "N", description = "Default: 100.")
   private int nights = 100;
@@ -56,15 +78,21 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "KIND",
       description = {
         "same: mostly the same 30%% leave at 17:00 (default). any: any 30%% do.",
-        "busy: as same, and 75%% are in use by day."
+        "busy: as same, and 75%% are in use by day. calm: nobody leaves."
       })
   private Scenario.Routine office = Scenario.Routine.SAME;
 
   @Option(names = "--trunk-gbit", paramLabel = "N", description = "Between floors. Default: 20.")
   private double trunkGigabits = 20;
 
-  @Option(names = "--no-parity", description = "Keep only three copies, and repair them.")
-  private boolean noParity;
+  @Option(
+      names = "--policy",
+      paramLabel = "KIND",
+      description = {
+        "deskfarm (default). To compare it with: copies, which is deskfarm without parity;",
+        "hdfs or carbonite, which repair as those systems do."
+      })
+  private Scenario.Policy policy = Scenario.Policy.DESKFARM;
 
   @Option(
       names = "--chunks",
@@ -92,15 +120,24 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     require(data.bytes() >= 1_000_000, "--data must be 1MB at least");
     long readBytes = reads == null ? data.bytes() : reads.bytes();
     require(readBytes > 0 && readBytes <= data.bytes(), "--reads must be a part of --data");
-    require(trunkGigabits >= 0.01 && trunkGigabits <= 1e4, "--trunk-gbit must be 0.01 to 10000");
     int count = chunks == null ? Math.max(FEWEST_CHUNKS, CHUNKS_PER_PEER * peers) : chunks;
     require(
         count >= peers && count <= MOST_CHUNKS, "--chunks must be from --peers to " + MOST_CHUNKS);
-    long trunk = (long) (trunkGigabits * 1e9);
-    var scenario =
-        new Scenario(peers, data.bytes(), readBytes, nights, seed, office, trunk, !noParity, count);
-    require(scenario.fits(), "three copies of --data don't fit on so few PCs, with 100 GB on each");
+    require(cpuPerGigabyte > 0 && cpuPerGigabyte <= 1e6, "--cpu-per-gb must be over 0, to 1000000");
+    var job = new Scenario.Job(readBytes, cpuPerGigabyte, warm);
+    var scenario = new Scenario(hardware(), office, policy, data.bytes(), count, job, nights, seed);
+    require(scenario.fits(), "three copies of --data don't fit on so few PCs; see --disk");
     return scenario;
+  }
+
+  private Hardware hardware() {
+    require(cores >= 0.01 && cores <= 256, "--cores must be from 0.01 to 256");
+    require(diskSpeed.bytes() >= 1_000_000, "--disk-speed must be 1MB at least");
+    require(portGigabits >= 0.01 && portGigabits <= 400, "--port-gbit must be from 0.01 to 400");
+    require(trunkGigabits >= 0.01 && trunkGigabits <= 1e4, "--trunk-gbit must be 0.01 to 10000");
+    long port = (long) (portGigabits * 1e9);
+    long trunk = (long) (trunkGigabits * 1e9);
+    return new Hardware(peers, cores, disk.bytes(), diskSpeed.bytes(), port, trunk);
   }
 
   private static String line(int night, Day day) {
@@ -126,6 +163,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     json.addProperty("copying_tb_per_day", forecast.perDay(Day::copyBytes) / TERABYTE);
     json.addProperty("parity_tb_per_day", forecast.perDay(Day::parityBytes) / TERABYTE);
     json.addProperty("rebuilding_tb_per_day", forecast.perDay(Day::rebuildBytes) / TERABYTE);
+    json.addProperty("morning_tb_per_day", forecast.perDay(Day::morningBytes) / TERABYTE);
     json.addProperty("first_day_tb", days.getFirst().backgroundBytes() / TERABYTE);
     json.addProperty("promise_violations", forecast.violations());
     return json;
@@ -143,7 +181,8 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     table.row("  repairing and moving copies", bytes(forecast.perDay(Day::copyBytes)));
     table.row("  building parity", bytes(forecast.perDay(Day::parityBytes)));
     table.row("  rebuilding chunks for the job", bytes(forecast.perDay(Day::rebuildBytes)));
-    table.row("Background traffic, first day", Units.bytes(days.getFirst().backgroundBytes()));
+    table.row("Of that, from 08:00 to noon", bytes(forecast.perDay(Day::morningBytes)));
+    table.row("The first day's alone", Units.bytes(days.getFirst().backgroundBytes()));
     table.row("Promises broken", forecast.violations());
     return table;
   }

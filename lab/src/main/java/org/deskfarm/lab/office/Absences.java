@@ -41,6 +41,9 @@ final class Absences {
 
   /** To be called at the first midnight. */
   void start() {
+    if (routine == Routine.CALM) {
+      return;
+    }
     planDay();
     atRandom(HOUR / LEAVING_PER_HOUR, this::leaveCasually);
     atRandom(DAY / DISKS_LOST_PER_DAY, desk -> desk.loseDisk(DAY));

@@ -31,16 +31,11 @@ final class Cabling {
 
   long trunkBytes;
 
-  Cabling(Timeline timeline, Scenario scenario) {
+  Cabling(Timeline timeline, Hardware hardware) {
     this.timeline = timeline;
-    int switches = 2 * Math.ceilDiv(scenario.peers(), 2 * Scenario.PORTS_PER_SWITCH);
-    up = lanes(switches, Scenario.UPLINK_BYTES_PER_SECOND);
-    down = lanes(switches, Scenario.UPLINK_BYTES_PER_SECOND);
-    intoFloor = lanes(2, scenario.trunkBytesPerSecond());
-  }
-
-  int switches() {
-    return up.length;
+    up = lanes(hardware.switches(), hardware.uplinkBytesPerSecond());
+    down = lanes(hardware.switches(), hardware.uplinkBytesPerSecond());
+    intoFloor = lanes(2, hardware.trunkBytesPerSecond());
   }
 
   /**

@@ -5,6 +5,7 @@ final class Clock {
   static final long MINUTE = 60_000;
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
+  static final long MORNING = 8 * HOUR;
   static final long NOON = 12 * HOUR;
   static final long JOB_START = 18 * HOUR;
 

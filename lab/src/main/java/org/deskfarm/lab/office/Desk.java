@@ -30,6 +30,7 @@ final class Desk implements Link {
   private final Office office;
   private final Identity identity;
   private final Long2LongMap sizes = new Long2LongOpenHashMap();
+  private final long diskBytes;
   private PeerInfo info;
   private long usedBytes;
   private long digest;
@@ -37,20 +38,21 @@ final class Desk implements Link {
   private long session;
   private long reports;
 
-  Desk(Office office, Scenario scenario, int number) {
+  Desk(Office office, Hardware hardware, int number) {
     this.office = office;
     this.number = number;
+    diskBytes = hardware.diskBytes();
     floor = number % 2;
-    switchNumber = number / 2 / Scenario.PORTS_PER_SWITCH * 2 + floor;
+    switchNumber = number / 2 / Hardware.PORTS_PER_SWITCH * 2 + floor;
     identity = new Identity(Identity.Role.PEER, Integer.toString(number));
     info =
         PeerInfo.newBuilder()
             .setContact(Contact.newBuilder().setName(identity.name()).setFloor(floorName(floor)))
             .setMachine(identity.name())
             .setSwitchName(Integer.toString(switchNumber))
-            .setSlots(Scenario.SLOTS)
-            .setPortBitsPerSecond(Scenario.PORT_BITS_PER_SECOND)
-            .setTrunkBitsPerSecond(scenario.trunkBitsPerSecond())
+            .setSlots(hardware.slots())
+            .setPortBitsPerSecond(hardware.portBitsPerSecond())
+            .setTrunkBitsPerSecond(hardware.trunkBitsPerSecond())
             .build();
   }
 
@@ -108,7 +110,7 @@ final class Desk implements Link {
 
   /** False if there is no room. */
   boolean write(ObjectRef object) {
-    if (!holds(object.getId()) && usedBytes + object.getSize() <= Scenario.DISK_BYTES) {
+    if (!holds(object.getId()) && usedBytes + object.getSize() <= diskBytes) {
       sizes.put(object.getId(), object.getSize());
       usedBytes += object.getSize();
       digest += ObjectIds.hash(object.getId());
@@ -219,7 +221,7 @@ final class Desk implements Link {
         DiskState.newBuilder()
             .setInventoryDigest(digest)
             .setUsedBytes(usedBytes)
-            .setFreeBytes(Scenario.DISK_BYTES - usedBytes);
+            .setFreeBytes(diskBytes - usedBytes);
     return Report.newBuilder().setSession(session).setNumber(reports++).setDisk(disk);
   }
 }

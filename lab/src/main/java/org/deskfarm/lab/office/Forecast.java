@@ -15,6 +15,7 @@ public record Forecast(List<Day> days, long violations) {
    * @param jobHours the whole night, if the job was not on time
    * @param copies the most bytes on disk at any hour, over one compressed copy
    * @param fullestDisk the share of the fullest disk that is in use at the day's end
+   * @param morningBytes the part of the traffic from 08:00 on, when owners sit down
    */
   public record Day(
       boolean onTime,
@@ -23,7 +24,8 @@ public record Forecast(List<Day> days, long violations) {
       double fullestDisk,
       long copyBytes,
       long parityBytes,
-      long rebuildBytes) {
+      long rebuildBytes,
+      long morningBytes) {
     public long backgroundBytes() {
       return copyBytes + parityBytes + rebuildBytes;
     }
@@ -43,8 +45,8 @@ public record Forecast(List<Day> days, long violations) {
     return days.stream().mapToDouble(Day::copies).max().orElseThrow();
   }
 
-  /** The mean leaves out the first day, which builds the history's parity, unless it is alone. */
+  /** The mean of all days, the first included, on which the history's parity is built. */
   public double perDay(ToDoubleFunction<Day> figure) {
-    return days.stream().skip(days.size() > 1 ? 1 : 0).mapToDouble(figure).average().orElseThrow();
+    return days.stream().mapToDouble(figure).average().orElseThrow();
   }
 }

@@ -61,8 +61,8 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
             LONGEST_TICK_MILLIS * CHUNKS_AT_LONGEST_TICK / scenario.chunks(),
             100,
             LONGEST_TICK_MILLIS);
-    double chunkBytes = (double) Archive.chunkBytes(scenario);
-    crossingMillis = 1_000 * chunkBytes / (scenario.trunkBytesPerSecond() / 2);
+    double chunkBytes = scenario.rawChunkBytes() / Scenario.COMPRESSION;
+    crossingMillis = 1_000 * chunkBytes / (scenario.hardware().trunkBytesPerSecond() / 2);
     double realChunks = chunkBytes * Scenario.COMPRESSION / ChunkCutter.DEFAULT_CHUNK_SIZE;
     orderMillis = realChunks / REAL_ORDERS_PER_MILLI;
     loop = new VirtualLoop(timeline);

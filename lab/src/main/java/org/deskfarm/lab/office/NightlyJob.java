@@ -1,38 +1,43 @@
 package org.deskfarm.lab.office;
 
 import static org.deskfarm.lab.office.Scenario.COMPRESSION;
-import static org.deskfarm.lab.office.Scenario.DISK_BYTES_PER_SECOND;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.deskfarm.core.roster.Session;
-import org.deskfarm.core.store.StoreLeader;
-import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.ObjectRef;
 
 /**
  * One night's risk job as a flow of bytes. This is a model, and not the product's scheduler: only
- * where each chunk is, and how it can be rebuilt, come from the product.
+ * where each chunk is, and how it can be rebuilt, come from the store.
  */
 final class NightlyJob {
-  static final long STEP_MILLIS = 10_000;
-
   /** Measured, for each byte of raw input. */
   static final double OUTPUT = 0.052;
 
   private static final double SHUFFLE = 0.138;
-  private static final double CPU_SECONDS = 11e-9;
 
-  private static final double STEP_SECONDS = STEP_MILLIS / 1e3;
-  private static final int REDUCERS = 400;
-  private static final double BUSIEST_REDUCER = 1.5;
+  /** Measured: what each PC spends on starting and compiling a job that it hasn't just run. */
+  private static final double WARMING_CPU_SECONDS = 2.5;
 
-  /** A partition, and the PC that gathers and reduces it. */
+  /** The scheduler's defaults. */
+  private static final int MOST_MAPS = 9_000;
+
+  private static final int MOST_RANGES = 2_000;
+
+  /** One key can't be split: the busiest policy's 1% of the rows, taken to span ten years. */
+  private static final double LARGEST_KEY = 0.001;
+
+  private static final double LONGEST_STEP_SECONDS = 10;
+  private static final int HOME_FLOOR = 0;
+
+  /** A range of keys, and the PC that gathers and reduces it. */
   private final class Reducer {
     private final double rawBytes;
     private Desk home = office.anyDesk();
@@ -41,7 +46,7 @@ final class NightlyJob {
 
     Reducer(double rawBytes) {
       this.rawBytes = rawBytes;
-      secondsLeft = reduceSeconds();
+      secondsLeft = rawBytes * reduceSecondsPerByte;
     }
 
     /** If its PC has left, it fetches what has been mapped so far again, and starts afresh. */
@@ -50,27 +55,30 @@ final class NightlyJob {
         home = office.anyDesk();
         session = home.session();
         double gathered = rawBytes * SHUFFLE * mappedBytes / inputBytes;
-        secondsLeft = gathered / DISK_BYTES_PER_SECOND + reduceSeconds();
-        trunk -= home.present() ? gathered / 4 : 0;
+        secondsLeft = gathered / hardware.diskBytesPerSecond() + rawBytes * reduceSecondsPerByte;
+        trunk -= home.present() && !oneFloor ? gathered / 4 : 0;
       }
-    }
-
-    private double reduceSeconds() {
-      double disk = (SHUFFLE + OUTPUT / COMPRESSION) / DISK_BYTES_PER_SECOND;
-      return rawBytes * Math.max(CPU_SECONDS / 2, disk);
     }
   }
 
+  final double inputBytes;
+  final long stepMillis;
+
   private final Office office;
-  private final Scenario scenario;
-  private final StoreLeader store;
+  private final Hardware hardware;
+  private final Store store;
   private final Deque<ObjectRef> unmapped = new ArrayDeque<>();
   private final List<Reducer> reducers = new ArrayList<>();
 
   /** For each PC, the second of the job until which its disk is busy with reading input. */
   private final double[] readingUntil;
 
-  final double inputBytes;
+  /** Half of it is taken to be in the maps. */
+  private final double cpuSecondsPerByte;
+
+  private final double reduceSecondsPerByte;
+  private final boolean oneFloor;
+  private boolean reducing;
   private double mappedBytes;
   private double seconds;
   private long uplinkBytesSeen;
@@ -83,25 +91,37 @@ final class NightlyJob {
   private double uplinks;
   private double trunk;
 
-  NightlyJob(Office office, Scenario scenario, List<ObjectRef> input) {
+  NightlyJob(Office office, Scenario scenario, Store store, List<ObjectRef> input) {
     this.office = office;
-    this.scenario = scenario;
-    store = office.coordinator.store;
-    readingUntil = new double[scenario.peers()];
+    this.store = store;
+    hardware = scenario.hardware();
+    readingUntil = new double[hardware.peers()];
     uplinkBytesSeen = office.cabling.uplinkBytes;
     trunkBytesSeen = office.cabling.trunkBytes;
     inputBytes = input.stream().mapToLong(ObjectRef::getSize).sum() * COMPRESSION;
+    cpuSecondsPerByte = scenario.job().cpuSecondsPerGigabyte() / 1e9;
     input.stream()
         .collect(
             Collectors.groupingBy(
-                chunk -> store.presentHolders(chunk.getId()).size(),
-                TreeMap::new,
-                Collectors.toList()))
+                chunk -> store.presentHolders(chunk).size(), TreeMap::new, Collectors.toList()))
         .values()
         .forEach(unmapped::addAll);
-    int count = Math.clamp((long) office.present * Scenario.SLOTS, 1, REDUCERS);
-    for (int i = 0; i < count; i++) {
-      reducers.add(new Reducer(inputBytes / count * (i == 0 ? BUSIEST_REDUCER : 1)));
+
+    double cpuSeconds =
+        inputBytes * cpuSecondsPerByte / Math.max(1, office.present) / hardware.cores();
+    stepMillis = (long) (1_000 * Math.clamp(cpuSeconds / 50, 0.05, LONGEST_STEP_SECONDS));
+    oneFloor = quickerOnOneFloor(input, cpuSeconds);
+    trunk = oneFloor ? -firstWaveBytes() * SHUFFLE : 0;
+    cpu = scenario.job().warm() ? 0 : -WARMING_CPU_SECONDS * workers();
+
+    int ranges = Math.clamp((long) (workers() * hardware.slots()), 1, MOST_RANGES);
+    double rangesPerDisk = Math.max(1, ranges / Math.max(1, workers()));
+    reduceSecondsPerByte =
+        Math.max(
+            cpuSecondsPerByte / 2 * hardware.slots() / hardware.cores(),
+            (SHUFFLE + OUTPUT / COMPRESSION) * rangesPerDisk / hardware.diskBytesPerSecond());
+    for (int i = 0; i < ranges; i++) {
+      reducers.add(new Reducer(inputBytes * Math.max(1.0 / ranges, i == 0 ? LARGEST_KEY : 0)));
     }
   }
 
@@ -109,89 +129,116 @@ final class NightlyJob {
   boolean step() {
     refill();
     reducers.forEach(Reducer::followDepartures);
-    if (unmapped.isEmpty()) {
+    if (reducing) {
       for (Reducer reducer : reducers) {
-        reducer.secondsLeft -= reducer.home.present() ? STEP_SECONDS : 0;
+        reducer.secondsLeft -= reducer.home.present() ? stepMillis / 1e3 : 0;
       }
       reducers.removeIf(reducer -> reducer.secondsLeft <= 0);
       return reducers.isEmpty() && trunk >= 0;
     }
     for (int left = unmapped.size(); left > 0 && hasCapacity(); left--) {
       ObjectRef chunk = unmapped.remove();
-      if (read(chunk) || rebuild(chunk)) {
-        map(chunk);
-      } else {
+      if (!map(chunk)) {
         unmapped.add(chunk);
       }
     }
-    if (unmapped.isEmpty()) {
+    reducing = unmapped.isEmpty() && hasCapacity() && trunk >= 0;
+    if (reducing && !oneFloor) {
       // While the reducers run, one copy of their output crosses: half of it each way.
       trunk -= inputBytes * OUTPUT / COMPRESSION / 2;
     }
     return false;
   }
 
+  /** The scheduler guesses this from its first maps. The model is taken to guess right. */
+  private boolean quickerOnOneFloor(List<ObjectRef> input, double cpuSeconds) {
+    double elsewhere =
+        input.stream()
+            .filter(chunk -> !anyAtHome(store.presentHolders(chunk)))
+            .mapToDouble(chunk -> chunk.getSize() * COMPRESSION)
+            .sum();
+    double crossingSeconds = SHUFFLE / hardware.trunkBytesPerSecond();
+    double spread = Math.max(cpuSeconds / 2, inputBytes / 4 * crossingSeconds) + cpuSeconds / 2;
+    return Math.max(cpuSeconds, (elsewhere + firstWaveBytes()) * crossingSeconds) + cpuSeconds
+        < spread;
+  }
+
+  /** What the other floor has mapped before a job can know that it should keep to one. */
+  private double firstWaveBytes() {
+    double map = Math.max(ChunkCutter.DEFAULT_CHUNK_SIZE, inputBytes / MOST_MAPS);
+    return Math.min(inputBytes, map * office.present * hardware.slots()) / 2;
+  }
+
+  private static boolean anyAtHome(List<Desk> holders) {
+    return holders.stream().anyMatch(holder -> holder.floor == HOME_FLOOR);
+  }
+
+  private double workers() {
+    return oneFloor ? office.present / 2.0 : office.present;
+  }
+
   private void refill() {
-    seconds += STEP_SECONDS;
+    double step = stepMillis / 1e3;
+    seconds += step;
     Cabling cabling = office.cabling;
-    long repair = cabling.uplinkBytes - uplinkBytesSeen;
-    double ports = (double) office.present * Scenario.PORT_BITS_PER_SECOND / Byte.SIZE;
-    double links = Math.min(ports, cabling.switches() * Scenario.UPLINK_BYTES_PER_SECOND);
-    cpu = Math.min(cpu, 0) + STEP_SECONDS * office.present * Scenario.SLOTS;
-    disks = Math.min(disks, 0) + STEP_SECONDS * office.present * DISK_BYTES_PER_SECOND - 2 * repair;
-    uplinks = Math.min(uplinks, 0) + STEP_SECONDS * links - repair;
-    trunk = Math.min(trunk, 0) + STEP_SECONDS * scenario.trunkBytesPerSecond();
+    double share = oneFloor ? 0.5 : 1;
+    double repair = share * (cabling.uplinkBytes - uplinkBytesSeen);
+    cpu = Math.min(cpu, 0) + step * workers() * hardware.cores();
+    disks = Math.min(disks, 0) + step * workers() * hardware.diskBytesPerSecond() - 2 * repair;
+    uplinks = Math.min(uplinks, 0) - repair;
+    uplinks += step * share * hardware.networkBytesPerSecond(office.present);
+    trunk = Math.min(trunk, 0) + step * hardware.trunkBytesPerSecond();
     trunk -= (cabling.trunkBytes - trunkBytesSeen) / 2.0;
     uplinkBytesSeen = cabling.uplinkBytes;
     trunkBytesSeen = cabling.trunkBytes;
   }
 
   private boolean hasCapacity() {
-    return cpu > 0 && disks > 0 && uplinks > 0 && trunk > 0;
+    return cpu > 0 && disks > 0 && uplinks > 0;
+  }
+
+  /** Its output is written three times, then read, sent and written once more to be gathered. */
+  private boolean map(ObjectRef chunk) {
+    List<Desk> holders = store.presentHolders(chunk);
+    if (holders.isEmpty() ? !rebuild(chunk) : !read(chunk, holders)) {
+      return false;
+    }
+    double raw = chunk.getSize() * COMPRESSION;
+    mappedBytes += raw;
+    cpu -= raw * cpuSecondsPerByte / 2;
+    disks -= 5 * raw * SHUFFLE;
+    uplinks -= 3 * raw * SHUFFLE;
+    if (!oneFloor) {
+      trunk -= raw * SHUFFLE / 4;
+    } else if (!holders.isEmpty() && !anyAtHome(holders)) {
+      trunk -= raw * SHUFFLE;
+    }
+    return true;
   }
 
   /** From the least busy holder, so that crowded disks cost time. */
-  private boolean read(ObjectRef chunk) {
+  private boolean read(ObjectRef chunk, List<Desk> holders) {
     int holder =
-        store.presentHolders(chunk.getId()).stream()
-            .map(Session::name)
-            .map(name -> office.holder(name, chunk.getId()).number)
-            .min(Comparator.comparingDouble(number -> readingUntil[number]))
-            .orElse(-1);
-    if (holder < 0 || readingUntil[holder] >= seconds) {
+        Collections.min(holders, Comparator.comparingDouble(desk -> readingUntil[desk.number]))
+            .number;
+    if (readingUntil[holder] >= seconds) {
       return false;
     }
-    double start = Math.max(readingUntil[holder], seconds - STEP_SECONDS);
-    readingUntil[holder] = start + chunk.getSize() / DISK_BYTES_PER_SECOND;
+    double start = Math.max(readingUntil[holder], seconds - stepMillis / 1e3);
+    readingUntil[holder] = start + (double) chunk.getSize() / hardware.diskBytesPerSecond();
     disks -= chunk.getSize();
     return true;
   }
 
   private boolean rebuild(ObjectRef chunk) {
-    if (!store.presentHolders(chunk.getId()).isEmpty() || !store.readable(chunk.getId())) {
-      return false;
-    }
     Desk reader = office.anyDesk();
-    Location location =
-        store.locate(List.of(chunk.getId()), Desk.floorName(reader.floor)).getLocations(0);
-    List<Desk> sources = office.sources(location.getRecipe());
+    List<Desk> sources = store.rebuild(chunk, reader);
     long bytes = sources.size() * chunk.getSize();
     office.rebuildBytes += bytes;
     disks -= bytes;
     uplinks -= bytes;
     boolean crosses = sources.stream().anyMatch(source -> source.floor != reader.floor);
     trunk -= crosses ? chunk.getSize() / 2.0 : 0;
-    reader.keep(chunk);
-    return true;
-  }
-
-  /** Its output is written three times, then read, sent and written once more to be gathered. */
-  private void map(ObjectRef chunk) {
-    double raw = chunk.getSize() * COMPRESSION;
-    mappedBytes += raw;
-    cpu -= raw * CPU_SECONDS / 2;
-    disks -= 5 * raw * SHUFFLE;
-    uplinks -= 3 * raw * SHUFFLE;
-    trunk -= raw * SHUFFLE / 4;
+    return !sources.isEmpty();
   }
 }

@@ -27,8 +27,11 @@ final class Office {
 
   Office(Scenario scenario) {
     timeline = new Timeline(scenario.seed());
-    cabling = new Cabling(timeline, scenario);
+    cabling = new Cabling(timeline, scenario.hardware());
     coordinator = new ModelCoordinator(timeline, scenario);
+    for (int number = 0; number < scenario.hardware().peers(); number++) {
+      desks.add(new Desk(this, scenario.hardware(), number));
+    }
   }
 
   Desk desk(String name) {
@@ -57,6 +60,10 @@ final class Office {
       desk = desks.get(timeline.random().nextInt(desks.size()));
     } while (!desk.present() && present > 0);
     return desk;
+  }
+
+  long backgroundBytes() {
+    return copyBytes + parityBytes + rebuildBytes;
   }
 
   void count(boolean parity, long bytes) {

@@ -15,17 +15,18 @@ public final class OfficeModel {
   private final Scenario scenario;
   private final Office office;
   private final Timeline timeline;
-  private final Archive archive;
+  private final Store store;
   private double mostCopies;
 
   private OfficeModel(Scenario scenario) {
     this.scenario = scenario;
     office = new Office(scenario);
     timeline = office.timeline;
-    archive = new Archive(office, scenario);
-    for (int number = 0; number < scenario.peers(); number++) {
-      office.desks.add(new Desk(office, scenario, number));
-    }
+    store =
+        switch (scenario.policy()) {
+          case DESKFARM, COPIES -> new ProductStore(office, scenario);
+          case HDFS, CARBONITE -> new CopyingStore(office, scenario);
+        };
   }
 
   /**
@@ -41,14 +42,14 @@ public final class OfficeModel {
     office.desks.forEach(Desk::arrive);
     new Absences(timeline, scenario.routine(), office.desks).start();
     runUntil(Clock.NOON);
-    archive.put("/claims/history", scenario.dataBytes());
+    store.put("/claims/history", scenario.dataBytes());
     measureHourly();
     var days = new ArrayList<Forecast.Day>();
     long lost = 0;
     for (int day = 0; day < scenario.nights(); day++) {
       days.add(live(day));
       progress.accept(days.getLast());
-      lost = Math.max(lost, archive.lost());
+      lost = Math.max(lost, store.lost());
     }
     return new Forecast(days, lost + office.violations);
   }
@@ -65,24 +66,27 @@ public final class OfficeModel {
     runUntil(start);
     boolean onTime = runJob(start + Clock.NIGHT);
     long jobMillis = onTime ? timeline.millis() - start : Clock.NIGHT;
+    runUntil((day + 1) * DAY + Clock.MORNING);
+    long beforeMorning = office.backgroundBytes();
     runUntil((day + 1) * DAY + Clock.NOON);
-    long fullest = office.desks.stream().mapToLong(Desk::usedBytes).max().orElseThrow();
+    long fullest = office.desks.stream().mapToLong(store::usedBytes).max().orElseThrow();
     return new Forecast.Day(
         onTime,
         (double) jobMillis / HOUR,
         mostCopies,
-        (double) fullest / Scenario.DISK_BYTES,
+        (double) fullest / scenario.hardware().diskBytes(),
         office.copyBytes,
         office.parityBytes,
-        office.rebuildBytes);
+        office.rebuildBytes,
+        office.backgroundBytes() - beforeMorning);
   }
 
   /** A put that is refused for want of peers is tried again until the job is due. */
   private void putTodaysClaims(int day) {
-    int before = archive.claims.size();
-    while (archive.claims.size() == before) {
+    int before = store.claims().size();
+    while (store.claims().size() == before) {
       try {
-        archive.put("/claims/day-" + day, scenario.dailyBytes());
+        store.put("/claims/day-" + day, scenario.dailyBytes());
       } catch (Refused refused) {
         if (timeline.millis() + HOUR > day * DAY + Clock.JOB_START) {
           return;
@@ -94,29 +98,26 @@ public final class OfficeModel {
 
   private boolean runJob(long deadline) {
     List<ObjectRef> input = input();
-    var coordinator = office.coordinator;
-    input.forEach(chunk -> coordinator.catalogue.pin(chunk.getId()));
-    coordinator.store.shuffling(true);
-    var job = new NightlyJob(office, scenario, input);
+    store.reading(input, true);
+    var job = new NightlyJob(office, scenario, store, input);
     boolean committed = false;
     while (!committed && timeline.millis() < deadline) {
-      timeline.runFor(NightlyJob.STEP_MILLIS);
+      timeline.runFor(job.stepMillis);
       committed = job.step() && commit(job);
     }
-    coordinator.store.shuffling(false);
-    input.forEach(chunk -> coordinator.catalogue.release(chunk.getId()));
+    store.reading(input, false);
     return committed;
   }
 
   /** A job that reads everything grows with the claims; any other reads the newest of them. */
   private List<ObjectRef> input() {
-    if (scenario.readBytes() >= scenario.dataBytes()) {
-      return List.copyOf(archive.claims);
+    if (scenario.job().readBytes() >= scenario.dataBytes()) {
+      return List.copyOf(store.claims());
     }
     var input = new ArrayList<ObjectRef>();
     double bytes = 0;
-    for (int i = archive.claims.size() - 1; i >= 0 && bytes < scenario.readBytes(); i--) {
-      input.add(archive.claims.get(i));
+    for (int i = store.claims().size() - 1; i >= 0 && bytes < scenario.job().readBytes(); i--) {
+      input.add(store.claims().get(i));
       bytes += input.getLast().getSize() * Scenario.COMPRESSION;
     }
     return input;
@@ -124,7 +125,7 @@ public final class OfficeModel {
 
   private boolean commit(NightlyJob job) {
     try {
-      archive.publish((long) (job.inputBytes * NightlyJob.OUTPUT));
+      store.publish((long) (job.inputBytes * NightlyJob.OUTPUT));
       return true;
     } catch (Refused noRoom) {
       timeline.runFor(10 * Clock.MINUTE);
@@ -133,8 +134,8 @@ public final class OfficeModel {
   }
 
   private void measureHourly() {
-    double onDisk = (double) office.desks.stream().mapToLong(Desk::usedBytes).sum();
-    mostCopies = Math.max(mostCopies, onDisk / office.coordinator.catalogue.dataBytes());
+    double onDisk = (double) office.desks.stream().mapToLong(store::usedBytes).sum();
+    mostCopies = Math.max(mostCopies, onDisk / store.dataBytes());
     timeline.after(HOUR, this::measureHourly);
   }
 

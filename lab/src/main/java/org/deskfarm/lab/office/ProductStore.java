@@ -3,15 +3,15 @@ package org.deskfarm.lab.office;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.ObjectRef;
@@ -23,37 +23,32 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 
 /** Writes the history, each day's claims and each night's output, where the store places them. */
-final class Archive {
-  /** A write that would fill a whole parity group is modelled with enough chunks to do so. */
-  private static final int FEWEST_CHUNKS = 32;
-
+final class ProductStore implements Store {
   private static final String OUTPUT = "/risk";
 
   private final Office office;
   private final Catalogue catalogue;
   private final Scenario scenario;
 
-  /** Every chunk that was put, oldest first. */
-  final List<ObjectRef> claims = new ArrayList<>();
+  private final List<ObjectRef> claims = new ArrayList<>();
 
   /** Those that were left uncommitted, to keep them without parity. */
   private final List<ObjectRef> bareOutput = new ArrayList<>();
 
-  Archive(Office office, Scenario scenario) {
+  ProductStore(Office office, Scenario scenario) {
     this.office = office;
     this.scenario = scenario;
     catalogue = office.coordinator.catalogue;
   }
 
-  /** The stored size of a modelled chunk of the history. */
-  static long chunkBytes(Scenario scenario) {
-    long raw = Math.max(ChunkCutter.DEFAULT_CHUNK_SIZE, scenario.dataBytes() / scenario.chunks());
-    return (long) (raw / Scenario.COMPRESSION);
+  @Override
+  public List<ObjectRef> claims() {
+    return claims;
   }
 
-  /** Throws {@link Refused} if the store has no room. */
-  void put(String path, long rawBytes) {
-    if (!scenario.parity()) {
+  @Override
+  public void put(String path, long rawBytes) {
+    if (scenario.policy() == Scenario.Policy.COPIES) {
       claims.addAll(writeBare(rawBytes));
       return;
     }
@@ -73,10 +68,10 @@ final class Archive {
     written.forEach(stored -> claims.add(stored.getObject()));
   }
 
-  /** Replaces last night's output. Throws {@link Refused} if the store has no room. */
-  void publish(long rawBytes) {
+  @Override
+  public void publish(long rawBytes) {
     List<ObjectRef> chunks = writeBare(rawBytes);
-    if (scenario.parity()) {
+    if (scenario.policy() == Scenario.Policy.DESKFARM) {
       var manifest = Manifest.newBuilder().setSize(chunks.size());
       chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
       var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest).build();
@@ -90,8 +85,42 @@ final class Archive {
     }
   }
 
-  /** Counts the chunks that no disk has and that parity can't give. */
-  long lost() {
+  @Override
+  public void reading(List<ObjectRef> chunks, boolean begun) {
+    chunks.stream().map(ObjectRef::getId).forEach(begun ? catalogue::pin : catalogue::release);
+    office.coordinator.store.shuffling(begun);
+  }
+
+  @Override
+  public List<Desk> presentHolders(ObjectRef chunk) {
+    return office.coordinator.store.presentHolders(chunk.getId()).stream()
+        .map(holder -> office.holder(holder.name(), chunk.getId()))
+        .toList();
+  }
+
+  @Override
+  public List<Desk> rebuild(ObjectRef chunk, Desk reader) {
+    StoreLeader leader = office.coordinator.store;
+    if (!leader.readable(chunk.getId())) {
+      return List.of();
+    }
+    Locations found = leader.locate(List.of(chunk.getId()), Desk.floorName(reader.floor));
+    reader.keep(chunk);
+    return office.sources(found.getLocations(0).getRecipe());
+  }
+
+  @Override
+  public long usedBytes(Desk desk) {
+    return desk.usedBytes();
+  }
+
+  @Override
+  public long dataBytes() {
+    return catalogue.dataBytes();
+  }
+
+  @Override
+  public long lost() {
     return claims.stream()
         .map(ObjectRef::getId)
         .filter(id -> !office.copies.containsKey((long) id))
@@ -112,13 +141,10 @@ final class Archive {
   }
 
   private List<StoredObject> write(int lease, long rawBytes) {
-    long storedBytes = Math.max(1, (long) (rawBytes / Scenario.COMPRESSION));
-    long real = Math.max(1, Math.ceilDiv(rawBytes, ChunkCutter.DEFAULT_CHUNK_SIZE));
-    long count = Math.max(storedBytes / chunkBytes(scenario), Math.min(real, FEWEST_CHUNKS));
     var written = new ArrayList<StoredObject>();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < scenario.chunksIn(rawBytes); i++) {
       var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
-      written.add(write(object.setSize(storedBytes / count).build()));
+      written.add(write(object.setSize(scenario.chunkBytesIn(rawBytes)).build()));
     }
     return written;
   }

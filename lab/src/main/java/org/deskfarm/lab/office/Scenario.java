@@ -1,23 +1,22 @@
 package org.deskfarm.lab.office;
 
+import org.deskfarm.format.text.ChunkCutter;
+
 /**
  * An office to be modelled, and what is asked of it. docs/office-model.md has every assumption.
  *
  * @param dataBytes the history, before compression
- * @param readBytes how much of the history the nightly job reads
  * @param chunks how many modelled chunks stand for the history, at most
  */
 public record Scenario(
-    int peers,
-    long dataBytes,
-    long readBytes,
-    int nights,
-    long seed,
+    Hardware hardware,
     Routine routine,
-    long trunkBitsPerSecond,
-    boolean parity,
-    int chunks) {
-
+    Policy policy,
+    long dataBytes,
+    int chunks,
+    Job job,
+    int nights,
+    long seed) {
   /** Who takes a PC away, and when. */
   public enum Routine {
     /** Mostly the same 30% leave at 17:00. */
@@ -25,20 +24,38 @@ public record Scenario(
     /** A fresh 30% leave at 17:00 each day. */
     ANY,
     /** As {@link #SAME}, and three quarters of the PCs are in use through the working day. */
-    BUSY
+    BUSY,
+    /** Nobody ever leaves, as on a benchmark's bed. */
+    CALM
   }
 
+  /** How the data is kept. */
+  public enum Policy {
+    DESKFARM,
+    /** The product's placement and repair of three copies, with no parity and no moves. */
+    COPIES,
+    /** Three copies, made up 630 s after a holder leaves, and trimmed when it returns. */
+    HDFS,
+    /** Three copies present, made up at once. Those that return are kept. */
+    CARBONITE
+  }
+
+  /**
+   * The nightly job.
+   *
+   * @param readBytes how much of the newest claims it reads
+   * @param warm whether its code is compiled on each PC already, as when it has just run
+   */
+  public record Job(long readBytes, double cpuSecondsPerGigabyte, boolean warm) {}
+
   static final double COMPRESSION = 2.74;
-  static final long DISK_BYTES = 100_000_000_000L;
-  static final double DISK_BYTES_PER_SECOND = 100e6;
-  static final long PORT_BITS_PER_SECOND = 1_000_000_000;
-  static final double UPLINK_BYTES_PER_SECOND = 10e9 / Byte.SIZE;
-  static final int PORTS_PER_SWITCH = 48;
-  static final int SLOTS = 2;
+
+  /** A write that would fill a whole parity group is modelled with enough chunks to do so. */
+  private static final int FEWEST_CHUNKS = 32;
 
   /** Three copies of the compressed history must fit on the disks. */
   public boolean fits() {
-    return 3 * dataBytes / COMPRESSION < (double) peers * DISK_BYTES;
+    return 3 * dataBytes / COMPRESSION < (double) hardware.peers() * hardware.diskBytes();
   }
 
   /** 50 GB for a history of 60 TB. */
@@ -46,7 +63,19 @@ public record Scenario(
     return dataBytes / 1_200;
   }
 
-  double trunkBytesPerSecond() {
-    return (double) trunkBitsPerSecond / Byte.SIZE;
+  /** How much of the history, before compression, one modelled chunk stands for. */
+  long rawChunkBytes() {
+    return Math.max(ChunkCutter.DEFAULT_CHUNK_SIZE, dataBytes / chunks);
+  }
+
+  /** How many modelled chunks a write is cut into. */
+  int chunksIn(long rawBytes) {
+    long real = Math.max(1, Math.ceilDiv(rawBytes, ChunkCutter.DEFAULT_CHUNK_SIZE));
+    return (int) Math.max(rawBytes / rawChunkBytes(), Math.min(real, FEWEST_CHUNKS));
+  }
+
+  /** The stored size of each. */
+  long chunkBytesIn(long rawBytes) {
+    return Math.max(1, (long) (rawBytes / COMPRESSION / chunksIn(rawBytes)));
   }
 }

@@ -18,7 +18,15 @@ class CoordinatorBenchmark {
   private static final long DATA = 60_000_000_000_000L;
 
   private final Scenario scenario =
-      new Scenario(PEERS, DATA, DATA, 1, 1, Scenario.Routine.ANY, 20_000_000_000L, true, CHUNKS);
+      new Scenario(
+          new Hardware(PEERS, 2, 100_000_000_000L, 100_000_000, 1_000_000_000, 20_000_000_000L),
+          Scenario.Routine.ANY,
+          Scenario.Policy.DESKFARM,
+          DATA,
+          CHUNKS,
+          new Scenario.Job(DATA, 11, false),
+          1,
+          1);
   private final Office office = new Office(scenario);
   private final ModelCoordinator coordinator = office.coordinator;
 
@@ -49,18 +57,15 @@ class CoordinatorBenchmark {
 
   /** Parity is handed out as if it had been built, which would take the model a long while. */
   private void fill() {
-    for (int number = 0; number < PEERS; number++) {
-      office.desks.add(new Desk(office, scenario, number));
-      office.desks.getLast().arrive();
-    }
+    office.desks.forEach(Desk::arrive);
     office.timeline.runFor(1);
-    var archive = new Archive(office, scenario);
+    var store = new ProductStore(office, scenario);
     for (int put = 0; put < 100; put++) {
-      int before = archive.claims.size();
-      archive.put("/claims/" + put, DATA / 100);
-      ObjectRef chunk = archive.claims.getLast();
+      int before = store.claims().size();
+      store.put("/claims/" + put, DATA / 100);
+      ObjectRef chunk = store.claims().getLast();
       long firstParity = ObjectIds.first(ObjectIds.lease(chunk.getId()) + 1);
-      for (int i = 0; i < archive.claims.size() - before; i++) {
+      for (int i = 0; i < store.claims().size() - before; i++) {
         office.anyDesk().keep(chunk.toBuilder().setId(firstParity + i).build());
       }
       office.timeline.runFor(0);

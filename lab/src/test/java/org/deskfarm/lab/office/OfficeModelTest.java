@@ -3,6 +3,7 @@ package org.deskfarm.lab.office;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.lab.office.Forecast.Day;
+import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,8 +40,23 @@ class OfficeModelTest {
     assertThat(run(Routine.SAME, 1, DATA, TRUNK / 100).days()).noneMatch(Day::onTime);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"HDFS", "CARBONITE"})
+  void copyingAloneMakesAMorningStorm(Policy policy) {
+    Day copying = run(policy, Routine.BUSY, 2, DATA, TRUNK).days().getLast();
+    Day product = run(Routine.BUSY, 2, DATA, TRUNK).days().getLast();
+
+    assertThat(copying.morningBytes()).isGreaterThan(product.morningBytes());
+  }
+
   private static Forecast run(Routine routine, int nights, long reads, long trunk) {
-    var scenario = new Scenario(PEERS, DATA, reads, nights, 1, routine, trunk, true, 8 * PEERS);
+    return run(Policy.DESKFARM, routine, nights, reads, trunk);
+  }
+
+  private static Forecast run(Policy policy, Routine routine, int nights, long reads, long trunk) {
+    var hardware = new Hardware(PEERS, 2, 100_000_000_000L, 100_000_000, 1_000_000_000, trunk);
+    var job = new Scenario.Job(reads, 11, false);
+    var scenario = new Scenario(hardware, routine, policy, DATA, 8 * PEERS, job, nights, 1);
     return OfficeModel.run(scenario, _ -> {});
   }
 }

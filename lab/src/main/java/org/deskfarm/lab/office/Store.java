@@ -1,0 +1,33 @@
+package org.deskfarm.lab.office;
+
+import java.util.List;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.ObjectRef;
+
+/** What the modelled days and jobs need of a store: the product's, or one to compare it with. */
+interface Store {
+  /** Every chunk that was put, oldest first. */
+  List<ObjectRef> claims();
+
+  /** Throws {@link Refused} if there is no room. */
+  void put(String path, long rawBytes);
+
+  /** Replaces last night's output. Throws {@link Refused} if there is no room. */
+  void publish(long rawBytes);
+
+  /** Says that a job has begun to read these chunks, or has ended. */
+  void reading(List<ObjectRef> chunks, boolean begun);
+
+  List<Desk> presentHolders(ObjectRef chunk);
+
+  /** Rebuilds a chunk on the reader, and returns the PCs that were read: none if it can't. */
+  List<Desk> rebuild(ObjectRef chunk, Desk reader);
+
+  long usedBytes(Desk desk);
+
+  /** One compressed copy of the claims and the outputs. */
+  long dataBytes();
+
+  /** Counts the chunks of claims that are gone for good. */
+  long lost();
+}
