@@ -12,7 +12,7 @@ public final class Ageing {
   public static Credentials nearlyExpired(Credentials fresh, Authority authority) throws Exception {
     X509Certificate old =
         authority.certify(
-            fresh.identity(),
+            fresh.certificate.getSubjectX500Principal().getName(),
             fresh.certificate.getPublicKey(),
             Credentials.generationOf(fresh.certificate),
             Instant.now().plus(Duration.ofDays(10)));

@@ -91,7 +91,8 @@ public final class Authority {
   /** Likewise, for keys that the register has admitted in this generation. */
   public Credentials issue(Identity identity, KeyPair keys, long generation) {
     try {
-      X509Certificate issued = certify(identity, keys.getPublic(), generation, lasting());
+      X509Certificate issued =
+          certify(Credentials.subjectOf(identity), keys.getPublic(), generation, lasting());
       return new Credentials(keys.getPrivate(), List.of(issued, certificate));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("issued a certificate that can't be read back", e);
@@ -109,9 +110,10 @@ public final class Authority {
         .build();
   }
 
-  X509Certificate certify(Identity identity, PublicKey held, long generation, Instant expires) {
-    var subject = new X500Principal(Credentials.subjectOf(identity));
-    var terms = new Terms(subject, held, generation, expires, new BasicConstraints(false));
+  X509Certificate certify(String subject, PublicKey held, long generation, Instant expires) {
+    var terms =
+        new Terms(
+            new X500Principal(subject), held, generation, expires, new BasicConstraints(false));
     return sign(certificate.getSubjectX500Principal(), key, terms);
   }
 

@@ -242,6 +242,9 @@ final class Connector implements AutoCloseable {
           // The issuer's key is on the seats' disks, so it is not enough to make an administrator.
           certificate.verify(credentials.authority.getPublicKey());
         }
+        if (Credentials.isSeatless(certificate)) {
+          context.channel().attr(Seatless.MARK).set(true);
+        }
         Protocol protocol = protocolOf(handler);
         // Set before the check, so that a revocation which comes in between finds it.
         shown = new Shown(remote, certificate);

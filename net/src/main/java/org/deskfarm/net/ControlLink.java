@@ -11,6 +11,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -149,7 +150,9 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       loop.execute(() -> from.config().setAutoRead(true));
     }
     loop.execute(() -> undelivered.addAndGet(-weight));
-    tell(listener -> listener.receive(this, message));
+    Optional<Message> believed =
+        from.hasAttr(Seatless.MARK) ? Seatless.credible(message) : Optional.of(message);
+    believed.ifPresent(said -> tell(listener -> listener.receive(this, said)));
   }
 
   private void tell(Consumer<Receiver> event) {

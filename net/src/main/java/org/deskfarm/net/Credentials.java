@@ -29,8 +29,11 @@ public final class Credentials {
   /** A certificate's serial number is its holder's generation, then this many random bits. */
   static final int GENERATION_SHIFT = 64;
 
+  /** Ends the subject of a peer that may never hold a seat. */
+  static final String SEATLESS = ",OU=SEATLESS";
+
   private static final Pattern SUBJECT =
-      Pattern.compile("CN=(" + Identity.NAME + "),OU=(PEER|USER|ADMIN|GUEST)");
+      Pattern.compile("CN=(" + Identity.NAME + "),OU=(PEER|USER|ADMIN|GUEST)(?:" + SEATLESS + ")?");
 
   /** A certificate lasts a year, so a PC can be off for nine months and still renew. */
   private static final Duration RENEWAL_MARGIN = Duration.ofDays(275);
@@ -143,6 +146,10 @@ public final class Credentials {
 
   static long generationOf(X509Certificate certificate) {
     return certificate.getSerialNumber().shiftRight(GENERATION_SHIFT).longValue();
+  }
+
+  static boolean isSeatless(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName().endsWith(SEATLESS);
   }
 
   static Identity identityOf(X509Certificate certificate) throws CertificateException {

@@ -100,8 +100,10 @@ final class Gossip implements Notary {
   private static ByteString certificate(Issuer issuer, Holder holder, Instant expires) {
     try {
       var identity = new Identity(Role.valueOf(holder.getRole()), holder.getName());
+      boolean seatless = identity.role() == Role.PEER && !holder.getMayHoldSeat();
+      String subject = Credentials.subjectOf(identity) + (seatless ? Credentials.SEATLESS : "");
       PublicKey key = Keys.decodePublic(holder.getPublicKey().toByteArray());
-      return Pem.der(Authority.of(issuer).certify(identity, key, holder.getGeneration(), expires));
+      return Pem.der(Authority.of(issuer).certify(subject, key, holder.getGeneration(), expires));
     } catch (GeneralSecurityException e) {
       log.warn("Can't certify {}: {}", holder.getName(), e.toString());
       return ByteString.EMPTY;

@@ -115,7 +115,8 @@ class IssuerTest {
   private Credentials certified(Identity identity, KeyPair keys, long generation, Instant expires)
       throws Exception {
     X509Certificate certificate =
-        Authority.of(issuer).certify(identity, keys.getPublic(), generation, expires);
+        Authority.of(issuer)
+            .certify(Credentials.subjectOf(identity), keys.getPublic(), generation, expires);
     var grant =
         AccessReply.newBuilder()
             .setCertificate(Pem.der(certificate))

@@ -1,0 +1,37 @@
+package org.deskfarm.net;
+
+import io.netty.util.AttributeKey;
+import java.util.Optional;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Seating;
+
+/**
+ * What is believed of a peer whose certificate bars it from a seat. Every control message passes
+ * here before anything decides on it, so such a peer can't speak as the leader, a seat or a keeper
+ * of the catalogue, whatever software it runs.
+ */
+final class Seatless {
+  /** Set on a connection whose other end showed such a certificate. */
+  static final AttributeKey<Boolean> MARK = AttributeKey.valueOf("seatless");
+
+  private Seatless() {}
+
+  static Optional<Message> credible(Message message) {
+    return switch (message.getKindCase()) {
+      // The list of revocations is signed, and the rest only asks or speaks of the sender.
+      case REQUEST, HELLO, REPORT, WHO_LEADS, REVOCATIONS -> Optional.of(message);
+      case SEATING -> Optional.of(addressesIn(message.getSeating()));
+      default -> Optional.empty();
+    };
+  }
+
+  /** An address is only a hint, since whoever answers there must show a certificate. */
+  private static Message addressesIn(Seating told) {
+    var hints =
+        Seating.newBuilder()
+            .addAllPeers(told.getSeatsList())
+            .addAllPeers(told.getStandbysList())
+            .addAllPeers(told.getPeersList());
+    return Message.newBuilder().setSeating(hints).build();
+  }
+}
