@@ -1,6 +1,7 @@
 package org.deskfarm.client;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.deskfarm.engine.process.Folders;
@@ -26,7 +27,12 @@ public final class Scratch implements AutoCloseable {
 
   /** Renames it first, so that threads which still write by the old name add nothing. */
   private synchronized void delete() throws IOException {
-    Path doomed = Files.move(path, path.resolveSibling(path.getFileName() + "-deleted"));
+    Path doomed;
+    try {
+      doomed = Files.move(path, path.resolveSibling(path.getFileName() + "-deleted"));
+    } catch (AccessDeniedException windowsHasAFileInItOpen) {
+      doomed = path;
+    }
     Folders.empty(doomed);
     Files.delete(doomed);
   }

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What the JDK alone can do: orphans escape, and a script's memory isn't measured. */
+/** Little but what the JDK can do: orphans aren't found, and a script's memory isn't measured. */
 final class OtherPlatform implements Platform {
+  private static final boolean WINDOWS = File.separatorChar == '\\';
+
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
     return Optional.empty();
@@ -14,16 +16,16 @@ final class OtherPlatform implements Platform {
 
   @Override
   public List<String> atLowPriority(List<String> command) {
-    boolean windows = File.separatorChar == '\\';
     // Windows has no nice. A worker there has the priority that the peer was started with.
-    return windows
+    return WINDOWS
         ? command
         : Stream.concat(Stream.of("nice", "-n", "10"), command.stream()).toList();
   }
 
   @Override
   public List<String> jvmFlags() {
-    return List.of();
+    // Without it, Java on Windows passes on a script's arguments with their quotes unescaped.
+    return List.of("-Djdk.lang.Process.allowAmbiguousCommands=false");
   }
 
   @Override
@@ -32,7 +34,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public void adoptOrphans() {}
+  public void adoptOrphans() {
+    if (WINDOWS) {
+      WindowsJob.enter();
+    }
+  }
 
   @Override
   public void reap(ProcessHandle orphan) {}

@@ -25,7 +25,10 @@ public interface Platform {
   /** The standard input of a process that is about to be started. */
   InputPipe pipeInto(ProcessBuilder reader) throws IOException;
 
-  /** From now on, a descendant whose parent ends becomes a child of this process. */
+  /**
+   * From now on, a descendant whose parent ends becomes a child of this process. On Windows it only
+   * ends when this process does.
+   */
   void adoptOrphans();
 
   /** Waits for a killed process to end and clears it away, if it is an adopted child. */

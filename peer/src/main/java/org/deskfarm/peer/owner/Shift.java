@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.peer.Main;
@@ -38,6 +40,11 @@ public final class Shift {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    // Libraries unpack their native code there. Windows can't delete it while it is loaded, and in
+    // a shared folder a job could swap it.
+    Path temporary = folder.resolve("temporary");
+    Folders.delete(temporary);
+    command.add("-Djava.io.tmpdir=" + Files.createDirectories(temporary));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Shift.class.getName()));
     command.add(folder.toString());
     command.add(Integer.toString(duty == Duty.WORK ? Integer.MAX_VALUE : 0));

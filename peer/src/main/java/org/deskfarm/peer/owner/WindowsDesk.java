@@ -15,7 +15,7 @@ import java.lang.invoke.MethodHandle;
 
 /**
  * Asks 64-bit Windows. A service can't see a session's keyboard, so idle here means locked. This
- * class follows the Win32 reference, and has never been run.
+ * class follows the Win32 reference, and has been run only under Wine.
  */
 @SuppressWarnings("restricted")
 final class WindowsDesk implements Desk {
