@@ -90,7 +90,7 @@ class PackageIT {
 
       // The founder is nobody special.
       assertThat(office.ok("peer", "drain", "first").out()).contains("safe to wipe");
-      assertThat(office.process("first").await().expect(1).err()).contains("revoked");
+      assertThat(office.process("first").await().expect(4).err()).contains("revoked");
       shell(office.folder, "rm -r first");
       office.awaitPresent(4);
       assertThat(office.ok("fsck", "--json").number("under_replicated")).isZero();

@@ -5,6 +5,7 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -16,6 +17,8 @@ import org.deskfarm.client.Cluster;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.peer.Confinement;
 
 /**
  * An office that is set up as an IT lead would: each PC has its own address, folder and process.
@@ -53,6 +56,12 @@ final class Rollout implements AutoCloseable {
   }
 
   Deskfarm start(String name) throws IOException {
+    // So that the other tests still run on a kernel without Landlock.
+    if (!Confinement.allowsTasks(folder.resolve(name))) {
+      Path settings = folder.resolve(name).resolve(PeerConfig.FILE);
+      Files.writeString(
+          settings, Files.readString(settings).replace("jobs = true", "jobs = false"));
+    }
     Deskfarm peer = begin("peer", "run", "--folder", name);
     running.put(name, peer);
     return peer;

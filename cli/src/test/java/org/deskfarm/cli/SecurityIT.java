@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +40,9 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.net.Ageing;
 import org.deskfarm.net.Authority;
@@ -125,7 +126,7 @@ class SecurityIT {
     office.awaitPresent(5);
     office.kill("stolen");
     office.ok("peer", "revoke", "stolen");
-    assertThat(office.start("stolen").await().expect(1).err()).contains("revoked");
+    assertThat(office.start("stolen").await().expect(4).err()).contains("revoked");
     assertThat(office.listed("state")).containsEntry("stolen", "lost");
   }
 
@@ -320,7 +321,7 @@ class SecurityIT {
   @Test
   void aLaptopsDiskShowsNoRecordBeforeDuringOrAfterAJob() throws Exception {
     var random = new Random(1);
-    Set<Long> beginnings = new HashSet<>();
+    Set<Long> words = new HashSet<>();
     Path secrets = Files.createDirectory(folder.resolve("secrets")).resolve("records");
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(secrets))) {
       byte[] record = new byte[400];
@@ -329,16 +330,25 @@ class SecurityIT {
           record[i] = (byte) random.nextInt(14, 256);
         }
         record[record.length - 1] = '\n';
-        beginnings.add(ByteBuffer.wrap(record).getLong());
+        // Not its start, which a sorted run may store only in part.
+        words.add(ByteBuffer.wrap(record).getLong(200));
         out.write(record);
       }
     }
-    beginnings.add(ByteBuffer.wrap("LOGGED-SECRET".getBytes(UTF_8)).getLong());
-    assertThat(filesShowing(beginnings, secrets.getParent())).hasSize(1);
-    Files.writeString(folder.resolve("map.sh"), "echo logged-secret | tr a-z A-Z >&2; exec cat\n");
+    words.add(ByteBuffer.wrap("LOGGED-SECRET".getBytes(UTF_8)).getLong());
+    assertThat(filesShowing(words, secrets.getParent())).hasSize(1);
+    Path release = folder.resolve("release");
+    Files.writeString(
+        folder.resolve("map.sh"),
+        """
+        echo logged-secret | tr a-z A-Z >&2
+        cat
+        until [ -e '%s' ]; do sleep 0.1; done
+        """
+            .formatted(release));
     office.ok(ANN, "put", secrets, "/ann/secrets", "--chunk-size", "20MB");
 
-    // Each map has more output than half of its memory, so it spills.
+    // Each map has more output than half of its memory, so it spills. Then it waits.
     Deskfarm job =
         office.begin(
             ANN,
@@ -358,15 +368,26 @@ class SecurityIT {
             "--input",
             "/ann/secrets",
             "--output",
-            "/ann/sorted");
-    boolean worked = false;
+            "/ann/sorted",
+            "--json");
+    Path laptop = folder.resolve("laptop");
+    try {
+      Farm.eventually(
+          "the laptop has spilled",
+          () ->
+              filesIn(laptop).stream()
+                  .anyMatch(file -> file.getName().startsWith("spill-") && file.length() > 1e6));
+      assertThat(filesShowing(words, laptop)).isEmpty();
+    } finally {
+      Files.createFile(release);
+    }
     do {
-      assertThat(filesShowing(beginnings, folder.resolve("laptop"))).isEmpty();
-      worked |= office.process("laptop").process.children().findAny().isPresent();
+      assertThat(filesShowing(words, laptop)).isEmpty();
     } while (job.process.isAlive());
-    job.await().expect(0);
-    assertThat(worked).as("the laptop ran tasks").isTrue();
-    assertThat(filesShowing(beginnings, folder.resolve("laptop"))).isEmpty();
+    String id = job.await().expect(0).json().getAsJsonObject().get("id").getAsString();
+    assertThat(office.ok(ANN, "job", "logs", id).out())
+        .containsPattern("== .*laptop.*\\nLOGGED-SECRET");
+    assertThat(filesShowing(words, laptop)).isEmpty();
     assertThat(office.process("laptop").err()).doesNotContain("LOGGED-SECRET");
   }
 
@@ -395,6 +416,89 @@ class SecurityIT {
         }
       }
     }
+    assertUnharmed();
+  }
+
+  @Test
+  void nonsenseFromAPeerHarmsNoOther() throws Exception {
+    var nonsense = new RandomMessages(2);
+    office.join("mad", office.invite(), "--laptop").expect(0);
+    assertThat(office.listed("state")).containsEntry("mad", "joined");
+    // Others connect to the address that it gives, so that must be this test's own.
+    try (var loop = new EventLoop();
+        var transport = new Transport(Credentials.read(folder.resolve("mad")), loop);
+        Cluster cluster = office.connect("admin/profile")) {
+      Contact self =
+          Contact.newBuilder()
+              .setName("mad")
+              .setHost("127.0.0.1")
+              .setPort(transport.listen("127.0.0.1", 0))
+              .build();
+      for (int session = 1; session <= 300; session++) {
+        var hello = nonsense.fill(Hello.newBuilder()).setBoot(1).setSession(session).clearSeen();
+        hello.getInfoBuilder().setContact(self).clearRelease();
+        hello.getReportBuilder().setBoot(1).setSession(session).setNumber(0).clearLeaving();
+        List<Message.Builder> said = new ArrayList<>(List.of(Message.newBuilder().setHello(hello)));
+        for (int number = 1; number <= 5; number++) {
+          var report = nonsense.fill(Report.newBuilder()).clearLeaving();
+          said.add(
+              Message.newBuilder()
+                  .setReport(report.setBoot(1).setSession(session).setNumber(number)));
+          said.add(Message.newBuilder().setRequest(nonsense.fill(Request.newBuilder())));
+        }
+        peers.forEach(peer -> said.forEach(message -> transport.to(peer).send(message.build())));
+        cluster.status();
+      }
+      assertThat(office.listed("state").get("mad")).as("it was heard").isNotEqualTo("joined");
+    } finally {
+      office.ok("peer", "revoke", "mad", "--force");
+    }
+    assertUnharmed();
+  }
+
+  /** The same claim from a desktop's key would make every seat retire. */
+  @Test
+  void aLaptopsKeyCantPoseAsTheLeader() throws Exception {
+    office.join("poser", office.invite(), "--laptop").expect(0);
+    try (var loop = new EventLoop();
+        var transport = new Transport(Credentials.read(folder.resolve("poser")), loop)) {
+      Contact self =
+          Contact.newBuilder()
+              .setName("poser")
+              .setHost("127.0.0.1")
+              .setPort(transport.listen("127.0.0.1", 0))
+              .build();
+      var reign = Seating.newBuilder().setEpoch(9).setTerm(9).setLeader(self).addSeats(self);
+      Message claim = Message.newBuilder().setSeating(reign).build();
+      Queue<Message.KindCase> heard = new ConcurrentLinkedQueue<>();
+      transport.receiveWith(
+          new Network.Receiver() {
+            @Override
+            public void receive(Link from, Message message) {
+              heard.add(message.getKindCase());
+              if (message.hasWhoLeads()) {
+                from.send(claim);
+              }
+            }
+
+            @Override
+            public void broken(Link link) {}
+          });
+      peers.forEach(peer -> transport.to(peer).send(claim));
+      Credentials ann = Profile.read(folder.resolve("ann.profile")).credentials();
+      new Profile(ann, List.of(self)).write(folder.resolve("misled"));
+      office.run("--profile=misled", "--timeout=2s", "ls").expect(3);
+
+      assertThat(heard)
+          .contains(Message.KindCase.WHO_LEADS)
+          .doesNotContain(Message.KindCase.HELLO, Message.KindCase.REQUEST);
+    } finally {
+      office.ok("peer", "revoke", "poser");
+    }
+    assertUnharmed();
+  }
+
+  private static void assertUnharmed() throws Exception {
     for (Contact peer : peers) {
       Deskfarm process = office.process(peer.getName());
       assertThat(process.err()).doesNotContain("\tat org.deskfarm");
@@ -427,14 +531,19 @@ class SecurityIT {
     }
   }
 
+  /** Files come and go meanwhile, which java.io.File takes calmly. */
+  private static List<File> filesIn(Path root) {
+    List<File> files = new ArrayList<>(List.of(root.toFile()));
+    for (int next = 0; next < files.size(); next++) {
+      files.addAll(List.of(Objects.requireNonNullElse(files.get(next).listFiles(), new File[0])));
+    }
+    return files;
+  }
+
   private static List<Path> filesShowing(Set<Long> words, Path root) throws IOException {
     var wanted = new LongOpenHashSet(words);
     List<Path> showing = new ArrayList<>();
-    // Files come and go meanwhile, which java.io.File takes calmly.
-    var pending = new ArrayDeque<>(List.of(root.toFile()));
-    while (!pending.isEmpty()) {
-      File file = pending.removeLast();
-      pending.addAll(List.of(Objects.requireNonNullElse(file.listFiles(), new File[0])));
+    for (File file : filesIn(root)) {
       try {
         var bytes =
             ByteBuffer.wrap(file.isFile() ? Files.readAllBytes(file.toPath()) : new byte[0]);

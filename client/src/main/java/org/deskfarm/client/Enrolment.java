@@ -8,7 +8,6 @@ import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.net.Credentials;
@@ -40,9 +39,12 @@ public final class Enrolment {
           grant.getHolder().getMayHoldSeat());
     } catch (Requests.Unreachable _) {
       throw new Requests.Unreachable(
-          "no leader was found through the token's peers (%s); start one, or ask for a new token"
+          ("no leader was found through the token's peers (%s). One must be running and reachable"
+                  + " from here, and so must most seats; or ask for a new token")
               .formatted(
-                  guest.peers().stream().map(Contact::getName).collect(Collectors.joining(", "))));
+                  guest.peers().stream()
+                      .map(peer -> peer.getHost() + ":" + peer.getPort())
+                      .collect(Collectors.joining(", "))));
     }
   }
 }

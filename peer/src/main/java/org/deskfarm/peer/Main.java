@@ -5,6 +5,9 @@ import java.nio.file.Path;
 
 /** The peer's process. It is built to be killed: a signal only adds a moment's notice. */
 public final class Main {
+  /** The exit status after which a service manager should not start the peer again. */
+  public static final int REVOKED = 4;
+
   private Main() {}
 
   public static void main(String[] args) throws InterruptedException {
@@ -31,7 +34,7 @@ public final class Main {
 
   private static void stopAsRevoked() {
     System.err.println("This peer has been revoked.");
-    System.exit(1);
+    System.exit(REVOKED);
   }
 
   private static void giveNotice(Peer peer) {

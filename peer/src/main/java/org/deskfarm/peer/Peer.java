@@ -4,12 +4,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.StoreEvent;
@@ -25,6 +27,8 @@ import org.deskfarm.peer.seat.SeatFiles;
 import org.deskfarm.peer.tasks.TaskHost;
 import org.deskfarm.peer.tasks.Tools;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running peer: a deciding {@link Node}, wired to real disks, sockets and processes. */
 public final class Peer implements Closeable {
@@ -33,6 +37,7 @@ public final class Peer implements Closeable {
     public static final Limits NONE = new Limits(Integer.MAX_VALUE, Long.MAX_VALUE);
   }
 
+  private static final Logger log = LoggerFactory.getLogger(Peer.class);
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
 
   private final EventLoop loop = new EventLoop();
@@ -56,9 +61,14 @@ public final class Peer implements Closeable {
     transport.rememberRevocations(folder.resolve("revocations"));
     memory = new DirectoryFile(folder.resolve("directory"));
     seatFiles = new SeatFiles(folder.resolve("seat"), loop, config.founder());
-    int slots = Math.min(config.slots(), limits.slots());
+    Optional<Launcher> launcher = Confinement.of(folder);
+    if (launcher.isEmpty()) {
+      log.warn(Confinement.UNAVAILABLE);
+    }
+    int slots = launcher.isEmpty() ? 0 : Math.min(config.slots(), limits.slots());
     workers =
-        new Workers(Confinement.of(folder), folder.resolve("workers"), slots, limits.memoryBytes());
+        new Workers(
+            launcher.orElse(Launcher.NONE), folder.resolve("workers"), slots, limits.memoryBytes());
 
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);

@@ -15,7 +15,11 @@ abstract class AccessCommand extends Subcommand {
 
   final void withAccess(Errand errand) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      errand.run(cluster.access(profile().resolveSibling(Authority.FILE)));
+      errand.run(access(cluster));
     }
+  }
+
+  final Access access(Cluster cluster) throws IOException {
+    return cluster.access(profile().resolveSibling(Authority.FILE));
   }
 }

@@ -51,7 +51,7 @@ public final class ClusterCommand extends Subcommand {
     var admin =
         new Profile(authority.issue(new Identity(Role.ADMIN, "admin")), List.of(options.contact()));
     // The history begins here and only here: `peer run` refuses settings that say "founder".
-    options.write(List.of(), true, true);
+    options.writeFounder(true);
     authority.issue(new Identity(Role.PEER, options.name())).write(folder);
     try (var _ = new Peer(folder, Peer.Limits.NONE);
         var cluster = new Cluster(new Connection(admin, null), timeoutOr(Duration.ofSeconds(30)))) {
@@ -63,7 +63,7 @@ public final class ClusterCommand extends Subcommand {
           e);
     }
     admin.write(profile);
-    options.write(List.of(), true, false);
+    options.writeFounder(false);
     terminal()
         .message(
             """

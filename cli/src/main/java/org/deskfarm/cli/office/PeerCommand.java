@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Enrolment;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Holder;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Tokens;
@@ -34,39 +37,52 @@ public final class PeerCommand extends AccessCommand {
           boolean desktop,
       @Option(names = "--laptop", description = "It may be carried off, so it holds no seat.")
           boolean laptop,
+      @Option(
+              names = "--unconfined",
+              description = "Its jobs can read its key, so it holds no seat. For Windows.")
+          boolean unconfined,
       @Mixin PeerOptions options)
       throws IOException, InterruptedException {
-    // Neither is a safe guess: a seat holds every file's key, and a cluster needs several seats.
-    require(desktop != laptop, "say either --desktop or --laptop");
+    // None is a safe guess: a seat holds every file's key, and a cluster needs several seats.
+    require(desktop != (laptop || unconfined), "say --desktop, or else --laptop or --unconfined");
     Profile guest =
         Tokens.decode(
             token.equals("-") ? new String(System.in.readNBytes(LONGEST_TOKEN), UTF_8) : token);
     options.check(this);
     Enrolment.Admitted admitted =
         Enrolment.enrol(guest, options.name(), desktop, timeoutOr(Duration.ofSeconds(30)));
-    options.write(guest.peers(), admitted.mayHoldSeat(), false);
+    options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
     admitted.credentials().write(options.folder.path());
     terminal()
         .message(
             "Joined as %s, which %s a seat. Start it with `deskfarm peer run` or its service."
                 .formatted(options.name(), admitted.mayHoldSeat() ? "may hold" : "never holds"));
+    terminal().message(options.warning());
   }
 
   @Command(name = "run", description = "Run this PC's peer until it is stopped or revoked.")
-  void run(@Mixin PeerFolder folder) throws IOException, InterruptedException {
+  int run(@Mixin PeerFolder folder) throws IOException, InterruptedException {
     if (!folder.isEnrolled()) {
       throw new IOException(folder.path() + " holds no peer; enrol this PC with `peer join`");
     } else if (PeerConfig.read(folder.path()).founder()) {
       throw new IOException("`cluster init` didn't finish in " + folder.path() + "; delete it");
     }
-    Caretaker.run(folder.path());
+    return Caretaker.run(folder.path());
   }
 
   @Command(name = "list", description = "List the peers, with their places and releases.")
   void list(@Mixin JsonOption format) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      var peers = new PeerListing(cluster.status());
+      var peers = new PeerListing(cluster.status(), admitted(cluster));
       format.print(terminal(), peers::json, peers::table);
+    }
+  }
+
+  private List<Holder> admitted(Cluster cluster) throws IOException, InterruptedException {
+    try {
+      return access(cluster).holders();
+    } catch (Refused onlyForAdministrators) {
+      return List.of();
     }
   }
 

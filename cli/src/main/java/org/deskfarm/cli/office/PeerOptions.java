@@ -14,6 +14,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.PrivateFiles;
+import org.deskfarm.peer.Confinement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,7 +98,12 @@ final class PeerOptions {
     return Contact.newBuilder().setName(name()).setHost(host).setPort(port).setFloor(floor).build();
   }
 
-  void write(List<Contact> peers, boolean mayHoldSeat, boolean founder) throws IOException {
+  void writeFounder(boolean founding) throws IOException {
+    write(List.of(), true, true, founding);
+  }
+
+  void write(List<Contact> peers, boolean mayHoldSeat, boolean confined, boolean founder)
+      throws IOException {
     new PeerConfig(
             contact(),
             listenHost,
@@ -115,7 +121,12 @@ final class PeerOptions {
     Path file = folder.path().resolve(PeerConfig.FILE);
     String owner = noOwner ? "none" : "desktop";
     PrivateFiles.write(
-        file, Files.readString(file) + "owner = " + owner + "\nconfine_jobs = true\n");
+        file, Files.readString(file) + "owner = " + owner + "\nconfine_jobs = " + confined + "\n");
+  }
+
+  /** Empty unless the settings just written leave this PC unable to run tasks. */
+  String warning() throws IOException {
+    return Confinement.allowsTasks(folder.path()) ? "" : Confinement.UNAVAILABLE;
   }
 
   private static String hostName() throws IOException {

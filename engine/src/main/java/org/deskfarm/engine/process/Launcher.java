@@ -6,5 +6,10 @@ import java.io.IOException;
 public interface Launcher {
   Launcher PLAIN = ProcessBuilder::start;
 
+  Launcher NONE =
+      _ -> {
+        throw new IOException("this PC runs no tasks");
+      };
+
   Process start(ProcessBuilder command) throws IOException;
 }

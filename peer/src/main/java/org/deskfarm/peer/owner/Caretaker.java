@@ -3,6 +3,7 @@ package org.deskfarm.peer.owner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalInt;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.peer.Main;
 import org.deskfarm.peer.Peer;
@@ -31,8 +32,8 @@ public final class Caretaker {
     lookout = new Lookout(policy, Desk.ofThisPc(), now());
   }
 
-  /** Runs the peer in this folder for ever. Throws if the peer stops by itself. */
-  public static void run(Path folder) throws IOException, InterruptedException {
+  /** Runs the peer in this folder until it stops by itself, and returns a failing exit status. */
+  public static int run(Path folder) throws IOException, InterruptedException {
     // A mistake in the settings should show now, and not tonight.
     int slots = PeerConfig.read(folder).slots();
     OwnerPolicy policy = OwnerPolicy.read(folder);
@@ -41,27 +42,31 @@ public final class Caretaker {
       Thread.currentThread().join();
     }
     var caretaker = new Caretaker(folder, policy);
-    while (true) {
-      caretaker.doDuty();
-    }
+    OptionalInt stopped;
+    do {
+      stopped = caretaker.doDuty();
+    } while (stopped.isEmpty());
+    log.error("The peer stopped with status {}", stopped.getAsInt());
+    return stopped.getAsInt() == Main.REVOKED ? Main.REVOKED : 1;
   }
 
-  /** Returns when the duty has changed. */
-  private void doDuty() throws IOException, InterruptedException {
+  /** Returns when the duty has changed, or with the peer's exit status if it stopped by itself. */
+  private OptionalInt doDuty() throws IOException, InterruptedException {
     Duty duty = verdict.duty();
     if (duty == Duty.NONE) {
       while (look() == duty) {
         Thread.sleep(RESTING_PAUSE);
       }
-      return;
+      return OptionalInt.empty();
     }
     Process shift = Shift.begin(folder, duty, policy);
     try {
       do {
         if (shift.waitFor(duty == Duty.WORK ? WORKING_PAUSE : RESTING_PAUSE)) {
-          throw new IOException("the peer stopped with status " + shift.exitValue());
+          return OptionalInt.of(shift.exitValue());
         }
       } while (look() == duty);
+      return OptionalInt.empty();
     } finally {
       Shift.end(shift);
     }

@@ -1,0 +1,23 @@
+package org.deskfarm.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.net.PeerConfig;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfinementTest {
+  @Test
+  void aSystemThatCantConfineJobsRunsThemOnlyIfToldTo(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = true\n");
+    assertThat(Confinement.of(folder, _ -> Optional.empty())).isEmpty();
+
+    Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = false\n");
+    assertThat(Confinement.of(folder, _ -> Optional.empty())).contains(Launcher.PLAIN);
+  }
+}
