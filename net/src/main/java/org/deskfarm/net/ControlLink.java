@@ -118,7 +118,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> decoded)
       throws IOException {
     awaitsReceipt = false;
     quietTicks = 0;
@@ -134,7 +134,10 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     if (in.readableBytes() - Integer.BYTES >= size) {
       ByteBuf frame = in.skipBytes(Integer.BYTES).readSlice(size);
       if (size > 0) {
-        deliver(context.channel(), Message.parseFrom(frame.nioBuffer()), weight(size));
+        Message message = Message.parseFrom(frame.nioBuffer());
+        deliver(context.channel(), message, weight(size));
+        // No handler wants it, but a decoder that passes nothing on reads on despite a pause.
+        decoded.add(message);
       }
     }
   }

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
@@ -86,6 +87,32 @@ class ControlTest {
       }
     }
     assertThat(arrived).isEqualTo(ControlLink.MAX_BACKLOG_BYTES / 1_000_000);
+  }
+
+  @Test
+  void aBusyLoopStopsTheReading() throws Exception {
+    var busy = new CompletableFuture<Void>();
+    bob.loop.execute(busy::join);
+    Link link = ann.transport.to(bob.contact);
+    Message megabyte = message(1, 1_000_000);
+    for (int count = 0; count < 250; count++) {
+      link.send(megabyte);
+      Thread.sleep(10);
+    }
+    busy.complete(null);
+    int arrived = 0;
+    while (next(bob.arrivals).message().equals(megabyte)) {
+      if (++arrived == 32) {
+        ann.loop.execute(() -> sendUntilClosed(link));
+      }
+    }
+    // One backlog at each end, and what the sockets hold.
+    assertThat(arrived).isLessThan(3 * (int) ControlLink.MAX_BACKLOG_BYTES / 1_000_000);
+  }
+
+  private void sendUntilClosed(Link link) {
+    link.send(message(2, 0));
+    ann.loop.after(50, () -> sendUntilClosed(link));
   }
 
   @Test
