@@ -7,4 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>deskfarm-api</artifactId>
+  <properties>
+    <!-- Analysts compile their jobs with whichever JDK they have. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
 </project>

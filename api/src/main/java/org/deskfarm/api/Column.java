@@ -26,7 +26,7 @@ public final class Column {
 
   public static Column named(String name) {
     synchronized (BY_NAME) {
-      return BY_NAME.computeIfAbsent(name, _ -> new Column(name, BY_NAME.size()));
+      return BY_NAME.computeIfAbsent(name, unused -> new Column(name, BY_NAME.size()));
     }
   }
 

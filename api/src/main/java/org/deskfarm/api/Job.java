@@ -76,7 +76,7 @@ public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
   }
 
   protected final Counter counter(String name) {
-    return counters.computeIfAbsent(name, _ -> new Counter());
+    return counters.computeIfAbsent(name, unused -> new Counter());
   }
 
   /** A parameter that must be given. */

@@ -25,7 +25,7 @@ public final class Schema {
     if (closed) {
       throw new IllegalStateException("Declare fields when the job is constructed, or in setUp.");
     }
-    if (!roles.isEmpty() && role.compareTo(roles.getLast()) < 0) {
+    if (!roles.isEmpty() && role.compareTo(roles.get(roles.size() - 1)) < 0) {
       throw new IllegalStateException(
           "Declare fields in this order: partitionBy, groupBy, sortBy, value.");
     }
@@ -76,11 +76,15 @@ public final class Schema {
       if (index > 0) {
         out.tab();
       }
-      switch (fields.get(index)) {
-        case LongField field -> out.append(record.get(field));
-        case DoubleField field -> out.append(record.get(field));
-        case DateField field -> out.append(record.get(field));
-        case TextField field -> out.append(record.get(field));
+      Field field = fields.get(index);
+      if (field instanceof LongField number) {
+        out.append(record.get(number));
+      } else if (field instanceof DoubleField number) {
+        out.append(record.get(number));
+      } else if (field instanceof DateField date) {
+        out.append(record.get(date));
+      } else {
+        out.append(record.get((TextField) field));
       }
     }
     out.endLine();
