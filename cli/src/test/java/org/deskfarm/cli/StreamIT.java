@@ -3,6 +3,7 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -54,6 +55,47 @@ final class StreamIT {
     assertThat(farm.lines("/tagged")).containsExactly("a\tx=y", "b\tx=y");
     assertThat(remote.err()).contains("runs");
     assertThat(remote.out()).isEmpty();
+  }
+
+  @Test
+  void smallFilesThatShareObjectsAreEachReadOnceAndOutliveEachOther() throws Exception {
+    List<String> lines = new ArrayList<>();
+    for (int file = 0; file < 300; file++) {
+      String line = "%03d\t%s".formatted(file, "x".repeat(file % 50 == 0 ? 70_000 : file * 20));
+      Samples.text(folder.resolve("small/%03d".formatted(file)), line + "\n");
+      lines.add(line);
+    }
+    farm.ok("put", "small", "/small");
+
+    farm.ok(
+        "stream", "--mapper", "cat", "--combine-files", "--input", "/small", "--output", "/all");
+    farm.ok("mv", "/small/123", "/survivor");
+    assertThat(farm.ok("cat", "/small").out().lines()).hasSize(299).isSubsetOf(lines);
+    farm.ok("rm", "-r", "--purge", "/small");
+
+    assertThat(farm.lines("/all")).containsExactlyInAnyOrderElementsOf(lines);
+    assertThat(farm.ok("cat", "/survivor").out()).isEqualTo(lines.get(123) + "\n");
+  }
+
+  @Test
+  void aFileWithinTheLeastSplitSizeGoesToOneMapper() throws Exception {
+    Samples.text(folder.resolve("titled"), "title\n" + "row\t1\n".repeat(1_000));
+    farm.ok("put", "titled", "/titled", "--chunk-size", 1_000);
+
+    farm.ok(
+        "stream",
+        "--mapper",
+        "sed 1d",
+        "-D",
+        "mapred.min.split.size=" + Long.MAX_VALUE,
+        "--maps",
+        6,
+        "--input",
+        "/titled",
+        "--output",
+        "/untitled");
+
+    assertThat(farm.lines("/untitled")).hasSize(1_000).containsOnly("row\t1");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.deskfarm.cli.jobs;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -90,6 +91,13 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
   private @Nullable String partitioner;
 
   @Option(
+      names = "--combine-files",
+      description =
+          "Let one mapper process read many files, whose names it is then not told. Far faster for"
+              + " thousands of small files.")
+  private boolean combineFiles;
+
+  @Option(
       names = "--csv",
       description = "Give the mapper one whole CSV row a line, and no headers.")
   private boolean csv;
@@ -155,6 +163,10 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     putGiven(settings, "stream.num.map.output.key.fields", keyFields);
     putGiven(settings, "num.key.fields.for.partition", partitionFields);
     putGiven(settings, "mapreduce.job.partitioner.class", partitioner);
+    putGiven(
+        settings,
+        "mapreduce.job.inputformat.class",
+        combineFiles ? "CombineTextInputFormat" : null);
     putGiven(settings, "stream.csv.columns", csvColumns);
     return settings;
   }
@@ -176,6 +188,8 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
             case "mapreduce.job.name", "mapred.job.name" -> job.setName(value);
             case "mapreduce.task.timeout", "mapred.task.timeout" ->
                 job.getProgramBuilder().setTimeoutMillis(number(name, value));
+            case "mapreduce.input.fileinputformat.split.minsize", "mapred.min.split.size" ->
+                job.setWholeFileBytes(bytes(name, value));
             default -> {}
           }
         });
@@ -187,6 +201,12 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
   private int number(String name, String value) {
     require(value.matches("\\d{1,9}"), name + " should be a whole number, not '" + value + "'");
     return Integer.parseInt(value);
+  }
+
+  /** Hadoop's users often give the largest number that there is. */
+  private long bytes(String name, String value) {
+    require(value.matches("\\d+"), name + " should be a number of bytes, not '" + value + "'");
+    return new BigInteger(value).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
   }
 
   private List<ShippedFile> shipped() throws IOException {

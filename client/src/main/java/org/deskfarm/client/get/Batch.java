@@ -43,11 +43,17 @@ final class Batch {
         if (batches.isEmpty() || batches.getLast().isFull()) {
           batches.add(new Batch());
         }
-        batches.getLast().parts.add(new Part(number, files.get(number), chunk));
-        batches.getLast().storedBytes += chunk.getObject().getSize();
+        batches.getLast().add(new Part(number, files.get(number), chunk));
       }
     }
     return batches;
+  }
+
+  private void add(Part part) {
+    if (parts.isEmpty() || parts.getLast().id() != part.id()) {
+      storedBytes += part.chunk().getObject().getSize();
+    }
+    parts.add(part);
   }
 
   private boolean isFull() {
@@ -64,7 +70,7 @@ final class Batch {
     var patience = new Patience();
     List<Part> missing = parts;
     while (true) {
-      List<Piece> pieces = missing.stream().map(Part::piece).toList();
+      List<Piece> pieces = missing.stream().map(Part::piece).distinct().toList();
       fetched.putAll(
           transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
       missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();

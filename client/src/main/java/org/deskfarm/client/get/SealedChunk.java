@@ -14,15 +14,19 @@ record SealedChunk(Batch.Part part, ByteBuffer bytes) {
     byte[] key = part.file().getManifest().getKey().toByteArray();
     try {
       SectionReader reader = SectionReader.ofSections(part.id(), key, Cut.BODY_SECTION, bytes);
+      long start = part.chunk().getBodyStart();
+      long end = start + part.chunk().getLength();
       byte[] frame = new byte[0];
-      long total = 0;
-      for (int length = reader.nextLength(); length > 0; length = reader.nextLength()) {
+      for (long at = 0; at < end; ) {
+        int length = reader.nextLength();
+        if (length < 0) {
+          throw new DamagedObjectException(part.id(), "it is shorter than its chunk");
+        }
         frame = frame.length < length ? new byte[length] : frame;
-        total += reader.read(frame, 0);
-        out.write(frame, 0, length);
-      }
-      if (total != part.chunk().getLength()) {
-        throw new DamagedObjectException(part.id(), "its length is not the manifest's");
+        reader.read(frame, 0);
+        int from = Math.clamp(start - at, 0, length);
+        out.write(frame, from, Math.clamp(end - at, 0, length) - from);
+        at += length;
       }
     } catch (DamagedObjectException e) {
       throw new IOException(part.file().getPath() + " is damaged: " + e.getMessage(), e);

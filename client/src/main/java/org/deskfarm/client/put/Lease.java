@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,7 +29,7 @@ import org.deskfarm.format.wire.StoreRequest;
 /** One put's dealings with the coordinator. Any thread may add chunks. */
 final class Lease {
   private static final long RENEW_SECONDS = 60;
-  private static final int MOST_CHUNKS_A_REQUEST = 2_000;
+  private static final int MOST_OBJECTS_A_REQUEST = 256;
 
   private record Place(int file, long offset, int length) {}
 
@@ -41,8 +40,8 @@ final class Lease {
   private final Set<Place> arrived = new HashSet<>();
 
   /** Bounded, so that uploads wait when the coordinator does. An empty entry ends it. */
-  private final BlockingQueue<Optional<PutChunk>> unrecorded =
-      new LinkedBlockingQueue<>(MOST_CHUNKS_A_REQUEST);
+  private final BlockingQueue<List<PutChunk>> unrecorded =
+      new LinkedBlockingQueue<>(MOST_OBJECTS_A_REQUEST);
 
   private volatile boolean holdsChunks;
 
@@ -74,12 +73,13 @@ final class Lease {
     return holdsChunks;
   }
 
-  void add(PutChunk chunk) throws InterruptedException {
-    unrecorded.put(Optional.of(chunk));
+  /** The chunks of one object, which are recorded together. */
+  void add(List<PutChunk> chunks) throws InterruptedException {
+    unrecorded.put(chunks);
   }
 
   void endOfChunks() throws InterruptedException {
-    unrecorded.put(Optional.empty());
+    unrecorded.put(List.of());
   }
 
   /**
@@ -87,17 +87,17 @@ final class Lease {
    * during one request go together in the next, and an empty request keeps an idle put alive.
    */
   void recordChunks() throws Unreachable, InterruptedException {
-    List<Optional<PutChunk>> batch = new ArrayList<>();
-    while (!batch.contains(Optional.<PutChunk>empty())) {
+    List<List<PutChunk>> batch = new ArrayList<>();
+    while (!batch.contains(List.<PutChunk>of())) {
       batch.clear();
-      Optional<PutChunk> first = unrecorded.poll(RENEW_SECONDS, TimeUnit.SECONDS);
+      List<PutChunk> first = unrecorded.poll(RENEW_SECONDS, TimeUnit.SECONDS);
       if (first != null) {
         batch.add(first);
         unrecorded.drainTo(batch);
       }
       var add = AddChunks.newBuilder().setLease(number);
-      batch.forEach(chunk -> chunk.ifPresent(add::addChunks));
-      if (first == null || first.isPresent()) {
+      batch.forEach(add::addAllChunks);
+      if (first == null || !first.isEmpty()) {
         ask(StoreRequest.newBuilder().setAddChunks(add));
         holdsChunks |= add.getChunksCount() > 0;
       }

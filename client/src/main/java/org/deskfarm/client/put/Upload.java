@@ -3,6 +3,7 @@ package org.deskfarm.client.put;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -21,6 +22,7 @@ import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
@@ -29,9 +31,9 @@ import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.transfer.Transfers;
 
 /**
- * One put. A few readers cut files into chunks; each chunk is sealed and sent by a thread of its
- * own, as many at once as the memory budget allows; one more thread records them with the
- * coordinator.
+ * One put. A few readers cut files into chunks; each chunk, or {@link Pack} of small files, is
+ * sealed and sent by a thread of its own, as many at once as the memory budget allows; one more
+ * thread records them with the coordinator.
  */
 public final class Upload {
   private static final int MOST_READERS = 3;
@@ -113,43 +115,72 @@ public final class Upload {
 
   private void readFiles(int budget) throws IOException, InterruptedException {
     try (var senders = new Crew(budget)) {
+      var reader = new Reader(senders);
       for (int file = nextFile.getAndIncrement();
           file < files.length;
           file = nextFile.getAndIncrement()) {
-        files[file] = read(file, senders);
+        files[file] = reader.read(file);
       }
+      reader.sendPack();
       senders.finish();
     }
   }
 
-  private PutFile read(int number, Crew senders) throws IOException {
-    SourceFile file = source.files.get(number);
-    var cutter =
-        new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(number, cut, senders));
-    try (InputStream in = file.open()) {
-      cutter.readFrom(in);
-    }
-    cutter.close();
-    file.requireUnchanged(cutter.size());
-    return PutFile.newBuilder()
-        .setName(file.name())
-        .setSize(cutter.size())
-        .setIndivisible(cutter.indivisible())
-        .build();
-  }
+  /** One thread's cutting of files. */
+  private final class Reader {
+    private final Crew senders;
+    private Pack pack = new Pack();
 
-  private void dispatch(int file, Cut cut, Crew senders) throws IOException {
-    int length = cut.chunk().getLength();
-    if (lease.hasArrived(file, cut.chunk())) {
-      cut.release();
-      resumedBytes.addAndGet(length);
-      progress.update(doneBytes.addAndGet(length), totalBytes);
-      return;
+    Reader(Crew senders) {
+      this.senders = senders;
     }
-    try {
-      senders.start((long) cut.bytes().length + length, () -> send(file, cut));
-    } catch (InterruptedException e) {
-      throw new InterruptedIOException("interrupted");
+
+    PutFile read(int number) throws IOException {
+      SourceFile file = source.files.get(number);
+      var cutter = new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(number, cut));
+      try (InputStream in = file.open()) {
+        cutter.readFrom(in);
+      }
+      cutter.close();
+      file.requireUnchanged(cutter.size());
+      return PutFile.newBuilder()
+          .setName(file.name())
+          .setSize(cutter.size())
+          .setIndivisible(cutter.indivisible())
+          .build();
+    }
+
+    private void dispatch(int file, Cut cut) throws IOException {
+      int length = cut.chunk().getLength();
+      if (lease.hasArrived(file, cut.chunk())) {
+        cut.release();
+        resumedBytes.addAndGet(length);
+        progress.update(doneBytes.addAndGet(length), totalBytes);
+      } else if (length <= Pack.LARGEST_FILE_BYTES && length == source.files.get(file).size()) {
+        if (!pack.hasRoomFor(cut, options.chunkSize())) {
+          sendPack();
+        }
+        pack.add(file, cut);
+        cut.release();
+      } else {
+        start((long) cut.bytes().length + length, () -> send(file, cut));
+      }
+    }
+
+    void sendPack() throws IOException {
+      Pack full = pack;
+      pack = new Pack();
+      if (full.bytes() > 0) {
+        start(4L * full.bytes(), () -> send(full));
+      }
+    }
+
+    private void start(long cost, Crew.Task sending) throws IOException {
+      try {
+        senders.start(cost, sending);
+      } catch (InterruptedException e) {
+        throw new InterruptedIOException("interrupted");
+      }
     }
   }
 
@@ -159,20 +190,34 @@ public final class Upload {
     ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 2 + 1_024);
     Chunk chunk = cut.seal(lease.newObjectId(), lease.key(), buffer);
     cut.release();
-    Purpose purpose = options.code() ? Purpose.CODE : Purpose.FILE;
-    StoredObject stored =
-        Patience.whileUnavailable(
-            () -> transfers.store(chunk.getObject(), buffer.bytes(), purpose));
+    store(
+        chunk.getObject(),
+        buffer,
+        List.of(PutChunk.newBuilder().setFile(file).setChunk(chunk).build()));
     if (length >= POOLED_BYTES) {
       buffer.clear();
       spareBuffers.add(buffer);
     }
-    lease.add(
-        PutChunk.newBuilder()
-            .setFile(file)
-            .setChunk(chunk)
-            .addAllCopies(stored.getCopiesList())
-            .build());
+  }
+
+  private void send(Pack pack) throws IOException, InterruptedException {
+    var buffer = new ObjectBuffer(pack.bytes() / 2 + 1_024);
+    store(pack.seal(lease.newObjectId(), lease.key(), buffer), buffer, pack.chunks());
+  }
+
+  private void store(ObjectRef object, ObjectBuffer buffer, List<PutChunk> chunks)
+      throws IOException, InterruptedException {
+    Purpose purpose = options.code() ? Purpose.CODE : Purpose.FILE;
+    StoredObject stored =
+        Patience.whileUnavailable(() -> transfers.store(object, buffer.bytes(), purpose));
+    List<PutChunk> arrived = new ArrayList<>();
+    long length = 0;
+    for (PutChunk chunk : chunks) {
+      PutChunk.Builder placed = chunk.toBuilder().addAllCopies(stored.getCopiesList());
+      length += placed.getChunkBuilder().setObject(object).getLength();
+      arrived.add(placed.build());
+    }
+    lease.add(arrived);
     progress.update(doneBytes.addAndGet(length), totalBytes);
   }
 }

@@ -6,6 +6,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
@@ -40,7 +41,10 @@ final class Admission {
     if (!spec.getPartSuffix().matches("[\\w.-]{0,20}")) {
       throw new Refused(Reason.INVALID, "a part file's name can't end in " + spec.getPartSuffix());
     }
-    List<NamedFile> inputs = storage.inputFiles(spec.getInputsList());
+    List<NamedFile> inputs =
+        storage.inputFiles(spec.getInputsList()).stream()
+            .map(file -> wholeIfSmall(file, spec.getWholeFileBytes()))
+            .toList();
     for (ShippedFile.Builder shipped : spec.getShippedBuilderList()) {
       shipped.setManifest(storage.code(shipped.getPath()));
     }
@@ -80,6 +84,13 @@ final class Admission {
         .setSliceBytes(sliceBytes)
         .setShuffle(ShuffleImage.newBuilder().setWantedRanges(splittable ? ranges : 0))
         .build();
+  }
+
+  private static NamedFile wholeIfSmall(NamedFile file, long bytes) {
+    Manifest manifest = file.getManifest();
+    return manifest.getSize() > bytes
+        ? file
+        : file.toBuilder().setManifest(manifest.toBuilder().setIndivisible(true)).build();
   }
 
   private static void within(String what, int count, int least, int most) {

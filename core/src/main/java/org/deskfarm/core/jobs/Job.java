@@ -147,7 +147,7 @@ final class Job {
 
     story.failed(setback, input(setback.getTask()));
     if (strikes.add(setback)) {
-      String where = Tasks.label(setback.getTask()) + " on " + setback.getPeer();
+      String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
       end(JobState.FAILED, failure.getMessage() + " (" + where + ")", time);
     }
   }

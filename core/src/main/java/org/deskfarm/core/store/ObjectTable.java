@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.StoreFact;
@@ -133,11 +134,16 @@ final class ObjectTable {
     return holds[row(id)];
   }
 
+  /** A small object's holds say nothing of jobs, since many files may share it. */
+  private long pinnedSize(int row) {
+    return holds[row] > 1 && sizes[row] > 2 * ObjectWriter.FRAME_BYTES ? sizes[row] : 0;
+  }
+
   void addHolds(long id, int change) {
     int row = row(id);
-    pinnedBytes -= holds[row] > 1 ? sizes[row] : 0;
+    pinnedBytes -= pinnedSize(row);
     holds[row] += change;
-    pinnedBytes += holds[row] > 1 ? sizes[row] : 0;
+    pinnedBytes += pinnedSize(row);
   }
 
   @Nullable Group group(long id) {
@@ -267,7 +273,7 @@ final class ObjectTable {
     BitSet.valueOf(unpack(fact.getDamaged())).stream().forEach(row -> damaged.set(from + row));
     for (int row = from; row < from + count; row++) {
       dataBytes += Kind.of(kinds[row]) == Kind.PARITY ? 0 : sizes[row];
-      pinnedBytes += holds[row] > 1 ? sizes[row] : 0;
+      pinnedBytes += pinnedSize(row);
       for (int i = copiesIn(row) - 1; i >= 0; i--) {
         shelve(row, peers.numbered(holders[row * MAX_HOLDERS + i] - 1));
       }

@@ -102,11 +102,15 @@ final class Puts {
     put.heard = clock.elapsed;
     Kind kind = put.request.getCode() ? Kind.CODE : Kind.UNCOMMITTED;
     for (PutChunk chunk : fresh) {
+      if (table.contains(Put.id(chunk))) {
+        holdings.hold(Put.id(chunk));
+      } else {
+        holdings.add(chunk.getChunk().getObject(), kind, chunk.getCopiesList());
+      }
       PutChunk earlier = put.at(chunk);
       if (earlier != null) {
         drop(put, earlier);
       }
-      holdings.add(chunk.getChunk().getObject(), kind, chunk.getCopiesList());
       put.chunks.add(chunk.toBuilder().clearCopies().build());
     }
   }
@@ -200,7 +204,9 @@ final class Puts {
   private void checkNew(Put put, PutChunk arrived, LongSet ids) {
     long id = Put.id(arrived);
     Chunk chunk = arrived.getChunk();
-    if (ObjectIds.lease(id) != put.lease || table.contains(id) || !ids.add(id)) {
+    // Files that share an object come in one request, in the order in which they lie in it.
+    boolean inTurn = ids.add(id) ? chunk.getBodyStart() == 0 : chunk.getBodyStart() > 0;
+    if (ObjectIds.lease(id) != put.lease || table.contains(id) || !inTurn) {
       throw new Refused(INVALID, "object " + ObjectIds.name(id) + " isn't a new one of this put");
     }
     if (arrived.getFile() < 0

@@ -7,12 +7,17 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.PutBegun;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
 
 class PutTest {
@@ -95,6 +100,34 @@ class PutTest {
     add.addChunksBuilder().getChunkBuilder().getObjectBuilder().setId(theirs);
     assertThatThrownBy(() -> office.ask(StoreRequest.newBuilder().setAddChunks(add)))
         .hasMessageContaining("isn't a new one of this put");
+  }
+
+  @Test
+  void anObjectThatFilesShareGoesWithTheLastOfThem() {
+    int lease = office.begin(to("/small")).getLease();
+    StoredObject shared =
+        office.write(
+            ObjectIds.first(lease), List.of(office.peer("0"), office.peer("1"), office.peer("2")));
+    var add = AddChunks.newBuilder().setLease(lease);
+    var commit = CommitPut.newBuilder().setLease(lease);
+    for (int file = 0; file < 2; file++) {
+      PutChunk.Builder chunk =
+          add.addChunksBuilder().setFile(file).addAllCopies(shared.getCopiesList());
+      chunk.getChunkBuilder().setObject(shared.getObject()).setLength(1).setBodyStart(file);
+      commit.addFilesBuilder().setName("f" + file).setSize(1);
+    }
+    office.ask(StoreRequest.newBuilder().setAddChunks(add));
+    office.ask(StoreRequest.newBuilder().setAddChunks(add));
+    office.ask(StoreRequest.newBuilder().setCommitPut(commit));
+
+    for (String file : List.of("/small/f0", "/small/f1")) {
+      office.run(5_000);
+      assertThat(office.copiesOnDisks()).isEqualTo(3);
+      office.ask(
+          StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath(file).setPurge(true)));
+    }
+    office.run(5_000);
+    assertThat(office.copiesOnDisks()).isZero();
   }
 
   @Test

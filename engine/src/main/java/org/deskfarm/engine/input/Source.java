@@ -38,11 +38,13 @@ public final class Source {
   }
 
   private final String path;
+  private final long start;
   private final long size;
   private final Opener opener;
 
-  private Source(String path, long size, Opener opener) {
+  private Source(String path, long start, long size, Opener opener) {
     this.path = path;
+    this.start = start;
     this.size = size;
     this.opener = opener;
   }
@@ -56,22 +58,28 @@ public final class Source {
     List<Source> sources = new ArrayList<>();
     for (Split split : workload.getTask().getMap().getSplitsList()) {
       var stored = new StoredSplit(split, extents);
-      sources.add(new Source(split.getPath(), stored.size(), stored::open));
+      sources.add(new Source(split.getPath(), stored.start(), stored.size(), stored::open));
     }
     return sources;
   }
 
   public static Source ofFile(Path file) throws IOException {
     return new Source(
-        file.toString(), Files.size(file), _ -> Span.ofWholeFile(Files.newInputStream(file)));
+        file.toString(), 0, Files.size(file), _ -> Span.ofWholeFile(Files.newInputStream(file)));
   }
 
   public static Source ofBytes(String name, byte[] bytes) {
-    return new Source(name, bytes.length, _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)));
+    return new Source(
+        name, 0, bytes.length, _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)));
   }
 
   public String path() {
     return path;
+  }
+
+  /** 0 if this has the start of the file. */
+  public long start() {
+    return start;
   }
 
   /** Roughly how many of the file's bytes this is. */

@@ -41,6 +41,13 @@ final class StoredSplit {
         : split.getChunks(0).getLength() / Math.max(1, split.getSlices());
   }
 
+  /** Where in the file the split begins. Its first record may begin later. */
+  long start() {
+    Chunk first = split.getChunks(0);
+    return first.getOffset()
+        + (long) first.getLength() * split.getSlice() / Math.max(1, split.getSlices());
+  }
+
   Source.Span open(RecordKind kind) throws IOException {
     if (split.getWholeFile()) {
       return Source.Span.ofWholeFile(
@@ -121,8 +128,8 @@ final class StoredSplit {
       if (left == 0) {
         return -1;
       }
-      SectionStream current = current();
       try {
+        SectionStream current = current();
         int count = current.read(into, offset, (int) Math.min(length, Math.min(left, leftInChunk)));
         if (count < 0) {
           throw new DamagedObjectException(
@@ -158,10 +165,11 @@ final class StoredSplit {
       files.close();
     }
 
-    private SectionStream current() {
+    private SectionStream current() throws IOException {
       if (body == null || leftInChunk == 0) {
         Chunk chunk = split.getChunks(opened++);
         body = section(files, chunk, Cut.BODY_SECTION).asStream();
+        body.skipNBytes(chunk.getBodyStart());
         leftInChunk = chunk.getLength();
       }
       return body;

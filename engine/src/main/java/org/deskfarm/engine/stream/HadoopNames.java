@@ -13,6 +13,7 @@ final class HadoopNames {
   static final String COMPARATOR = "mapreduce.job.output.key.comparator.class";
   static final String COMPARATOR_OPTIONS = "mapreduce.partition.keycomparator.options";
   static final String KEY_FIELD_SEPARATOR = "mapreduce.map.output.key.field.separator";
+  static final String INPUT_FORMAT = "mapreduce.job.inputformat.class";
   static final String OUTPUT_SEPARATOR = "mapreduce.output.textoutputformat.separator";
 
   private static final Map<String, String> RENAMED =
@@ -24,7 +25,7 @@ final class HadoopNames {
           entry("map.output.key.field.separator", KEY_FIELD_SEPARATOR),
           entry("mapred.textoutputformat.separator", OUTPUT_SEPARATOR),
           entry("mapred.output.compress", "mapreduce.output.fileoutputformat.compress"),
-          entry("mapred.input.format.class", "mapreduce.job.inputformat.class"),
+          entry("mapred.input.format.class", INPUT_FORMAT),
           entry("mapred.output.format.class", "mapreduce.job.outputformat.class"),
           entry("mapred.output.value.groupfn.class", "mapreduce.job.output.group.comparator.class"),
           entry(
@@ -39,9 +40,7 @@ final class HadoopNames {
       Map.ofEntries(
           entry(PARTITIONER, Set.of("HashPartitioner", "KeyFieldBasedPartitioner")),
           entry(COMPARATOR, Set.of("KeyFieldBasedComparator")),
-          entry(
-              "mapreduce.job.inputformat.class",
-              Set.of("TextInputFormat", "CombineTextInputFormat")),
+          entry(INPUT_FORMAT, Set.of("TextInputFormat", "CombineTextInputFormat")),
           entry("mapreduce.job.outputformat.class", Set.of("TextOutputFormat")),
           entry("mapreduce.job.output.group.comparator.class", Set.of()),
           entry("mapreduce.output.fileoutputformat.compress", Set.of("false")),

@@ -1,9 +1,13 @@
 package org.deskfarm.engine.stream;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
@@ -13,7 +17,7 @@ import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 
-/** Feeds a map's records to its mapper: a fresh process for each file, which is told its name. */
+/** Feeds a map's records to its mapper: as a rule, a fresh process for each file. */
 final class MapperInput {
   private static final String HEADER_VARIABLE = "stream_csv_header";
 
@@ -27,6 +31,7 @@ final class MapperInput {
 
   private final Program program;
   private final List<String> command;
+  private final boolean combinesFiles;
   private final CsvLines csv;
   private final List<Source> sources;
   private final long recordsPerSource;
@@ -42,6 +47,7 @@ final class MapperInput {
       TaskContext context) {
     this.program = program;
     this.command = settings.mapper;
+    this.combinesFiles = settings.combinesFiles;
     this.csv = new CsvLines(settings.csvColumns);
     this.sources = sources;
     this.recordsPerSource = recordsPerSource;
@@ -54,29 +60,51 @@ final class MapperInput {
     if (sources.isEmpty()) {
       return scripts.run("The mapper", command, Map.of(), _ -> {}, output);
     }
+    Map<Map<String, String>, List<Source>> partsByVariables = new LinkedHashMap<>();
+    for (List<Source> parts : byFile()) {
+      partsByVariables.computeIfAbsent(variables(parts), _ -> new ArrayList<>()).addAll(parts);
+    }
     long records = 0;
-    for (int first = 0, end = 0; first < sources.size(); first = end) {
-      String path = sources.get(first).path();
-      while (end < sources.size() && sources.get(end).path().equals(path)) {
-        end++;
-      }
-      records += mapFile(path, sources.subList(first, end), scripts, output);
+    for (var process : partsByVariables.entrySet()) {
+      records += run(process.getValue(), process.getKey(), scripts, output);
     }
     return records;
   }
 
-  private long mapFile(
-      String path, List<Source> parts, Scripts scripts, LineSplitter.Receiver output)
-      throws IOException {
-    Map<String, String> variables = new HashMap<>(ScriptEnvironment.ofInputFile(path));
+  private Collection<List<Source>> byFile() {
+    return sources.stream()
+        .collect(Collectors.groupingBy(Source::path, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** What a mapper is told of one file. Files of which it is told the same share a process. */
+  private Map<String, String> variables(List<Source> parts) throws IOException {
+    Source first = parts.getFirst();
+    Map<String, String> variables = new HashMap<>();
+    if (!combinesFiles) {
+      long length = parts.stream().mapToLong(Source::size).sum();
+      variables.putAll(ScriptEnvironment.ofInputFile(first.path(), first.start(), length));
+    }
     if (program.getRecords() == RecordKind.CSV_ROWS) {
-      try (RowReader rows = new RowReader(parts.getFirst(), program.getText())) {
+      try (RowReader rows = new RowReader(first, program.getText())) {
         String header = csv.header(rows, context);
         if (header.length() <= MAX_HEADER_LENGTH) {
           variables.put(HEADER_VARIABLE, header);
         }
       }
     }
+    return variables;
+  }
+
+  private long run(
+      List<Source> parts,
+      Map<String, String> variables,
+      Scripts scripts,
+      LineSplitter.Receiver output)
+      throws IOException {
+    String first = parts.getFirst().path();
+    String last = parts.getLast().path();
+    String reading = first.equals(last) ? first : "files from " + first + " to " + last;
     Scripts.Feed feed =
         new Scripts.Feed() {
           @Override
@@ -92,7 +120,7 @@ final class MapperInput {
             return 1;
           }
         };
-    return scripts.run("The mapper, reading " + path + ",", command, variables, feed, output);
+    return scripts.run("The mapper, reading " + reading + ",", command, variables, feed, output);
   }
 
   private void copy(Source source, LineWriter input) throws IOException {

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.stream;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.deskfarm.format.ObjectIds;
@@ -46,8 +47,12 @@ final class ScriptEnvironment {
     environment.putAll(own);
   }
 
-  static Map<String, String> ofInputFile(String path) {
-    return Map.of("mapreduce_map_input_file", path, "map_input_file", path);
+  static Map<String, String> ofInputFile(String path, long start, long length) {
+    Map<String, String> variables = new HashMap<>();
+    put(variables, "mapreduce_map_input_file", "map_input_file", path);
+    put(variables, "mapreduce_map_input_start", "map_input_start", start);
+    put(variables, "mapreduce_map_input_length", "map_input_length", length);
+    return variables;
   }
 
   private static boolean isLocale(String name) {

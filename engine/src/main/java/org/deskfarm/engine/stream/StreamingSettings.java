@@ -37,6 +37,9 @@ public final class StreamingSettings {
   /** Empty for all of them, in the file's order. */
   final List<String> csvColumns;
 
+  /** Whether one mapper may read several files, and is then not told their names. */
+  final boolean combinesFiles;
+
   final boolean badExitFails;
   final boolean unreadInputFails;
 
@@ -91,6 +94,8 @@ public final class StreamingSettings {
     if (!csvColumns.isEmpty() && program.getRecords() != RecordKind.CSV_ROWS) {
       throw new IllegalArgumentException(CSV_COLUMNS + " needs --csv.");
     }
+    combinesFiles =
+        settings.getOrDefault(HadoopNames.INPUT_FORMAT, "").endsWith("CombineTextInputFormat");
     badExitFails = flag("stream.non.zero.exit.is.failure");
     unreadInputFails = badExitFails && flag(UNREAD_INPUT_FAILS);
   }

@@ -147,6 +147,28 @@ class StreamingContractTest {
     job.mapper(
         "sh -c 'echo $mapreduce_map_input_file $(wc -l) $my_rate_x $OWN $mapreduce_task_ismap'");
     job.program.getStreamingBuilder().putEnvironment("OWN", "mine");
+
+    assertThat(runAsOneMap()).isEqualTo("/in/a 3 7 mine true\t\n/in/b 1 7 mine true\t\n");
+  }
+
+  @Test
+  void combinedFilesShareAProcessOnlyIfTheyShareAHeader() throws IOException {
+    job.input("/in/a", "x\n1\n", 99).input("/in/b", "y\n2\n", 99).input("/in/c", "x\n3", 99);
+    job.set(HadoopNames.INPUT_FORMAT, "org.apache.hadoop.mapred.lib.CombineTextInputFormat");
+    job.mapper("sh -c 'echo $mapreduce_map_input_file $stream_csv_header $(cat)'");
+    assertThat(runAsOneMap()).isEqualTo("x 1 y 2 x 3\t\n");
+    job.program.setRecords(RecordKind.CSV_ROWS);
+    assertThat(runAsOneMap()).isEqualTo("x 1 3\t\ny 2\t\n");
+  }
+
+  @Test
+  void aMapperIsToldWhereInItsFileItStarts() throws IOException {
+    job.input("/in/a", "1\n2\n3\n", 4);
+    job.mapper("sh -c 'echo $mapreduce_map_input_start $map_input_length $(cat)'");
+    assertThat(job.run(0)).containsExactly("0 4 1 2\t\n", "4 2 3\t\n");
+  }
+
+  private String runAsOneMap() throws IOException {
     List<Workload> maps = job.workloads.maps(job.program.build(), 0);
     Workload.Builder combined = maps.getFirst().toBuilder();
     maps.subList(1, maps.size()).forEach(combined::mergeFrom);
@@ -154,9 +176,7 @@ class StreamingContractTest {
         .getTaskBuilder()
         .setProgram(job.program)
         .setAttempt(maps.getLast().getTask().getAttempt());
-
-    assertThat(job.text(job.run(combined.build())))
-        .isEqualTo("/in/a 3 7 mine true\t\n/in/b 1 7 mine true\t\n");
+    return job.text(job.run(combined.build()));
   }
 
   @Test

@@ -1,0 +1,53 @@
+package org.deskfarm.client.put;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.PutChunk;
+
+/** Small files that share one object, and so one placement, three syncs and one row of parity. */
+final class Pack {
+  static final int LARGEST_FILE_BYTES = 64 << 10;
+
+  /** To read one file, its reader decodes them all. */
+  private static final int MOST_FILES = 128;
+
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final List<PutChunk> chunks = new ArrayList<>();
+
+  boolean hasRoomFor(Cut cut, int chunkSize) {
+    int mostBytes = Math.min(chunkSize, ObjectWriter.FRAME_BYTES);
+    return chunks.size() < MOST_FILES && body.size() + cut.chunk().getLength() <= mostBytes;
+  }
+
+  /** Copies a cut that is all of a file. */
+  void add(int file, Cut cut) {
+    Chunk.Builder chunk = cut.chunk().toBuilder().setBodyStart(body.size());
+    chunks.add(PutChunk.newBuilder().setFile(file).setChunk(chunk).build());
+    body.write(cut.bytes(), 0, chunk.getLength());
+  }
+
+  /** Without their object. */
+  List<PutChunk> chunks() {
+    return chunks;
+  }
+
+  int bytes() {
+    return body.size();
+  }
+
+  ObjectRef seal(long id, byte[] key, WritableByteChannel out) throws IOException {
+    var writer = new ObjectWriter(id, key, out);
+    // A file's first chunk repeats no rows, so the head section is empty.
+    writer.endSection();
+    writer.write(body.toByteArray(), 0, body.size());
+    writer.endSection();
+    return writer.finish();
+  }
+}
