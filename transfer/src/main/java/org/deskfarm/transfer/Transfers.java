@@ -59,7 +59,13 @@ public final class Transfers {
    */
   public StoredObject store(ObjectRef object, Path file, Purpose purpose)
       throws IOException, InterruptedException {
-    return interruptibly(() -> replicator.store(object, file, purpose));
+    return store(object, file, purpose, List.of());
+  }
+
+  /** The same, trying first to put the copies on {@code readers}. */
+  public StoredObject store(ObjectRef object, Path file, Purpose purpose, List<Contact> readers)
+      throws IOException, InterruptedException {
+    return interruptibly(() -> replicator.store(object, file, purpose, readers));
   }
 
   /**

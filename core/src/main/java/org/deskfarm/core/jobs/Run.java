@@ -105,6 +105,9 @@ final class Run {
             .setName(task)
             .setOutputStaysOnFloor(planner.keptToOneFloor())
             .setPriority(job.spec.getPriority());
+    if (!task.hasRange()) {
+      start.getTaskBuilder().getMapBuilder().addAllStripes(planner.homes.stripes());
+    }
     hand.order(JobOrder.newBuilder().setStart(start));
   }
 

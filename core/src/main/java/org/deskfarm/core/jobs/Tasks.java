@@ -1,7 +1,10 @@
 package org.deskfarm.core.jobs;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
@@ -24,8 +27,12 @@ final class Tasks {
 
   static List<Long> objects(TaskOutput output) {
     return output.hasMap()
-        ? List.of(output.getMap().getObject().getId())
+        ? stripes(output.getMap()).map(ObjectRef::getId).toList()
         : objects(output.getChunksList());
+  }
+
+  static Stream<ObjectRef> stripes(MapOutput output) {
+    return Stream.concat(Stream.of(output.getObject()), output.getStripesList().stream());
   }
 
   static List<Long> objects(List<Chunk> chunks) {
