@@ -11,8 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs blocking work side by side, and leaves none of it running. */
-public final class Parallel {
-  public interface Action<T> {
+final class Parallel {
+  interface Action<T> {
     void run(T item) throws IOException, InterruptedException;
   }
 
@@ -27,7 +27,7 @@ public final class Parallel {
   }
 
   /** Throws the first item's failure, once all have ended. An interrupt reaches them all. */
-  public static <T> void forEach(Collection<T> items, Action<T> action)
+  static <T> void forEach(Collection<T> items, Action<T> action)
       throws IOException, InterruptedException {
     if (items.size() == 1) {
       action.run(items.iterator().next());

@@ -40,18 +40,13 @@ final class Replicator {
     return write.complete();
   }
 
-  StoredObject store(ObjectRef object, Path file, Purpose purpose, List<Contact> readers)
+  StoredObject store(ObjectRef object, Path file, Purpose purpose)
       throws IOException, InterruptedException {
     try (FileChannel channel = FileChannel.open(file)) {
       if (channel.size() != object.getSize()) {
         throw new DamagedObjectException(object.getId(), "its file has the wrong size");
       }
       var write = new Write(object, purpose, stream -> stream.send(channel, 0, object.getSize()));
-      Set<String> suspects = holders.suspects().names();
-      write.readers =
-          readers.stream()
-              .filter(peer -> !holders.isSelf(peer) && !suspects.contains(peer.getName()))
-              .toList();
       LocalStore local = holders.local();
       if (local != null) {
         // This peer syncs its own copy while the others receive theirs.
@@ -81,7 +76,6 @@ final class Replicator {
     private final ObjectRef object;
     private final Purpose purpose;
     private final Chain.Content content;
-    private List<Contact> readers = List.of();
     private final Map<String, Copy> copies = new LinkedHashMap<>();
     private final Map<String, String> failures = new LinkedHashMap<>();
 
@@ -119,10 +113,7 @@ final class Replicator {
 
     private WriteOutcome send(Set<String> have, Set<String> failed, boolean hasty)
         throws IOException, InterruptedException {
-      List<Contact> targets =
-          hasty && !readers.isEmpty()
-              ? readers
-              : placer.targets(purpose, object.getSize(), have, failed);
+      List<Contact> targets = placer.targets(purpose, object.getSize(), have, failed);
       try (var chain = new Chain(holders, object, targets, hasty)) {
         chain.send(content);
         return chain.outcome();

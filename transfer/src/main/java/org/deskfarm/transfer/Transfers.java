@@ -59,13 +59,7 @@ public final class Transfers {
    */
   public StoredObject store(ObjectRef object, Path file, Purpose purpose)
       throws IOException, InterruptedException {
-    return store(object, file, purpose, List.of());
-  }
-
-  /** The same, trying first to put the copies on {@code readers}. */
-  public StoredObject store(ObjectRef object, Path file, Purpose purpose, List<Contact> readers)
-      throws IOException, InterruptedException {
-    return interruptibly(() -> replicator.store(object, file, purpose, readers));
+    return interruptibly(() -> replicator.store(object, file, purpose));
   }
 
   /**

@@ -7,17 +7,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.Stage;
-import org.deskfarm.format.wire.Stripe;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,25 +101,6 @@ final class Homes {
     if (homes.remove(hand) != null) {
       tell(hand);
     }
-  }
-
-  /** Runs of ranges with two homes at most, so that each home can be given a copy. */
-  List<Stripe> stripes() {
-    NavigableMap<Integer, Contact> byRange = new TreeMap<>();
-    homes.forEach(
-        (hand, ranges) ->
-            ranges.forEach(range -> byRange.put(range, hand.session.info().getContact())));
-    List<Stripe.Builder> stripes = new ArrayList<>();
-    byRange.forEach(
-        (range, home) -> {
-          if (stripes.isEmpty() || !stripes.getLast().getReadersList().contains(home)) {
-            if (stripes.isEmpty() || stripes.getLast().getReadersCount() == 2) {
-              stripes.add(Stripe.newBuilder().setFirst(range));
-            }
-            stripes.getLast().addReaders(home);
-          }
-        });
-    return stripes.stream().map(Stripe.Builder::build).toList();
   }
 
   void claim(int range) {

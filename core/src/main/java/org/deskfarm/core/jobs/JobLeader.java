@@ -172,11 +172,7 @@ public final class JobLeader implements Roster.Listener {
     List<WinningMap> news =
         feed.subList(Math.clamp(request.getFrom(), 0, feed.size()), feed.size());
     List<Long> objects = new ArrayList<>();
-    for (WinningMap map : news) {
-      for (int stripe = 0; stripe <= map.getStripeStartsCount(); stripe++) {
-        objects.add(map.getObject() + stripe);
-      }
-    }
+    news.forEach(map -> objects.add(map.getObject()));
     wanted(request, job).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
     Session reader = office.roster.session(call.caller().name());
     return JobReply.newBuilder()

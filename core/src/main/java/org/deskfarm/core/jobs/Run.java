@@ -105,9 +105,6 @@ final class Run {
             .setName(task)
             .setOutputStaysOnFloor(planner.keptToOneFloor())
             .setPriority(job.spec.getPriority());
-    if (!task.hasRange()) {
-      start.getTaskBuilder().getMapBuilder().addAllStripes(planner.homes.stripes());
-    }
     hand.order(JobOrder.newBuilder().setStart(start));
   }
 

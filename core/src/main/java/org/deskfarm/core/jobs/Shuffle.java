@@ -127,7 +127,6 @@ final class Shuffle {
         WinningMap.newBuilder()
             .setIndex(index)
             .setObject(output.getObject().getId())
-            .addAllStripeStarts(output.getStripeStartsList())
             .setDigest(output.getDigest());
     boolean follows = followsRanges(output);
     KeyRanges sections = follows ? ranges : new KeyRanges(partitions, output.getBoundariesList());

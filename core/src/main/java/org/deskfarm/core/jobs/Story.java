@@ -150,7 +150,7 @@ final class Story {
       figures.setInputRecords(figures.getInputRecords() + sign * output.getInputRecords());
     }
     if (output.hasMap()) {
-      long size = Tasks.stripes(output.getMap()).mapToLong(stripe -> stripe.getSize()).sum();
+      long size = output.getMap().getObject().getSize();
       figures.setShuffleBytes(figures.getShuffleBytes() + sign * size);
     } else {
       long size = output.getChunksList().stream().mapToLong(Chunk::getLength).sum();

@@ -1,10 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
-import org.deskfarm.format.wire.MapOutput;
-import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
@@ -27,12 +24,8 @@ final class Tasks {
 
   static List<Long> objects(TaskOutput output) {
     return output.hasMap()
-        ? stripes(output.getMap()).map(ObjectRef::getId).toList()
+        ? List.of(output.getMap().getObject().getId())
         : objects(output.getChunksList());
-  }
-
-  static Stream<ObjectRef> stripes(MapOutput output) {
-    return Stream.concat(Stream.of(output.getObject()), output.getStripesList().stream());
   }
 
   static List<Long> objects(List<Chunk> chunks) {

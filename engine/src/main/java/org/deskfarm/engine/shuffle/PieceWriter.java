@@ -12,21 +12,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.ObjectRef;
 
 /** Writes sorted records into an object, one piece to a section, as blocks of packed columns. */
 final class PieceWriter implements AutoCloseable {
-  private final long firstId;
-  private final byte[] key;
-  private final Path path;
-  private final boolean compress;
-  private final List<ObjectRef> stripes = new ArrayList<>();
-  private List<Integer> stripeStarts = List.of();
-  private FileChannel file;
-  private ObjectWriter object;
+  private final FileChannel file;
+  private final ObjectWriter object;
   private final Frames frames;
   private final DataOutputStream out;
   private final ColumnCodec[] codecs;
@@ -43,20 +36,6 @@ final class PieceWriter implements AutoCloseable {
     file = FileChannel.open(path, CREATE_NEW, WRITE);
     // Packed numbers leave a compressor next to nothing to find.
     object = new ObjectWriter(id, key, file).compress(layout.hasText());
-    firstId = id;
-    this.key = key;
-    this.path = path;
-    compress = layout.hasText();
-  }
-
-  /** Starts another object, with the next id, at each of these pieces. */
-  void stripeAt(List<Integer> starts) {
-    stripeStarts = starts;
-  }
-
-  /** Every object that has been finished. */
-  List<ObjectRef> stripes() {
-    return stripes;
   }
 
   /** Writes a whole piece: the rows of {@code order} from one position up to another. */
@@ -71,16 +50,6 @@ final class PieceWriter implements AutoCloseable {
   }
 
   void startPiece(PieceHeader header) throws IOException {
-    if (stripeStarts.contains(pieceBytes.size())) {
-      finish();
-      file.close();
-      long id = firstId + stripes.size();
-      file = FileChannel.open(path.resolveSibling(ObjectIds.name(id)), CREATE_NEW, WRITE);
-      object = new ObjectWriter(id, key, file).compress(compress);
-      for (int section = 0; section < pieceBytes.size(); section++) {
-        object.endSection();
-      }
-    }
     header.write(out);
   }
 
@@ -98,8 +67,7 @@ final class PieceWriter implements AutoCloseable {
   }
 
   ObjectRef finish() throws IOException {
-    stripes.add(object.finish());
-    return stripes.getFirst();
+    return object.finish();
   }
 
   /** The stored size of each piece so far. */

@@ -9,7 +9,6 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.MapOutput;
-import org.deskfarm.format.wire.Stripe;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +92,6 @@ public final class ShuffleWriter implements AutoCloseable {
     long id = task.getAttempt();
     Path path = scratch.resolve(ObjectIds.name(id));
     try (PieceWriter writer = new PieceWriter(layout, id, task.getKey().toByteArray(), path)) {
-      List<Integer> starts =
-          task.getMap().getStripesList().stream().skip(1).map(Stripe::getFirst).toList();
-      writer.stripeAt(starts);
       if (spilled.isEmpty()) {
         drainInto(writer);
         release();
@@ -104,8 +100,6 @@ public final class ShuffleWriter implements AutoCloseable {
       }
       return MapOutput.newBuilder()
           .setObject(writer.finish())
-          .addAllStripes(writer.stripes().subList(1, writer.stripes().size()))
-          .addAllStripeStarts(starts)
           // Never zero, even with no records, so that a piece that was left out always shows.
           .setDigest(RowHash.finish(buffer.digest() + RowHash.SEED + task.getMap().getIndex()))
           .addAllSectionBytes(writer.pieceBytes())

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Agenda;
@@ -18,9 +17,7 @@ import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
-import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StartAttempt;
@@ -33,7 +30,6 @@ import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.transfer.Parallel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,37 +133,22 @@ final class AttemptRun implements Runnable {
 
   private void store(TaskOutput output) throws IOException, InterruptedException {
     tools.loop().execute(ticket::computed);
-    if (output.getMap().getStripesCount() > 0) {
-      storeStripes(output.getMap());
-    } else if (output.hasMap()) {
-      done.addStored(store(output.getMap().getObject(), Purpose.MAP_OUTPUT, List.of()));
+    if (output.hasMap()) {
+      done.addStored(store(output.getMap().getObject(), Purpose.MAP_OUTPUT));
     }
     for (Chunk chunk : output.getChunksList()) {
-      done.addStored(store(chunk.getObject(), outputPlacement, List.of()));
+      done.addStored(store(chunk.getObject(), outputPlacement));
     }
     done.getTimesBuilder().setStoreMillis(lap());
   }
 
-  private void storeStripes(MapOutput map) throws IOException, InterruptedException {
-    var stored = new StoredObject[1 + map.getStripesCount()];
-    Parallel.forEach(
-        IntStream.range(0, stored.length).boxed().toList(),
-        i ->
-            stored[i] =
-                store(
-                    i == 0 ? map.getObject() : map.getStripes(i - 1),
-                    Purpose.MAP_OUTPUT,
-                    task.getMap().getStripes(i).getReadersList()));
-    done.addAllStored(List.of(stored));
-  }
-
   /** With too few peers or no leader, the output waits here until there are, or it is retired. */
-  private StoredObject store(ObjectRef object, Purpose purpose, List<Contact> readers)
+  private StoredObject store(ObjectRef object, Purpose purpose)
       throws IOException, InterruptedException {
     Path file = scratch.resolve("work").resolve(ObjectIds.name(object.getId()));
     while (true) {
       try {
-        return tools.transfers().store(object, file, purpose, readers);
+        return tools.transfers().store(object, file, purpose);
       } catch (Refused | Requests.Unreachable notNow) {
         tell(1, "waiting to store output: " + notNow.getMessage());
         Thread.sleep(STORE_RETRY_MILLIS);

@@ -24,8 +24,7 @@ final class Pieces {
 
     List<Piece> pieces() {
       if (!early()) {
-        long stripe = map.getStripeStartsList().stream().filter(start -> start <= range).count();
-        return List.of(Piece.ofSection(map.getObject() + stripe, range));
+        return List.of(Piece.ofSection(map.getObject(), range));
       }
       return IntStream.rangeClosed(map.getFirstSection(range), map.getLastSection(range))
           .mapToObj(section -> Piece.ofSection(map.getObject(), section))
