@@ -2,7 +2,6 @@ package org.deskfarm.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -185,18 +184,18 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
         }
       }
       to.flush();
-    } catch (IOException | OutOfMemoryError e) {
+    } catch (OutOfMemoryError e) {
       to.pipeline().fireExceptionCaught(e);
     }
   }
 
-  static ByteBuf encode(Channel to, Message message) throws IOException {
-    int size = message.getSerializedSize();
-    ByteBuf frame = to.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
-    var out = CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, size));
-    message.writeTo(out);
-    out.flush();
-    return frame.writerIndex(Integer.BYTES + size);
+  static ByteBuf encode(Channel to, Message message) {
+    // Protobuf checks each byte that it writes to a direct buffer, which costs more than a copy.
+    byte[] body = message.toByteArray();
+    return to.alloc()
+        .directBuffer(Integer.BYTES + body.length)
+        .writeInt(body.length)
+        .writeBytes(body);
   }
 
   /** Counts ticks, not time, so that a process that was itself asleep blames nobody. */

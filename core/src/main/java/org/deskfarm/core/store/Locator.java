@@ -64,7 +64,7 @@ final class Locator {
     var holders = new ArrayList<>(present(id));
     holders.removeIf(holder -> reader.avoid.contains(holder.name()));
     Collections.shuffle(holders, loop.random());
-    holders.sort(Comparator.comparingInt(holder -> distance(holder, reader)));
+    holders.sort(nearestTo(reader));
     return holders;
   }
 
@@ -82,7 +82,7 @@ final class Locator {
       }
     }
     Collections.shuffle(sources, loop.random());
-    sources.sort(Comparator.comparingInt(source -> distance(source.holders.getFirst(), reader)));
+    sources.sort(Comparator.comparing(source -> source.holders.getFirst(), nearestTo(reader)));
     return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
   }
 
@@ -137,11 +137,17 @@ final class Locator {
     return table.anyHolder(id, members::counts);
   }
 
-  private int distance(Member holder, Reader reader) {
+  /** The clock is read once: a sort throws if its order changes under it. */
+  private Comparator<Member> nearestTo(Reader reader) {
+    long now = loop.now();
+    return Comparator.comparingInt(holder -> distance(holder, reader, now));
+  }
+
+  private static int distance(Member holder, Reader reader, long now) {
     if (holder.name().equals(reader.name)) {
       return 0;
     }
-    if (holder.doubtful(loop.now())) {
+    if (holder.doubtful(now)) {
       return 3;
     }
     return holder.floor().equals(reader.floor) ? 1 : 2;
