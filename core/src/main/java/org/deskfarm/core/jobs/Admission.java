@@ -25,6 +25,12 @@ final class Admission {
   /** Several waves of reduces even out skew, and make a departure cheap. */
   private static final int REDUCES_PER_SLOT = 3;
 
+  /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
+  private static final long LEAST_INPUT_PER_PIECE = 64_000;
+
+  /** So few are worth having however small their pieces. */
+  private static final int FEW_REDUCES = 128;
+
   private static final long LEAST_INPUT_PER_REDUCER = 16_000_000;
   private static final long LEAST_INPUT_PER_RANGE = 4_000_000;
 
@@ -52,7 +58,9 @@ final class Admission {
 
     long bytes = inputs.stream().mapToLong(file -> file.getManifest().getSize()).sum();
     int slots = Math.max(1, submission.getSlots());
-    int reduces = Math.min(REDUCES_PER_SLOT * slots, MAX_REDUCES);
+    long mapBytes = spec.getMaps() > 0 ? bytes / spec.getMaps() : Backlog.usualMapBytes(bytes);
+    int mostReduces = Math.clamp(mapBytes / LEAST_INPUT_PER_PIECE, FEW_REDUCES, MAX_REDUCES);
+    int reduces = Math.min(REDUCES_PER_SLOT * slots, mostReduces);
     if (!spec.hasReducers()) {
       spec.setReducers(Math.clamp(bytes / LEAST_INPUT_PER_REDUCER, 1, reduces));
     }

@@ -119,7 +119,8 @@ final class Backlog {
 
   /** A split with no holder present. It must be rebuilt first, so it should start early. */
   @Nullable TaskName orphan() {
-    IntList found = first(orphans.iterator(), split -> holders(split).isEmpty() && readable(split));
+    IntList found =
+        first(orphans.iterator(), split -> holders(split).isEmpty() && readable(split), 0);
     return found.isEmpty() ? null : TaskName.newBuilder().addSplits(found.getInt(0)).build();
   }
 
@@ -145,14 +146,14 @@ final class Backlog {
     found.sort(Comparator.comparingInt(split -> holders(split).size()));
     if (!found.isEmpty() && job.spec.getMaps() > 0 && weight(found) < mapWeight(slots)) {
       IntList own = new IntArrayList(found);
-      found.addAll(nearby(peer, false, split -> !own.contains(split) && wanted.test(split)));
+      found.addAll(nearby(peer, slots, false, split -> !own.contains(split) && wanted.test(split)));
     }
     return map(found, peer, slots);
   }
 
   /** A map of splits that this peer must fetch. */
   @Nullable TaskName remote(Session peer, int slots, boolean crossFloors) {
-    return map(nearby(peer, crossFloors, _ -> true), peer, slots);
+    return map(nearby(peer, slots, crossFloors, _ -> true), peer, slots);
   }
 
   boolean readable(int split) {
@@ -168,10 +169,11 @@ final class Backlog {
     return splits.stream().mapToLong(this::weight).sum();
   }
 
-  private IntList nearby(Session peer, boolean crossFloors, IntPredicate wanted) {
+  private IntList nearby(Session peer, int slots, boolean crossFloors, IntPredicate wanted) {
     return first(
         pending.stream().iterator(),
-        split -> wanted.test(split) && reachable(split, peer, crossFloors) && readable(split));
+        split -> wanted.test(split) && reachable(split, peer, crossFloors) && readable(split),
+        mapWeight(slots));
   }
 
   private boolean reachable(int split, Session peer, boolean crossFloors) {
@@ -184,12 +186,18 @@ final class Backlog {
     return holders(split).stream().anyMatch(holder -> holder.info().getSlots() > 0);
   }
 
-  private static IntList first(PrimitiveIterator.OfInt splits, IntPredicate wanted) {
+  /** At least one if there is any, and no more than it takes to fill the room. */
+  private IntList first(PrimitiveIterator.OfInt splits, IntPredicate wanted, long room) {
     IntList found = new IntArrayList();
+    long weight = 0;
     for (int looked = 0; splits.hasNext() && looked < SURVEY_STEP; looked++) {
       int split = splits.nextInt();
-      if (wanted.test(split) && found.add(split) && found.size() == CHOICE) {
-        break;
+      if (wanted.test(split)) {
+        found.add(split);
+        weight += weight(split);
+        if (weight >= room || found.size() == CHOICE) {
+          break;
+        }
       }
     }
     return found;
@@ -243,8 +251,11 @@ final class Backlog {
     if (job.spec.getMaps() > 0) {
       return totalWeight / job.spec.getMaps();
     }
-    long usual = Math.max(USUAL_MAP_BYTES, totalWeight / MOST_USUAL_MAPS);
-    return Math.min(usual, pendingWeight / (3L * Math.max(1, slots)));
+    return Math.min(usualMapBytes(totalWeight), pendingWeight / (3L * Math.max(1, slots)));
+  }
+
+  static long usualMapBytes(long inputBytes) {
+    return Math.max(USUAL_MAP_BYTES, inputBytes / MOST_USUAL_MAPS);
   }
 
   private void locate(int split) {

@@ -28,6 +28,9 @@ final class Homes {
   private final NavigableSet<Integer> homeless = new TreeSet<>();
   private final Map<Hand, NavigableSet<Integer>> homes = new LinkedHashMap<>();
 
+  /** Hundreds of idle peers may ask at once, and the answer is the same for all. */
+  private long noneSpareAt = Long.MIN_VALUE;
+
   Homes(Job job) {
     this.job = job;
 
@@ -69,7 +72,8 @@ final class Homes {
     Comparator<Hand> emptiest =
         Comparator.comparingDouble(
             hand -> (at(hand).size() + extra.getOrDefault(hand, 0) + 1.0) / hand.slots());
-    var queue = new PriorityQueue<>(emptiest.thenComparing(Hand::name));
+    Map<Hand, Integer> turns = turns(hands);
+    var queue = new PriorityQueue<>(emptiest.thenComparing(turns::get).thenComparing(Hand::name));
     queue.addAll(hands);
     for (int left = homeless.size(); left > 0; left--) {
       Hand hand = queue.remove();
@@ -130,7 +134,7 @@ final class Homes {
    */
   @Nullable Integer spare(boolean slow, long now) {
     List<Integer> longest = waiting(homeless);
-    if (longest.isEmpty()) {
+    if (longest.isEmpty() && now != noneSpareAt) {
       for (var home : homes.entrySet()) {
         Hand hand = home.getKey();
         List<Integer> queue = waiting(home.getValue());
@@ -142,7 +146,22 @@ final class Homes {
         }
       }
     }
+    noneSpareAt = longest.isEmpty() ? now : noneSpareAt;
     return longest.isEmpty() ? null : longest.getLast();
+  }
+
+  /** With fewer ranges than peers, floors take turns, and so do the machines of a floor. */
+  private static Map<Hand, Integer> turns(Set<Hand> hands) {
+    Map<Hand, Integer> turns = new HashMap<>();
+    Map<String, Integer> onMachine = new HashMap<>();
+    Map<String, Integer> onFloor = new HashMap<>();
+    List<Hand> queue = new ArrayList<>(hands);
+    for (Hand hand : queue) {
+      turns.put(hand, onMachine.merge(hand.session.info().getMachine(), 1, Integer::sum));
+    }
+    queue.sort(Comparator.comparing(turns::get));
+    queue.forEach(hand -> turns.put(hand, onFloor.merge(hand.session.floor(), 1, Integer::sum)));
+    return turns;
   }
 
   private boolean fetching(Hand hand) {

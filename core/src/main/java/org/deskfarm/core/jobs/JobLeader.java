@@ -21,7 +21,6 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.LogRecord;
-import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
@@ -29,7 +28,6 @@ import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.WatchJob;
 import org.deskfarm.format.wire.Winner;
-import org.deskfarm.format.wire.WinningMap;
 
 /** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
 public final class JobLeader implements Roster.Listener {
@@ -161,26 +159,14 @@ public final class JobLeader implements Roster.Listener {
         (request.getWantedCount() > 0 || run.losses.any())
             ? WANTING_HOLD_MILLIS
             : LONGEST_HOLD_MILLIS,
-        () ->
-            run.job.shuffle.feed().size() > request.getFrom()
-                || run.job.winners.mapsComplete() != request.getComplete(),
-        () -> call.answer(reply(news(request, run.job, call))));
+        () -> run.feed.hasNews(request),
+        () -> call.answer(reply(news(request, run))));
   }
 
-  private JobReply.Builder news(ListMapOutputs request, Job job, Call call) {
-    List<WinningMap> feed = job.shuffle.feed();
-    List<WinningMap> news =
-        feed.subList(Math.clamp(request.getFrom(), 0, feed.size()), feed.size());
+  private static JobReply.Builder news(ListMapOutputs request, Run run) {
     List<Long> objects = new ArrayList<>();
-    news.forEach(map -> objects.add(map.getObject()));
-    wanted(request, job).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
-    Session reader = office.roster.session(call.caller().name());
-    return JobReply.newBuilder()
-        .setMapOutputs(
-            MapOutputs.newBuilder()
-                .addAllMaps(news)
-                .setComplete(job.winners.mapsComplete())
-                .setLocations(office.store.locate(objects, reader == null ? "" : reader.floor())));
+    wanted(request, run.job).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
+    return JobReply.newBuilder().setMapOutputs(run.feed.answer(request, objects));
   }
 
   private static List<Winner> wanted(ListMapOutputs request, Job job) {

@@ -2,7 +2,9 @@ package org.deskfarm.core.jobs;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Roster;
@@ -30,6 +32,7 @@ final class Office {
 
   private final Replica.Log log;
   private final Map<Session, Hand> hands = new LinkedHashMap<>();
+  private final Set<Hand> working = new LinkedHashSet<>();
   private int slots;
   private long changedAt;
 
@@ -52,7 +55,13 @@ final class Office {
     return slots;
   }
 
+  /** Those that may be given work. */
   Collection<Hand> hands() {
+    return working;
+  }
+
+  /** With those that are spared, which may still have work from an earlier leader. */
+  Collection<Hand> everyHand() {
     return hands.values();
   }
 
@@ -67,13 +76,18 @@ final class Office {
 
   void join(Session session) {
     if (session.info().getSlots() > 0) {
-      hands.put(session, new Hand(session));
+      var hand = new Hand(session);
+      hands.put(session, hand);
+      if (!store.spared(session)) {
+        working.add(hand);
+      }
       slots += session.info().getSlots();
     }
   }
 
   @Nullable Hand leave(Session session) {
     Hand hand = hands.remove(session);
+    working.remove(hand);
     changedAt = hand == null ? changedAt : now();
     slots -= hand == null ? 0 : hand.slots();
     return hand;

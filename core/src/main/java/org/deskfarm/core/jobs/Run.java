@@ -33,6 +33,7 @@ final class Run {
   final Job job;
   final Planner planner;
   final Losses losses;
+  final Feed feed;
 
   private final Office office;
   private final Runnable changed;
@@ -54,6 +55,7 @@ final class Run {
     this.changed = changed;
     planner = new Planner(job, office);
     losses = new Losses(job, office.store);
+    feed = new Feed(job, office);
     tickedAt = office.now();
     loggedAt = tickedAt;
     nextAttempt = ObjectIds.first(job.leaseOf(office.mark));
@@ -196,7 +198,7 @@ final class Run {
   /** The job is over. */
   void close() {
     List.copyOf(attempts.values()).forEach(this::remove);
-    office.hands().forEach(hand -> hand.order(JobOrder.newBuilder().setForget(job.id())));
+    office.everyHand().forEach(hand -> hand.order(JobOrder.newBuilder().setForget(job.id())));
   }
 
   /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */

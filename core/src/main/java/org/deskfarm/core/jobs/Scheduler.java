@@ -157,6 +157,7 @@ final class Scheduler {
     long now = office.now();
     List<Hand> hands = new ArrayList<>(stirred);
     stirred.clear();
+    hands.retainAll(office.hands());
     List<Run> hungry = new ArrayList<>(runs.values());
     hungry.removeIf(run -> !run.leased() || !run.planner.hasWork());
     if (hungry.isEmpty() || !adopted()) {

@@ -19,7 +19,7 @@ final class Members {
   static final long GRACE_MILLIS = 1_000;
 
   /** On a floor of up to this many, all peers compete for each copy; on a larger, a sample does. */
-  private static final int SMALL_FLOOR = 32;
+  static final int SMALL_FLOOR = 32;
 
   private static final int SAMPLE = 12;
 
@@ -71,6 +71,10 @@ final class Members {
     return reconciledCount;
   }
 
+  int reconciledOn(String floor) {
+    return reconciledByFloor.getOrDefault(floor, List.of()).size();
+  }
+
   boolean here(Peer peer) {
     return here.get(peer.number);
   }
@@ -97,7 +101,7 @@ final class Members {
         return false;
       }
     }
-    return reconciledByFloor.getOrDefault(floor, List.of()).size() < reconciledCount;
+    return reconciledOn(floor) < reconciledCount;
   }
 
   /** Every reconciled peer of a small floor, and a random few of a large one. */

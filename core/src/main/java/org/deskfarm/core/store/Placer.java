@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.deskfarm.core.env.Loop;
@@ -27,9 +28,11 @@ final class Placer {
   private final Loop loop;
   private final Peers peers;
   private final Members members;
+  private final Depots depots;
   final Balance balance;
 
-  Placer(Loop loop, Catalogue catalogue, Members members) {
+  Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
+    this.depots = depots;
     this.loop = loop;
     peers = catalogue.peers;
     this.members = members;
@@ -49,7 +52,7 @@ final class Placer {
     String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
     var placements = Placements.newBuilder();
     for (int i = 0; i < request.getCount(); i++) {
-      placements.addPlacements(inPassingOrder(targets(request, holders), floor));
+      placements.addPlacements(inPassingOrder(targets(request, holders, floor), floor));
     }
     return placements.build();
   }
@@ -60,8 +63,7 @@ final class Placer {
    */
   @Nullable Member choose(
       long size, Predicate<Member> eligible, ToLongFunction<Member> rank, Member.Load load) {
-    Predicate<Member> fits =
-        member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
+    Predicate<Member> fits = fits(size, eligible);
     Member best = best(members.sample(), fits, rank, load);
     return best != null ? best : best(members.everyReconciled(), fits, rank, load);
   }
@@ -74,29 +76,37 @@ final class Placer {
     member.loads.merge(load, 1 / weight, Double::sum);
   }
 
-  private List<Member> targets(Place request, List<Peer> holders) {
+  private static Predicate<Member> fits(long size, Predicate<Member> eligible) {
+    return member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
+  }
+
+  private List<Member> targets(Place request, List<Peer> holders, String floor) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
+    List<Member> preferred = load == Member.Load.MAP_OUTPUT ? depots.on(floor) : List.of();
+    Set<String> avoid = Set.copyOf(request.getAvoidList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
     while (holders.size() + targets.size() < Layout.COPIES) {
       // A file's second copy goes to another floor. Every other copy stays where one is already.
       boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
-      Member target =
-          choose(
-              request.getSize(),
-              member ->
-                  spread.onPeer(member.peer) == 0
-                      && !request.getAvoidList().contains(member.name()),
-              member ->
-                  Spread.rank(
-                      spread.onMachine(member.peer),
-                      (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
-                      spread.onSwitch(member.peer),
-                      load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0),
-              load);
+      Predicate<Member> eligible =
+          member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
+      ToLongFunction<Member> rank =
+          member ->
+              Spread.rank(
+                  spread.onMachine(member.peer),
+                  (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
+                  spread.onSwitch(member.peer),
+                  load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
+      Member target = best(preferred, fits(request.getSize(), eligible), rank, load);
+      if (target != null && spread.onMachine(target.peer) == 0) {
+        depots.given(target, request.getSize());
+      } else {
+        target = choose(request.getSize(), eligible, rank, load);
+      }
       if (target == null) {
-        throw refusal(request);
+        throw refusal(request, avoid);
       }
       charge(target, load);
       spread.add(target.peer);
@@ -139,11 +149,10 @@ final class Placer {
         .build();
   }
 
-  private Refused refusal(Place request) {
+  private Refused refusal(Place request, Set<String> avoid) {
     List<Member> present = members.everyReconciled();
     long full = present.stream().filter(member -> member.freeBytes() <= request.getSize()).count();
-    long avoided =
-        present.stream().filter(member -> request.getAvoidList().contains(member.name())).count();
+    long avoided = present.stream().filter(member -> avoid.contains(member.name())).count();
     return new Refused(
         UNAVAILABLE,
         "three copies need three peers, but "

@@ -41,12 +41,19 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   /** The longest that a request waits for peers that may be about to be counted. */
   private static final long HOLD_MILLIS = 3_000;
 
+  /** From this many peers on, leading is a PC's whole job. */
+  private static final int LARGE_OFFICE = 64;
+
+  /** Unless the leader's machine runs more than one peer in this many. */
+  private static final int SPARED_AT_MOST_ONE_IN = 20;
+
   /** A request that is tried until it is answered. Its last try has to answer. */
   private record Held(Predicate<Boolean> tryToAnswer, long until) {}
 
   private final Loop loop;
   private final Catalogue catalogue;
   private final Roster roster;
+  private final Replica.Log log;
   private final Recorder recorder;
   private final Members members;
   private final Locator locator;
@@ -62,10 +69,12 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     this.loop = loop;
     this.catalogue = catalogue;
     this.roster = roster;
+    this.log = log;
     recorder = new Recorder(loop, log);
     members = new Members(loop, roster);
     locator = new Locator(loop, catalogue.objects, members);
-    placer = new Placer(loop, catalogue, members);
+    var depots = new Depots(members, peer -> spared(peer.session));
+    placer = new Placer(loop, catalogue, members, depots);
     checker = new Checker(catalogue, members, locator);
     custody =
         new Custody(
@@ -163,10 +172,12 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
    * Present peers that may hold a seat: those that were least away first, then the longest here.
    */
   public List<PeerInfo> candidates() {
+    // Read once: a sort throws if its order changes under it.
+    long now = loop.now();
     return roster.present().stream()
         .filter(session -> session.info().getMayHoldSeat())
         .sorted(
-            Comparator.comparing((Session session) -> session.quiet(loop.now()))
+            Comparator.comparing((Session session) -> session.quiet(now))
                 .thenComparingDouble(this::absence))
         .map(Session::info)
         .toList();
@@ -222,6 +233,20 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   public boolean reconciled(Session peer) {
     Member member = members.named(peer.name());
     return member != null && member.reconciled && member.session.equals(peer);
+  }
+
+  @Override
+  public boolean spared(Session peer) {
+    Peer leader = catalogue.peers.named(log.seating().getLeader().getName());
+    String machine = peer.info().getMachine();
+    int office = catalogue.peers.members();
+    return office >= LARGE_OFFICE
+        && leader != null
+        && leader.info.getMachine().equals(machine)
+        && catalogue.peers.all().stream()
+                .filter(any -> any.info.getMachine().equals(machine))
+                .count()
+            <= office / SPARED_AT_MOST_ONE_IN;
   }
 
   @Override

@@ -23,4 +23,9 @@ public interface Whereabouts {
 
   /** While a job is shuffling, repair keeps to a smaller share of each link. */
   void shuffling(boolean shuffling);
+
+  /**
+   * Whether the peer is on the leader's machine, in an office that is better off if it only leads.
+   */
+  boolean spared(Session peer);
 }

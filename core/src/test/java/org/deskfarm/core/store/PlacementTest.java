@@ -50,6 +50,16 @@ class PlacementTest {
   }
 
   @Test
+  void aLargeFloorKeepsSmallMapOutputsOnAFewPeersAndSpreadsLargeOnes() {
+    var office = new FakeOffice(200, 4);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setCount(500).addHolders("1");
+    assertThat(office.place(request.setSize(3_000_000)).stream().flatMap(List::stream).distinct())
+        .hasSizeBetween(16, 32);
+    assertThat(office.place(request.setSize(300_000_000)).stream().flatMap(List::stream).distinct())
+        .hasSizeGreaterThan(60);
+  }
+
+  @Test
   void mapOutputStaysOnItsFloorWhileItCan() {
     var office = new FakeOffice(8, 3);
     var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setCount(20).addHolders("1");

@@ -1,0 +1,71 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.WinningMap;
+
+/**
+ * Tells the gathering peers of a job's winning maps, in editions. The larger the office, the rarer
+ * they are: all readers then share one answer, and each fetches many pieces from a holder at once.
+ */
+final class Feed {
+  private static final long EDITION_MILLIS_PER_PEER = 2;
+
+  private final Job job;
+  private final Office office;
+
+  /** This edition's answers, by where the reader had got to. */
+  private final Map<Integer, MapOutputs> answers = new HashMap<>();
+
+  private int published;
+  private boolean complete;
+  private long publishedAt = Long.MIN_VALUE / 2;
+
+  Feed(Job job, Office office) {
+    this.job = job;
+    this.office = office;
+  }
+
+  boolean hasNews(ListMapOutputs request) {
+    publishIfDue();
+    return published > request.getFrom() || complete != request.getComplete();
+  }
+
+  /** {@code wanted} are objects that the reader could not fetch, which are located again. */
+  MapOutputs answer(ListMapOutputs request, List<Long> wanted) {
+    publishIfDue();
+    int from = Math.clamp(request.getFrom(), 0, published);
+    return wanted.isEmpty()
+        ? answers.computeIfAbsent(from, _ -> news(from, wanted))
+        : news(from, wanted);
+  }
+
+  /** The last edition is never held back, since every reduce waits for it. */
+  private void publishIfDue() {
+    int won = job.shuffle.feed().size();
+    boolean tiled = job.winners.mapsComplete();
+    if (office.now() - publishedAt >= EDITION_MILLIS_PER_PEER * office.hands().size()
+        || tiled != complete
+        || (tiled && won > published)) {
+      published = won;
+      complete = tiled;
+      publishedAt = office.now();
+      answers.clear();
+    }
+  }
+
+  private MapOutputs news(int from, List<Long> wanted) {
+    List<WinningMap> maps = job.shuffle.feed().subList(from, published);
+    List<Long> objects = new ArrayList<>(wanted);
+    maps.forEach(map -> objects.add(map.getObject()));
+    return MapOutputs.newBuilder()
+        .addAllMaps(maps)
+        .setComplete(complete)
+        .setLocations(office.store.locate(objects, ""))
+        .build();
+  }
+}
