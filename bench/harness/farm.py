@@ -1,24 +1,36 @@
 """A local deskfarm cluster whose peers each have their own cores."""
 
+import collections
+import contextlib
 import json
 import os
 import shutil
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from . import oracle
-from .tools import cpu_seconds, deskfarm
+from .office import pinned
+from .tools import ROOT, cpu_seconds, deskfarm, output_of
 
 LONGEST_WAIT_FOR_PARITY = 600
 
 
 class Farm:
-    def __init__(self, folder: Path, peers: int, slots: int, tuning: dict[str, object] | None = None) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        peers: int,
+        slots: int,
+        tuning: dict[str, object] | None = None,
+        client_cores: list[int] | None = None,
+    ) -> None:
         self.folder = folder
         self.peers = peers
         self.slots = slots
         self.tuning = tuning or {}
+        self.client_prefix = pinned(client_cores) if client_cores else []
 
     def __enter__(self) -> "Farm":
         cores = sorted(os.sched_getaffinity(0))
@@ -43,8 +55,11 @@ class Farm:
     def __exit__(self, *_: object) -> None:
         deskfarm("local", "down", self.folder)
 
+    def command(self, *words: object) -> list[str]:
+        return [*self.client_prefix, *map(str, (ROOT / "deskfarm", "--profile", self.folder / "profile", *words))]
+
     def __call__(self, *words: object) -> str:
-        return deskfarm("--profile", self.folder / "profile", *words)
+        return output_of(*self.command(*words))
 
     def put(self, local: Path, remote: str) -> tuple[float, float]:
         """Returns the seconds that the put took, and those that its parity took afterwards."""
@@ -66,6 +81,10 @@ class Farm:
         self("rm", "-r", remote)
         self("trash", "empty")
 
+    def seconds(self, *words: object) -> float:
+        """Runs a job, and returns its time from submit to commit."""
+        return float(json.loads(self(*words, "--json"))["seconds"])
+
     def job(self, *words: object) -> dict[str, Any]:
         """Runs a job, and returns its report with the CPU seconds of all peers and their tasks."""
         file = self.folder / "report.json"
@@ -73,13 +92,27 @@ class Farm:
         self(*words, "--report", file)
         return {**json.loads(file.read_text()), "cpu_seconds": self.cpu_seconds() - before}
 
-    def fingerprint(self, remote: str) -> str:
-        local = self.folder / "answer"
+    def fingerprint(self, remote: str, via: Path | None = None) -> str:
+        local = (via or self.folder) / f"answer-{Path(remote).name}"
         self("get", remote, local)
         try:
             return oracle.of_files(local / "part-*")
         finally:
             shutil.rmtree(local)
+
+    def stored_bytes(self) -> int:
+        return sum(size for _, size in self._files("store/**/*"))
+
+    def one_copy_bytes(self) -> int:
+        """The packed size of all that is stored. Parity is left out, known by its having fewer than three copies."""
+        objects = collections.Counter(self._files("store/objects/*"))
+        return sum(size for (_, size), copies in objects.items() if copies >= 3)
+
+    def _files(self, pattern: str) -> Iterator[tuple[str, int]]:
+        for file in self.folder.glob(f"peers/*/{pattern}"):
+            with contextlib.suppress(FileNotFoundError):
+                if file.is_file():
+                    yield file.name, file.stat().st_size
 
     def cpu_seconds(self) -> float:
         return cpu_seconds({file.read_text().strip() for file in (self.folder / "pids").iterdir()})

@@ -1,6 +1,7 @@
 """HDFS and MapReduce on an office's PCs. The masters have the spare cores, and are never harmed."""
 
 import contextlib
+import math
 import os
 import re
 import shutil
@@ -15,6 +16,9 @@ from .tools import CACHE, ROOT, output_of, wait_until
 
 RIVALS = ROOT / "bench" / "rivals"
 JAVA = ["java", "-Djava.net.preferIPv4Stack=true", "-XX:-UsePerfData", "--add-opens=java.base/java.lang=ALL-UNNAMED"]
+# Four blocks to a file of generated claims, as in deskfarm.
+BLOCK_BYTES = 22_000_000
+CHECKSUM_BYTES = 512
 SERVER = "org.apache.hadoop.{}.server.{}"
 
 
@@ -98,12 +102,13 @@ class Hdfs(Daemons):
     def shell(self, *words: object) -> str:
         return self.client("org.apache.hadoop.fs.FsShell", *words)
 
-    def put(self, local: Path, remote: str) -> None:
-        self.shell("-put", "-t", 8, local, remote)
+    def put(self, local: Path, remote: str, block_scale: float = 1) -> None:
+        checksums = math.ceil(BLOCK_BYTES * block_scale / CHECKSUM_BYTES)
+        self.shell(f"-Ddfs.blocksize={checksums * CHECKSUM_BYTES}", "-put", "-t", 8, local, remote)
 
     def take_fingerprint(self, remote: str) -> str:
         """Also deletes the output."""
-        local = self.office.local / "answer"
+        local = self.office.local / Path(remote).name
         self.shell("-get", "-t", 8, remote, local)
         self.shell("-rm", "-r", remote)
         try:
@@ -151,8 +156,8 @@ class MapReduce(Daemons):
     def stream(self, *words: object) -> None:
         self.hdfs.client("org.apache.hadoop.streaming.HadoopStreaming", *words)
 
-    def job_seconds(self) -> float:
-        """The latest job's time from submit to commit, by Hadoop's own record."""
+    def last_job_seconds(self) -> float:
+        """From submit to commit, by Hadoop's own record."""
         summaries = self.hdfs.shell("-cat", "/tmp/hadoop-yarn/staging/history/done_intermediate/*/*.summary")
         submitted, committed = (int(re.findall(f",{at}Time=(\\d+)", summaries)[-1]) for at in ("submit", "finish"))
         return (committed - submitted) / 1000

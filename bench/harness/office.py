@@ -90,13 +90,14 @@ class Office:
         return next(int(row[1]) + int(row[9]) for row in rows if row[0] == "trunk0:")
 
     @contextlib.contextmanager
-    def caps(self) -> Iterator[None]:
+    def caps(self, ports_only: bool = False) -> Iterator[None]:
         """Holds the links to their speeds, if this bed has any. Loading and checking run without."""
-        links = [("tc", f"trunk{floor}", TRUNK_BITS_PER_SECOND) for floor in (0, 1)]
+        links = [("tc", f"trunk{floor}", TRUNK_BITS_PER_SECOND) for floor in (0, 1) if not ports_only]
+        links += [("tc", end, PORT_BITS_PER_SECOND) for end in ("eth0", "port")]
         for pc in self.pcs:
             links.append(("tc", f"port{pc}", PORT_BITS_PER_SECOND))
             links.append((f"nsenter --net={self.local}/net{pc} tc", "eth0", PORT_BITS_PER_SECOND))
-        links = links if self.capped else []
+        links = links if self.capped or ports_only else []
         for tc, link, rate in links:
             run(f"{tc} qdisc add dev {link} root tbf rate {rate}bit burst 256kb latency 50ms")
         try:
@@ -115,7 +116,11 @@ class Office:
         for floor in (0, 1):
             run(f"ip link add name floor{floor} up type bridge")
             run(f"ip link set dev trunk{floor} master floor{floor} up")
-        run("ip address add 10.77.0.1/16 dev floor0")
+        # Otherwise the bridges would answer for the master's address, and its traffic would skip the caps.
+        Path("/proc/sys/net/ipv4/conf/all/arp_ignore").write_text("1")
+        run("ip link add name eth0 up type veth peer name port")
+        run("ip link set dev port master floor0 up")
+        run("ip address add 10.77.0.1/16 dev eth0")
         for pc in self.pcs:
             net, uts = self.local / f"net{pc}", self.local / f"uts{pc}"
             net.touch()

@@ -27,7 +27,7 @@ def fingerprint(lines_sql: str) -> str:
 
 
 def risk_sql(claims: Path) -> str:
-    return (ROOT / "bench/risk.sql").read_text().replace("{claims}", f"{claims}/*.csv")
+    return (ROOT / "examples/src/test/resources/risk.sql").read_text().replace("?", f"'{claims}/*.csv'")
 
 
 def expected_risk(claims: Path) -> str:

@@ -74,7 +74,7 @@ class Spark(Daemons):
     def play(self, storm: Storm, over: threading.Event) -> None:
         """Plays the storm on workers and data nodes. Spark makes no use of notice, so gets none."""
         start = time.monotonic()
-        for at, pc, event in storm.events():
+        for at, pc, event in storm.events:
             if over.wait(start + at - time.monotonic()):
                 return
             if event == "join":

@@ -15,7 +15,7 @@ def output_of(*command: object) -> str:
     """Runs a command and returns what it printed. If it fails, its messages are shown."""
     done = subprocess.run([str(word) for word in command], capture_output=True, errors="replace", check=False)
     if done.returncode != 0:
-        raise SystemExit(f"{' '.join(map(str, command))} exited {done.returncode}:\n{done.stdout}{done.stderr}")
+        raise SystemExit(f"{' '.join(map(str, command))[-500:]} exited {done.returncode}:\n{done.stdout}{done.stderr}")
     return done.stdout
 
 
