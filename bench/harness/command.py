@@ -70,6 +70,9 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
         return
     storms = [Storm(options.peers, span, seed) for seed in options.spark_seeds if sparks]
     with rivals.loaded_hdfs(bed) as hdfs:
+        if options.seeds:
+            every_storm = [Storm(options.peers, span, seed) for seed in options.seeds]
+            print("HDFS blocks that each storm takes home:", *rivals.stranded_blocks(hdfs, every_storm))
         if "hadoop" in options.systems:
             rivals.hadoop(bed, hdfs)
         for name in sparks:

@@ -37,6 +37,12 @@ def loaded_hdfs(bed: Bed) -> Iterator[Hdfs]:
         yield hdfs
 
 
+def stranded_blocks(hdfs: Hdfs, storms: list[Storm]) -> list[int]:
+    """For each storm, the input's blocks whose holders all go home. HDFS takes 40 s to start copying any."""
+    blocks = hdfs.holders("/claims")
+    return [sum(holders <= storm.exodus().keys() for holders in blocks) for storm in storms]
+
+
 def checked(bed: Bed, hdfs: Hdfs, name: str, jobs: int) -> None:
     with ThreadPoolExecutor(4) as pool:
         for answer in pool.map(hdfs.take_fingerprint, [f"/out{number}" for number in range(jobs)]):
@@ -77,9 +83,8 @@ def spark(bed: Bed, hdfs: Hdfs, name: str, storm: Storm | None, storm_jobs: int)
 
 
 def weather(bed: Bed, cluster: Spark, storm: Storm, jobs: int, calm_job: float) -> None:
-    exodus = storm.exodus()
-    exodus_over = max(exodus.values())
-    stranded = sum(holders <= exodus.keys() for holders in cluster.hdfs.holders("/claims"))
+    exodus_over = max(storm.exodus().values())
+    [stranded] = stranded_blocks(cluster.hdfs, [storm])
     over = threading.Event()
     player = threading.Thread(target=cluster.play, args=(storm, over))
     ends: list[float] = []
