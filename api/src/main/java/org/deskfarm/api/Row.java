@@ -30,6 +30,11 @@ public interface Row extends InputRecord {
   /** A whole number that fits in 64 bits. */
   long getLong(Column column);
 
+  /** The number in an id, which must have the serial's prefix and just its number of digits. */
+  default long getLong(Serial serial) {
+    return serial.parse(getText(serial.column()));
+  }
+
   /** A finite decimal number. */
   double getDouble(Column column);
 

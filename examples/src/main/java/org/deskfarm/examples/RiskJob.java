@@ -10,7 +10,7 @@ import org.deskfarm.api.IndependentKeys;
 import org.deskfarm.api.LongField;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Row;
-import org.deskfarm.api.Text;
+import org.deskfarm.api.Serial;
 
 /**
  * The nightly risk job. From claim transactions, it writes one line for each policy and loss year:
@@ -28,7 +28,7 @@ public final class RiskJob extends CsvJob implements IndependentKeys {
   private static final int POLICY_DIGITS = 10;
 
   private static final Column TXN_ID = Column.named("txn_id");
-  private static final Column POLICY_ID = Column.named("policy_id");
+  private static final Serial POLICY_ID = Serial.of(Column.named("policy_id"), "P", POLICY_DIGITS);
   private static final Column CLAIM_ID = Column.named("claim_id");
   private static final Column LOSS_DATE = Column.named("loss_date");
   private static final Column TXN_DATE = Column.named("txn_date");
@@ -56,7 +56,7 @@ public final class RiskJob extends CsvJob implements IndependentKeys {
 
   @Override
   public void map(Row row, Emitter out) {
-    out.set(policy, policyNumber(row.getText(POLICY_ID)))
+    out.set(policy, row.getLong(POLICY_ID))
         .set(lossYear, row.getYear(LOSS_DATE))
         .set(claim, positive(row, CLAIM_ID))
         .setEpochDay(date, row.getEpochDay(TXN_DATE))
@@ -125,27 +125,6 @@ public final class RiskJob extends CsvJob implements IndependentKeys {
     out.append(totalPaid.value()).comma().append(totalReserve.value()).comma();
     out.append(largestIncurred).comma().append(ceded).comma();
     out.appendUnsigned(transactionIdSum).endLine();
-  }
-
-  /** A number sorts and packs far better than the id's text would. */
-  private static long policyNumber(Text id) {
-    if (id.length() != 1 + POLICY_DIGITS || id.byteAt(0) != 'P') {
-      throw badPolicy(id);
-    }
-    long number = 0;
-    for (int i = 1; i <= POLICY_DIGITS; i++) {
-      int digit = id.byteAt(i) - '0';
-      if (digit < 0 || digit > 9) {
-        throw badPolicy(id);
-      }
-      number = 10 * number + digit;
-    }
-    return number;
-  }
-
-  private static BadRecordException badPolicy(Text id) {
-    return new BadRecordException(
-        "policy_id must be P and 10 digits, not " + BadRecordException.quote(id.toString()));
   }
 
   private static long positive(Row row, Column column) {

@@ -1,13 +1,17 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
+import org.deskfarm.api.Serial;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps through the rows of a stored table, and is itself the current one. It gives just what
@@ -25,6 +29,11 @@ public final class TableRows implements Row {
   // By place, the columns that have been asked for so far, if they are stored in that form.
   private final long[][] numberColumns;
   private final long[][] dateColumns;
+  private final long[][] serialColumns;
+  private final Cells[] textColumns;
+
+  /** What each of {@link #serialColumns} was first asked for as. */
+  private final Serial[] serials;
 
   private long firstLine;
   private int row;
@@ -38,6 +47,9 @@ public final class TableRows implements Row {
     this.values = values;
     numberColumns = new long[values.length][];
     dateColumns = new long[values.length][];
+    serialColumns = new long[values.length][];
+    textColumns = new Cells[values.length];
+    serials = new Serial[values.length];
   }
 
   /** Moves to just before the first row of the table that has been loaded. */
@@ -47,6 +59,8 @@ public final class TableRows implements Row {
     rows = table.rows();
     Arrays.fill(numberColumns, null);
     Arrays.fill(dateColumns, null);
+    Arrays.fill(textColumns, null);
+    Arrays.fill(serials, null);
   }
 
   public boolean next() {
@@ -81,7 +95,7 @@ public final class TableRows implements Row {
   @Override
   public Text getText(Column column) {
     int place = places.of(column);
-    Cells cells = table.column(place).cells();
+    Cells cells = textColumns[place] != null ? textColumns[place] : findText(place);
     return RowSplitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
   }
 
@@ -89,6 +103,14 @@ public final class TableRows implements Row {
   public long getLong(Column column) {
     long[] decoded = numberColumns[places.of(column)];
     return decoded != null ? decoded[row] : findLong(column);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A serial is a constant.
+  public long getLong(Serial serial) {
+    int place = places.of(serial.column());
+    long[] decoded = serials[place] == serial ? serialColumns[place] : findSerials(serial, place);
+    return decoded != null ? decoded[row] : Row.super.getLong(serial);
   }
 
   @Override
@@ -104,6 +126,22 @@ public final class TableRows implements Row {
   @Override
   public int getYear(Column column) {
     return Dates.year(date(column));
+  }
+
+  private Cells findText(int place) {
+    textColumns[place] = table.column(place).cells();
+    return textColumns[place];
+  }
+
+  /** A column is checked once a table, so any other serial that is asked of it reads its text. */
+  private long @Nullable [] findSerials(Serial serial, int place) {
+    if (serials[place] != null) {
+      return null;
+    }
+    serials[place] = serial;
+    serialColumns[place] =
+        table.column(place).serials(serial.prefix().getBytes(UTF_8), serial.digits());
+    return serialColumns[place];
   }
 
   private long findLong(Column column) {

@@ -23,7 +23,11 @@ final class CombinerFold implements RecordSink.Fold {
   public void fold(int totalRow, int nextRow) {
     total.row = totalRow;
     next.row = nextRow;
-    combiner.combine(total, next);
+    try {
+      combiner.combine(total, next);
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      throw Thrown.failure("The job", "combine", e);
+    }
   }
 
   private static final class View extends Total {

@@ -14,6 +14,9 @@ final class KeyTable {
 
   private int size;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+  private long prefetched;
+
   KeyTable(Rows rows) {
     this.rows = rows;
   }
@@ -27,6 +30,25 @@ final class KeyTable {
       }
     }
     return ABSENT;
+  }
+
+  /**
+   * Reads what {@link #find} will for these hashes. Here no branch depends on what is read, so the
+   * processor waits for all of it at once, and not for one cache line after another.
+   */
+  void prefetch(long[] keyHashes) {
+    long sum = 0;
+    long[] found = new long[keyHashes.length];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = slots[home(keyHashes[i])];
+    }
+    for (int i = 0; i < found.length; i++) {
+      found[i] = rows.cell((int) found[i], 0);
+    }
+    for (int i = 0; i < found.length && rows.isText[0]; i++) {
+      sum += rows.text[Rows.offset(found[i])];
+    }
+    prefetched = sum;
   }
 
   void add(int row, long keyHash) {

@@ -20,10 +20,11 @@ record PieceHeader(long rows, int largestText) {
 
   static final int BLOCK_TEXT_BYTES = 16 << 10;
 
-  /** A reader holds one frame of each piece that it merges. Smaller frames compress worse. */
-  static int frameBytes(Layout layout) {
-    return layout.hasText() ? 64 << 10 : 16 << 10;
-  }
+  /**
+   * A reader holds one frame of each piece that it merges. Each frame costs a read and a key
+   * set-up.
+   */
+  static final int FRAME_BYTES = 64 << 10;
 
   /** Has room for the columns of any block. */
   static ByteBuffer blockBuffer(Layout layout) {

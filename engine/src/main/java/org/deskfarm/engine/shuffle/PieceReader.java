@@ -19,7 +19,6 @@ final class PieceReader {
   final Rows block;
 
   private final DataInputStream in;
-  private final int frameBytes;
   private int taken;
   private long rowsLeft;
 
@@ -27,7 +26,6 @@ final class PieceReader {
     in = new DataInputStream(section.asStream());
     header = PieceHeader.read(in);
     block = new Rows(layout);
-    frameBytes = PieceHeader.frameBytes(layout);
     rowsLeft = header.rows();
   }
 
@@ -37,7 +35,10 @@ final class PieceReader {
     long text =
         Math.min(rows * header.largestText(), PieceHeader.BLOCK_TEXT_BYTES + header.largestText());
     long blockBytes = rows * (block.width * Long.BYTES + RowSorter.BYTES_PER_ROW) + text;
-    long frame = header.rows() > rows ? frameBytes : Math.min(blockBytes, frameBytes);
+    long frame =
+        Math.min(
+            Math.ceilDiv(header.rows(), PieceHeader.BLOCK_ROWS) * blockBytes,
+            PieceHeader.FRAME_BYTES);
     // The batch doubles as it grows, so its part counts twice.
     return READER_BYTES + frame + 3 * blockBytes;
   }

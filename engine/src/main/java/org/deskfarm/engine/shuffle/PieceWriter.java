@@ -31,7 +31,7 @@ final class PieceWriter implements AutoCloseable {
     block = PieceHeader.blockBuffer(layout);
     codecs = new ColumnCodec[layout.fields()];
     Arrays.setAll(codecs, _ -> new ColumnCodec());
-    frames = new Frames(PieceHeader.frameBytes(layout));
+    frames = new Frames(PieceHeader.FRAME_BYTES);
     out = new DataOutputStream(frames);
     file = FileChannel.open(path, CREATE_NEW, WRITE);
     // Packed numbers leave a compressor next to nothing to find.

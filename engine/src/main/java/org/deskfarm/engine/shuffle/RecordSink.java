@@ -1,6 +1,7 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,14 @@ public final class RecordSink {
   /** An array that doubles is briefly three times the size of what it holds. */
   private static final int GROWTH_FACTOR = 3;
 
-  /** The row that holds the record that is being set. */
-  private static final int OPEN = 0;
+  /** The most records that wait to be hashed and moved together. */
+  private static final int MAX_WAITING = 256;
+
+  /** Waiting records may take one part in this many of the memory. */
+  private static final int WAITING_DIVISOR = 16;
+
+  /** In place of a partition. */
+  private static final int BY_KEY = -1;
 
   /** Folds records with equal keys together as they arrive. */
   public interface Fold {
@@ -41,7 +48,18 @@ public final class RecordSink {
   private final @Nullable Fold fold;
   private final KeyTable keys;
   private final Pages pages;
-  private int textBeforeRecord;
+
+  // Records wait in the first rows, and these have an entry for each.
+  private final long[] hashes;
+  private final int[] destinations;
+  private final int[] textStarts;
+
+  /** The row of the record that is being set. The rows before it are waiting. */
+  private int open;
+
+  /** The memory that the rows leave for text. */
+  private long textLimit;
+
   private long records;
   private long digest;
 
@@ -65,70 +83,125 @@ public final class RecordSink {
     bytesPerRow =
         (long) rows.width * Long.BYTES + sortBytes + (fold == null ? 0 : KeyTable.BYTES_PER_ROW);
     pages = new Pages(rows, partitions, limitBytes / bytesPerRow);
+    hashes = new long[Math.clamp(limitBytes / bytesPerRow / WAITING_DIVISOR, 1, MAX_WAITING)];
+    destinations = new int[hashes.length];
+    textStarts = new int[hashes.length + 1];
     clear();
   }
 
   public void setNumber(int field, long value) {
-    rows.setNumber(OPEN, field, value);
+    rows.setNumber(open, field, value);
   }
 
   /** Copies the bytes. */
   public void setText(int field, byte[] bytes, int offset, int length) {
-    if (length > MAX_RECORD_BYTES - (rows.textSize - textBeforeRecord)) {
+    if (length > MAX_RECORD_BYTES - (rows.textSize - textStarts[open])) {
       throw new IllegalArgumentException(
           "A record may hold " + MAX_RECORD_BYTES + " bytes of text at most.");
     }
-    rows.setText(OPEN, field, bytes, offset, length);
+    rows.setText(open, field, bytes, offset, length);
   }
 
   /** Ends the record. Its partition fields choose its partition. */
   public void emit() {
-    long hash = RowHash.extend(RowHash.SEED, rows, OPEN, 0, partitionFields);
-    emit(hash, RowHash.partition(hash, partitions));
+    emitTo(BY_KEY);
   }
 
   /** Ends the record, in the partition that Hadoop would choose for this hash of its key. */
   public void emit(int hash) {
-    emit(
-        RowHash.extend(RowHash.SEED, rows, OPEN, 0, partitionFields),
-        (hash & Integer.MAX_VALUE) % partitions);
+    emitTo((hash & Integer.MAX_VALUE) % partitions);
   }
 
-  private void emit(long partitionHash, int partition) {
-    records++;
+  private void emitTo(int partition) {
+    destinations[open++] = partition;
+    textStarts[open] = rows.textSize;
+    if (open == hashes.length || rows.textSize > textLimit) {
+      settle();
+      if (rows.textSize > textLimit) {
+        whenFull.run();
+      }
+    }
+  }
+
+  /**
+   * Moves the waiting records into their partitions. Done for many at once, a field at a time, the
+   * work on one record and its waits for memory overlap with those of the next.
+   */
+  private void settle() {
+    int count = open;
+    Arrays.fill(hashes, 0, count, RowHash.SEED);
+    RowHash.extend(hashes, rows, count, 0, partitionFields);
+    choosePartitions(count);
+    RowHash.extend(hashes, rows, count, partitionFields, rows.keyFields);
     if (fold == null) {
-      digest += RowHash.extend(partitionHash, rows, OPEN, partitionFields, rows.width);
-      rows.move(OPEN, pages.add(partition));
+      addToDigest(count);
+      moveAll(count);
     } else {
-      foldOrKeep(fold, partitionHash, partition);
+      long[] keyHashes = Arrays.copyOf(hashes, count);
+      addToDigest(count);
+      foldAll(fold, keyHashes);
     }
-    textBeforeRecord = rows.textSize;
-    if (rows.size * bytesPerRow + rows.textSize > limitBytes) {
-      whenFull.run();
+    rows.blankFirst(count);
+    records += count;
+    open = 0;
+    textStarts[0] = rows.textSize;
+    textLimit = limitBytes - rows.size * bytesPerRow;
+  }
+
+  private void choosePartitions(int count) {
+    for (int row = 0; row < count; row++) {
+      if (destinations[row] == BY_KEY) {
+        destinations[row] = RowHash.partition(hashes[row], partitions);
+      }
     }
   }
 
-  private void foldOrKeep(Fold fold, long partitionHash, int partition) {
-    long keyHash = RowHash.extend(partitionHash, rows, OPEN, partitionFields, rows.keyFields);
-    digest += RowHash.extend(keyHash, rows, OPEN, rows.keyFields, rows.width);
-    int total = keys.find(OPEN, keyHash);
-    if (total == KeyTable.ABSENT) {
-      int row = pages.add(partition);
-      rows.move(OPEN, row);
-      keys.add(row, keyHash);
-      return;
+  private void addToDigest(int count) {
+    RowHash.extend(hashes, rows, count, rows.keyFields, rows.width);
+    for (int row = 0; row < count; row++) {
+      digest += hashes[row];
     }
-    int textBeforeFold = rows.textSize;
-    fold.fold(total, OPEN);
-    if (rows.textSize == textBeforeFold) {
-      rows.textSize = textBeforeRecord;
+  }
+
+  private void moveAll(int count) {
+    for (int row = 0; row < count; row++) {
+      rows.copy(row, pages.add(destinations[row]));
     }
-    rows.blank(OPEN);
+  }
+
+  /** Folds each waiting record into an earlier one with its key, or else keeps it. */
+  private void foldAll(Fold fold, long[] keyHashes) {
+    int textBeforeFolds = rows.textSize;
+    int[] keptAs = new int[keyHashes.length];
+    keys.prefetch(keyHashes);
+    for (int row = 0; row < keyHashes.length; row++) {
+      int total = keys.find(row, keyHashes[row]);
+      if (total == KeyTable.ABSENT) {
+        keptAs[row] = pages.add(destinations[row]);
+        rows.copy(row, keptAs[row]);
+        keys.add(keptAs[row], keyHashes[row]);
+      } else {
+        fold.fold(total, row);
+      }
+    }
+    // Text that a fold has set lies after the waiting records', which must then stay too.
+    if (rows.textSize == textBeforeFolds) {
+      dropFoldedText(keptAs);
+    }
+  }
+
+  private void dropFoldedText(int[] keptAs) {
+    rows.textSize = textStarts[0];
+    for (int row = 0; row < keptAs.length; row++) {
+      if (keptAs[row] != KeyTable.ABSENT) {
+        rows.pullText(keptAs[row], textStarts[row], textStarts[row + 1]);
+      }
+    }
   }
 
   /** How many records have been emitted. */
   public long records() {
-    return records;
+    return records + open;
   }
 
   /** A sum over the records as they were emitted: their order, spills and folds don't change it. */
@@ -138,15 +211,17 @@ public final class RecordSink {
 
   /** How many records the next {@link #drain} will give. */
   int held() {
+    settle();
     return pages.rows();
   }
 
   boolean isEmpty() {
-    return rows.size == OPEN + 1;
+    return open == 0 && rows.size == hashes.length;
   }
 
   /** Sorts the records, a partition at a time so that each is still in cache when it is used. */
   void drain(PartitionConsumer consumer) throws IOException {
+    settle();
     RowSorter sorter = new RowSorter(rows);
     int[] order = new int[pages.largestPartition()];
     for (int partition = 0; partition < partitions; partition++) {
@@ -157,17 +232,19 @@ public final class RecordSink {
     clear();
   }
 
-  /** Gives the sink's memory to whoever needs it next. */
+  /** Gives the sink's memory to whoever needs it next. It takes no more records. */
   void release() {
     SpareArrays.takeBack(rows);
-    clear();
+    keys.clear();
   }
 
   private void clear() {
     rows.clear();
-    rows.blank(OPEN);
-    rows.size = OPEN + 1;
-    textBeforeRecord = 0;
+    rows.reserveRows(hashes.length);
+    rows.blankFirst(hashes.length);
+    rows.size = hashes.length;
+    textStarts[0] = 0;
+    textLimit = limitBytes;
     keys.clear();
     pages.clear();
   }

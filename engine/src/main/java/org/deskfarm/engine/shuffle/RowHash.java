@@ -13,13 +13,17 @@ final class RowHash {
 
   private RowHash() {}
 
-  /** Carries a hash on over a row's fields from {@code firstField} up to {@code end}. */
-  static long extend(long hash, Rows rows, int row, int firstField, int end) {
+  /**
+   * Carries on the hashes of the first rows, over fields from {@code firstField} to {@code end}.
+   */
+  static void extend(long[] hashes, Rows rows, int count, int firstField, int end) {
     for (int field = firstField; field < end; field++) {
-      long cell = rows.cell(row, field);
-      hash = rows.isText[field] ? extendByText(hash, rows, cell) : mix(hash, cell);
+      if (rows.isText[field]) {
+        extendByTexts(hashes, rows, count, field);
+      } else {
+        extendByNumbers(hashes, rows.cells, count, field, rows.width);
+      }
     }
-    return hash;
   }
 
   static long finish(long hash) {
@@ -28,6 +32,19 @@ final class RowHash {
 
   static int partition(long hash, int partitions) {
     return (int) (((finish(hash) >>> 32) * partitions) >>> 32);
+  }
+
+  private static void extendByNumbers(
+      long[] hashes, long[] cells, int count, int field, int width) {
+    for (int row = 0, at = field; row < count; row++, at += width) {
+      hashes[row] = mix(hashes[row], cells[at]);
+    }
+  }
+
+  private static void extendByTexts(long[] hashes, Rows rows, int count, int field) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] = extendByText(hashes[row], rows, rows.cell(row, field));
+    }
   }
 
   private static long extendByText(long hash, Rows rows, long cell) {

@@ -75,6 +75,7 @@ final class RowSorter {
     pending[pendingSize++] = textOffset;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Asks which array holds the result.
   private void sortRange(int[] order, int from, int to) {
     int count = to - from;
     int positionBits = Bits.length(count - 1);
@@ -87,7 +88,9 @@ final class RowSorter {
     long[] sorted = radix.sort(words, digits, count, positionBits, keyBits);
     reorder(sorted, count, (1 << positionBits) - 1, order, from);
     if (field < rows.keyFields) {
-      scheduleTies(sorted, count, positionBits, order, from);
+      long[] differences = sorted == words ? digits : words;
+      findDifferences(order, from, count, differences);
+      scheduleTies(sorted, differences, count, positionBits, order, from);
     }
   }
 
@@ -177,10 +180,11 @@ final class RowSorter {
    * Most ties are rows with the very same key, which need nothing more. Where such runs begin and
    * end can't be predicted, so the one branch is on a tie whose cells differ.
    */
-  private void scheduleTies(long[] sorted, int count, int positionBits, int[] order, int from) {
+  private void scheduleTies(
+      long[] sorted, long[] differences, int count, int positionBits, int[] order, int from) {
     for (int i = 1; i < count; i++) {
       long tie = (((sorted[i] ^ sorted[i - 1]) >>> positionBits) - 1) >> 63;
-      if ((tie & differences(order[from + i - 1], order[from + i])) != 0) {
+      if ((tie & differences[i]) != 0) {
         long key = sorted[i] >>> positionBits;
         int start = i - 1;
         while (start > 0 && sorted[start - 1] >>> positionBits == key) {
@@ -194,13 +198,25 @@ final class RowSorter {
     }
   }
 
-  /** Zero only if the rest of two keys is equal. Equal texts may have different cells. */
-  private long differences(int row, int other) {
-    long differences = 0;
+  /**
+   * Zero only where the rest of a key equals the one before. Equal texts may have different cells.
+   */
+  private void findDifferences(int[] order, int from, int count, long[] differences) {
+    Arrays.fill(differences, 0, count, 0);
     for (int rest = field; rest < rows.keyFields; rest++) {
-      differences |= rows.cell(row, rest) ^ rows.cell(other, rest);
+      addDifferences(rest, order, from, count, differences);
     }
-    return differences;
+  }
+
+  private void addDifferences(int field, int[] order, int from, int count, long[] differences) {
+    long[] cells = rows.cells;
+    int width = rows.width;
+    long previous = 0;
+    for (int i = 0; i < count; i++) {
+      long cell = cells[order[from + i] * width + field];
+      differences[i] |= cell ^ previous;
+      previous = cell;
+    }
   }
 
   private void insertionSort(int[] order, int from, int to) {

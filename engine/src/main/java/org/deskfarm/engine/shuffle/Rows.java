@@ -1,18 +1,13 @@
 package org.deskfarm.engine.shuffle;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.deskfarm.format.scan.Words;
 
 /**
  * Records in memory: one cell for each field, row after row. A number is its own cell. A text's
  * cell holds its offset and length in one shared array of bytes.
  */
 public final class Rows {
-  private static final VarHandle BIG_ENDIAN_LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
   final int width;
   final int keyFields;
   final boolean[] isText;
@@ -130,18 +125,23 @@ public final class Rows {
     size += to - from;
   }
 
-  /** Copies a row over another, and leaves it blank. */
-  void move(int from, int to) {
-    for (int field = 0; field < width; field++) {
-      cells[to * width + field] = cells[from * width + field];
-      cells[from * width + field] = 0;
-    }
+  /** Copies a row over another. */
+  void copy(int from, int to) {
+    System.arraycopy(cells, from * width, cells, to * width, width);
   }
 
-  void blank(int row) {
-    for (int field = 0; field < width; field++) {
-      cells[row * width + field] = 0;
+  /** Moves a row's text, which lies in a range beyond {@link #textSize}, down to there. */
+  void pullText(int row, int from, int to) {
+    System.arraycopy(text, from, text, textSize, to - from);
+    for (int field : textFields) {
+      long cell = cell(row, field);
+      setNumber(row, field, textCell(Math.max(0, offset(cell) - from + textSize), length(cell)));
     }
+    textSize += to - from;
+  }
+
+  void blankFirst(int count) {
+    Arrays.fill(cells, 0, count * width, 0);
   }
 
   /** Whether two rows are equal in their first {@code fields} fields. */
@@ -167,8 +167,7 @@ public final class Rows {
 
   /** Up to eight bytes of text as a big-endian word, padded with zeros. */
   long word(int offset, int length) {
-    long word = (long) BIG_ENDIAN_LONG.get(text, offset);
-    return length >= Long.BYTES ? word : word & ~(-1L >>> (length * Byte.SIZE));
+    return Long.reverseBytes(Words.first(Words.at(text, offset), length));
   }
 
   /** Compares two rows' fields from {@code firstField} up to, but not including, {@code end}. */

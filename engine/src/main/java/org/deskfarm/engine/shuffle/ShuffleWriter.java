@@ -57,7 +57,13 @@ public final class ShuffleWriter implements AutoCloseable {
     spills = new Spills(layout, scratch, context);
     sections = new Sections(layout, task.getMap(), context);
     long memory = combiner == null ? context.memoryBytes() : context.memoryBytes() / 2;
-    buffer = new RecordSink(layout, task.getReducers(), memory, fold, () -> guarded(this::spill));
+    buffer =
+        new RecordSink(
+            layout,
+            task.getReducers(),
+            memory,
+            fold == null ? null : fold.andThen(this::guardedFold),
+            () -> guarded(this::spill));
     front =
         combiner == null
             ? buffer
@@ -137,6 +143,11 @@ public final class ShuffleWriter implements AutoCloseable {
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** A fold that fails leaves other records half way into the sink. */
+  private RecordSink.Fold guardedFold(RecordSink.Fold fold) {
+    return (total, next) -> guarded(() -> fold.fold(total, next));
   }
 
   private void combine() throws IOException {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.deskfarm.api.Column;
+import org.deskfarm.api.Serial;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.wire.ShippedFile;
 
@@ -65,6 +66,9 @@ final class JobLoader extends URLClassLoader {
   private static boolean isConstant(Field field) {
     Class<?> type = field.getType();
     return Modifier.isFinal(field.getModifiers())
-        && (type.isPrimitive() || type == String.class || type == Column.class);
+        && (type.isPrimitive()
+            || type == String.class
+            || type == Column.class
+            || type == Serial.class);
   }
 }

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
+import org.deskfarm.api.Serial;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,10 @@ class TableRowsTest {
   private static final Column DAY = Column.named("day");
   private static final Column AMOUNT = Column.named("amount");
   private static final Column NOTE = Column.named("note");
+
+  private static final List<Serial> SERIALS =
+      List.of(Serial.of(CODE, "P", 7), Serial.of(CODE, "P", 6), Serial.of(CODE, "Q", 7));
+  private static final Serial FOUR_DIGIT_ID = Serial.of(ID, "", 4);
 
   @TempDir Path folder;
   private int rowsFromTables;
@@ -126,6 +131,9 @@ class TableRowsTest {
             row.getLong(ID),
             row.getString(ID),
             row.getString(CODE),
+            row.getLong(SERIALS.getFirst()),
+            misread ? SERIALS.stream().map(code -> outcome(() -> row.getLong(code))).toList() : "",
+            misread ? outcome(() -> row.getLong(FOUR_DIGIT_ID)) : "",
             row.getString(NOTE),
             row.isEmpty(NOTE),
             outcome(() -> row.getDate(DAY) + " in " + row.getYear(DAY)),

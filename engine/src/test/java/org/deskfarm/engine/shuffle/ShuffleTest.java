@@ -128,7 +128,9 @@ class ShuffleTest {
     for (String key : List.of("", "a", "café", "a key of more than eight bytes")) {
       rows.setText(0, 0, key.getBytes(ISO_8859_1), 0, key.length());
       rows.setNumber(0, 1, -key.length());
-      found.add(RowHash.partition(RowHash.extend(RowHash.SEED, rows, 0, 0, 2), 400));
+      long[] hash = {RowHash.SEED};
+      RowHash.extend(hash, rows, 1, 0, 2);
+      found.add(RowHash.partition(hash[0], 400));
     }
     assertThat(found).containsExactly(99, 242, 273, 247);
   }

@@ -24,8 +24,7 @@ public final class Words {
 
   /** The first {@code count} bytes of a word, and zeros in place of any others. */
   public static long first(long word, int count) {
-    int halfBits = Math.min(count, Long.BYTES) * (Byte.SIZE / 2);
-    return word & ~(-1L << halfBits << halfBits);
+    return word & (~(-1L << (Byte.SIZE * count)) | (Long.BYTES - 1 - count) >> 31);
   }
 
   /** An ASCII character in all eight bytes. */

@@ -1,6 +1,7 @@
 package org.deskfarm.format.table;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Words;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,15 @@ record Numeral(long prefix, int prefixLength, int leastDigits) {
   /** Whether a field is its value and nothing more, quotes aside. */
   boolean isBare() {
     return prefixLength == quotes();
+  }
+
+  /** Whether numbers are padded to so many digits, and follow just this text, quotes aside. */
+  boolean isPaddedAfter(byte[] text, int digits) {
+    return leastDigits == digits
+        && text.length == prefixLength - quotes()
+        && Words.at(Arrays.copyOf(text, Long.BYTES), 0) == prefix >>> (Byte.SIZE * quotes())
+        // A quote that is written inside a field is not the same as its value.
+        && Words.matches(prefix >>> Byte.SIZE, Words.repeat('"')) == 0;
   }
 
   void spell(long[] values, int rows, Cells into) {

@@ -47,6 +47,20 @@ public final class TableColumn {
     return numeral != null && numeral.isBare() && numeral.isDate() ? values() : null;
   }
 
+  /** Each row's number, if every field is this prefix and then just so many digits. */
+  public long @Nullable [] serials(byte[] prefix, int digits) {
+    if (numeral == null || !numeral.isPaddedAfter(prefix, digits)) {
+      return null;
+    }
+    long[] numbers = values();
+    long largest = Math.powExact(10L, digits) - 1;
+    long outside = 0;
+    for (int row = 0; row < rows; row++) {
+      outside |= numbers[row] | (largest - numbers[row]);
+    }
+    return outside < 0 ? null : numbers;
+  }
+
   public Cells cells() {
     if (!hasCells) {
       if (numeral != null) {

@@ -33,6 +33,10 @@ class TableTest {
     assertThat(table.column(1).numbers()).startsWith(0, 1);
     assertThat(table.column(2).dates()).isNotNull();
     assertThat(table.column(3).numbers()).as("a job must still see the prefix").isNull();
+    assertThat(table.column(3).serials("INV-".getBytes(ISO_8859_1), 4)).startsWith(0, 1);
+    assertThat(table.column(3).serials("INV".getBytes(ISO_8859_1), 4)).isNull();
+    assertThat(table.column(1).serials(new byte[0], 5)).startsWith(0, 1);
+    assertThat(table.column(0).serials(new byte[0], 1)).as("some are negative or longer").isNull();
     assertThat(writer.size()).isLessThan(text.length() / 10);
   }
 
