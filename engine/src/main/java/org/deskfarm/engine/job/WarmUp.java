@@ -17,6 +17,7 @@ import org.deskfarm.api.Group;
 import org.deskfarm.api.LongField;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Row;
+import org.deskfarm.api.Serial;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Folders;
@@ -31,9 +32,10 @@ import org.deskfarm.format.wire.RecordKind;
  * engine's loops by the time a real task comes. journal/cold-tasks.md has the measurements.
  */
 public final class WarmUp {
-  private static final int ROWS = 30_000;
-  private static final int MAPS = 24;
-  private static final int REDUCERS = 4;
+  private static final int ROWS = 50_000;
+  private static final int MAPS = 16;
+  private static final int REDUCERS = 3;
+  private static final int SERIAL_DIGITS = 10;
 
   private WarmUp() {}
 
@@ -84,13 +86,14 @@ public final class WarmUp {
         };
     List<String> notes = new ArrayList<>(Collections.nCopies(9, "a plain note from the café"));
     notes.addAll(List.of("", "a, b", "a \"b\"", "a\nb"));
-    out.append("key,day,id,amount,note").endLine();
+    out.append("key,day,id,amount,note,serial").endLine();
     for (int row = 0; row < ROWS; row++) {
       long key = new SplittableRandom(random.nextInt(1 << random.nextInt(20))).nextLong() >>> 24;
       out.append(key).comma().append(LocalDate.ofEpochDay(random.nextInt(20_000))).comma();
       out.append(random.nextLong(1L << 30) >> random.nextInt(30)).comma();
       out.append(random.nextInt() >> random.nextInt(32)).comma();
-      out.appendCsv(notes.get(random.nextInt(notes.size()))).endLine();
+      out.appendCsv(notes.get(random.nextInt(notes.size()))).comma();
+      out.append('S').appendPadded(key >>> 8, SERIAL_DIGITS).endLine();
     }
     out.end();
     return new ByteArrayInputStream(bytes.toByteArray());
@@ -103,12 +106,14 @@ public final class WarmUp {
     private static final Column ID = Column.named("id");
     private static final Column AMOUNT = Column.named("amount");
     private static final Column NOTE = Column.named("note");
+    private static final Serial SERIAL = Serial.of(Column.named("serial"), "S", SERIAL_DIGITS);
 
     private final LongField key = groupBy().longField();
     private final LongField year = groupBy().longField();
     private final LongField id = sortBy().longField();
     private final LongField day = value().longField();
     private final LongField amount = value().longField();
+    private final LongField serial = value().longField();
     private final LongField noteLength = value().longField();
 
     @Override
@@ -118,6 +123,7 @@ public final class WarmUp {
           .set(id, row.getLong(ID))
           .set(day, row.getEpochDay(DAY))
           .set(amount, row.getLong(AMOUNT))
+          .set(serial, row.getLong(SERIAL))
           .set(noteLength, row.getText(NOTE).length())
           .emit();
     }
@@ -128,7 +134,8 @@ public final class WarmUp {
       while (group.next()) {
         total += group.get(amount);
       }
-      out.append(group.get(key)).comma().append(group.get(year)).comma().append(total).endLine();
+      out.append(group.get(key)).comma().append(group.get(year)).comma().append(total).comma();
+      out.append('S').appendPadded(group.get(key) >>> 8, SERIAL_DIGITS).endLine();
     }
   }
 }
