@@ -28,7 +28,7 @@ final class PeerCommand {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-XX:TrimNativeHeapInterval=10000",
-            // A local peer lives for minutes: too few to repay the optimising compiler's time.
+            // As for an installed peer: see tools/compiler.sh.
             "-XX:TieredStopAtLevel=1",
             // The JVM sizes its thread pools for the whole machine, which many peers share here.
             "-XX:ActiveProcessorCount=" + Math.max(2, slots)));

@@ -1,0 +1,18 @@
+# shellcheck shell=bash disable=SC2034 # The launchers read compiler_options.
+# Sourced by both launchers. journal/compilers.md has the measurements.
+
+# Takes the command line, and sets compiler_options. Only a command that works through much data
+# itself repays the time of the JVM's optimising compiler.
+choose_compiler() {
+  compiler_options=(-XX:TieredStopAtLevel=4)
+  [[ " $* " == *" --local "* ]] && return
+  while [[ ${1:-} == --* ]]; do
+    if [[ $1 == *=* || $# == 1 ]]; then shift; else shift 2; fi
+  done
+  case ${1:-} in
+    peer) compiler_options=(-XX:TieredStopAtLevel=1) ;;
+    run | stream | job | ls | mv | rm | trash | fsck | status | df)
+      compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
+      ;;
+  esac
+}
