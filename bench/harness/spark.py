@@ -30,6 +30,7 @@ class Spark(Daemons):
         slots = self.office.slots
         values = settings("spark/spark.properties", heap=HEAP_MB_PER_SLOT * slots, reducers=2 * slots * len(pcs))
         values |= settings("spark/two-floors.properties") if self.office.capped else {}
+        values |= settings("spark/one-floor.properties") if len(pcs) < len(self.office.pcs) else {}
         (self.conf / "spark-defaults.conf").write_text("".join(f"{k} {v}\n" for k, v in values.items()))
         self.start("master", None, *self.java("-Xmx1g", "org.apache.spark.deploy.master.Master"))
         self.wait_for("master", "elected leader", 1)
