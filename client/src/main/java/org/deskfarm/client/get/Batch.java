@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.deskfarm.client.Patience;
 import org.deskfarm.format.text.Cut;
@@ -60,12 +59,16 @@ final class Batch {
     return storedBytes >= FULL_BYTES || parts.size() == MOST_CHUNKS;
   }
 
+  List<Part> parts() {
+    return parts;
+  }
+
   long storedBytes() {
     return storedBytes;
   }
 
   /** Waits briefly for a chunk that is out of reach, and then fails with its holders' names. */
-  List<SealedChunk> fetch(Transfers transfers) throws IOException, InterruptedException {
+  SealedChunks fetch(Transfers transfers) throws IOException, InterruptedException {
     Map<Piece, ByteBuffer> fetched = new HashMap<>();
     var patience = new Patience();
     List<Part> missing = parts;
@@ -75,9 +78,7 @@ final class Batch {
           transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
       missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();
       if (missing.isEmpty()) {
-        return parts.stream()
-            .map(part -> new SealedChunk(part, Objects.requireNonNull(fetched.get(part.piece()))))
-            .toList();
+        return new SealedChunks(fetched);
       }
       if (!patience.pause()) {
         Part first = missing.getFirst();

@@ -93,10 +93,10 @@ public final class Download {
         crew.start(
             batch.storedBytes(),
             () -> {
-              List<SealedChunk> chunks = batch.fetch(transfers);
+              SealedChunks chunks = batch.fetch(transfers);
               turn.await();
-              for (SealedChunk chunk : chunks) {
-                chunk.unsealTo(out);
+              for (Batch.Part part : batch.parts()) {
+                chunks.unseal(part, out);
               }
               out.flush();
               written.countDown();
@@ -116,9 +116,10 @@ public final class Download {
         crew.start(
             batch.storedBytes(),
             () -> {
-              for (SealedChunk chunk : batch.fetch(transfers)) {
-                write(chunk, targets.get(chunk.part().number()));
-                progress.update(done.addAndGet(chunk.part().chunk().getLength()), total);
+              SealedChunks chunks = batch.fetch(transfers);
+              for (Batch.Part part : batch.parts()) {
+                write(chunks, part, targets.get(part.number()));
+                progress.update(done.addAndGet(part.chunk().getLength()), total);
               }
             });
       }
@@ -126,11 +127,12 @@ public final class Download {
     }
   }
 
-  private static void write(SealedChunk chunk, Target target) throws IOException {
+  private static void write(SealedChunks chunks, Batch.Part part, Target target)
+      throws IOException {
     try (FileChannel file = FileChannel.open(target.path(), WRITE)) {
-      file.position(target.start() + chunk.part().chunk().getOffset());
-      chunk.unsealTo(Channels.newOutputStream(file));
-      if (chunk.part().chunk().getLength() >= EARLY_SYNC_BYTES) {
+      file.position(target.start() + part.chunk().getOffset());
+      chunks.unseal(part, Channels.newOutputStream(file));
+      if (part.chunk().getLength() >= EARLY_SYNC_BYTES) {
         file.force(false);
       }
     }
