@@ -35,6 +35,30 @@ A get of 1 GB took 2.0 to 2.8 s. In a put, 63% of the Java samples were in zstd,
 used 2.9 of 12 CPU-s. Ten thousand files of 0.9 kB took 8 to 10 s to put and 2.4 to 4.3 s to get; more
 than half of the client's CPU time for that put was the JIT compiler's.
 
+## Small files share an object
+
+Ten thousand files of 1 kB were 30,000 synced writes. The peers spent more on them than the client did, and
+each then needed parity. Now up to 128 of them lie end to end in one object, on which each has a hold.
+Placement, repair and parity didn't change, since they only see objects.
+
+| 10,000 files, six peers, a load of 90 to 150 | Seconds | Client's CPU | Peers' CPU |
+|---|---|---|---|
+| An object each | 5.7, 6.5 | 19.3 | 32.0 |
+| Shared | 5.0, 4.0, 4.4, 6.9 | 8.5, 9.2 | 5.6, 4.2 |
+
+The load hides the gain in seconds. A section for each file would have let a reader decode its own alone, but
+the files would compress apart, and every fetch would need to know sections. Instead a reader decodes up to 256 KiB
+for one file. The first `cat` did so for each, and took 7.0 CPU-s and 810 MB; keeping the last frame made that
+4.7 and 270. The price is that a removed file's bytes stay while any neighbour does.
+
+## Filling a port
+
+With the client behind a 1 Gb/s port of its own and eleven peers, 700 MB of random bytes took 7.9 and 8.2 s to
+put, and 7.0 and 8.5 s to get, at a load of about 40. The port allows 5.6 s, and the command starts in 0.7 s.
+The port carries only the stored bytes, once. Claims are stored at a quarter of their size, so for them the
+client's processor is the limit: 500 MB took 5.2 and 4.4 s. Compiling with C1 alone made one such get 2.5 s against
+4.3 and 6.9 s, but at a load of 120, which starves the optimising compiler. That was too little to change it on.
+
 ## Resuming without mixing two versions
 
 A resumed put trusts the chunks that arrived, so it must know that the files are the same. Size and

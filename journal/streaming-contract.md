@@ -49,6 +49,34 @@ built.
 A row must reach a script on one line. A backslash escape would make every script unescape every field,
 and a space would lose the break. `␊` changes only the fields that had one.
 
+## Whose time it is
+
+CPU seconds of all peers, split by process: six peers of one slot, warm, on a 32-core machine with a load
+of 30 to 110 from other work. The word count read 315 MB and the risk job 500 MB. One run each.
+
+| Job | Python | Worker | Peer |
+|---|---|---|---|
+| Word count, before | 40.5 | 14.4 | 3.1 |
+| Word count, buffered | 32.7 | 5.1 | 3.2 |
+| Word count, as landed, at a higher load | 36.1 | 5.7 | 3.3 |
+| Risk, before | 33.9 | 19.1 | 4.1 |
+| Risk, buffered | 23.9 | 9.3 | 3.6 |
+| Risk, as landed, at a higher load | 25.7 | 9.8 | 4.2 |
+
+I expected to find our parsing or sorting. It was `PYTHONUNBUFFERED=1` in the shell that had started the
+peers: every line was a system call in the script and a wake-up in the worker. Scripts no longer inherit it,
+and a reader that gets only a trickle now waits a quarter of a millisecond for more. Python's own time is
+80% of what is left in the word count and 65% in the risk job, and no engine can save that.
+
+## A process for each file
+
+10,000 files of 1 kB with the Python word count took 467 s on those peers, and 7.4 s with
+`--combine-files`. There `python3` was a pyenv shim that takes 150 ms to start; Debian's takes 18 ms.
+With `wc -l` as the mapper a file costs the worker 3.5 to 4.5 ms, mostly in starting the process.
+
+Sharing a process is not the default, because a script can tell: it may read its file's name, or skip
+the first line as a header. The second would commit a wrong answer. The command says when the option would help.
+
 ## On a cluster
 
 Four peers of two slots, on a 32-core machine with a load of about 35 from other work; 300 MB of new

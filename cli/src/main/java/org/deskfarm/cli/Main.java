@@ -91,6 +91,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    NativeLibraries.chooseFolder();
     int status = run(Terminal.standard(), arguments);
     IoThreads.stop();
     System.exit(status);

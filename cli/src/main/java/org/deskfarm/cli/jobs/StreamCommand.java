@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.engine.stream.CommandWords;
 import org.deskfarm.engine.stream.StreamingSettings;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.ShippedFile;
@@ -35,6 +36,9 @@ import picocli.CommandLine.Option;
       "         [--files A,B] --input REMOTE --output REMOTE [OPTIONS]"
     })
 public final class StreamCommand extends SubmitCommand implements Callable<Integer> {
+  private static final int MANY_FILES = 1_000;
+  private static final long SMALL_FILE_BYTES = 1_000_000;
+
   @Option(
       names = "--mapper",
       required = true,
@@ -139,6 +143,16 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
       return LocalTrial.run(terminal(), job, sample);
     }
     return submit(job);
+  }
+
+  /** Sharing can't be the default: a script that skips each file's header would keep the rest. */
+  @Override
+  String advice(JobStatus job) {
+    int count = job.getInputFiles();
+    return combineFiles || count < MANY_FILES || job.getInputBytes() / count > SMALL_FILE_BYTES
+        ? ""
+        : "Each of its %,d files starts a mapper of its own. If the mapper needn't know where a file begins or what it is called, --combine-files is far faster."
+            .formatted(count);
   }
 
   private static Program validated(Program program) {

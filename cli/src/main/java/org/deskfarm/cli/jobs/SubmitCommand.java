@@ -185,9 +185,15 @@ abstract class SubmitCommand extends Subcommand {
       }
       if (submitted.getState() == JobState.RUNNING) {
         terminal().message("job " + submitted.getJob() + " submitted; it goes on if you leave");
+        terminal().message(advice(submitted));
       }
       return waiting.await(terminal(), cluster.jobs(), submitted);
     }
+  }
+
+  /** What the user should know of a job that has just been submitted; empty if nothing. */
+  String advice(JobStatus job) {
+    return "";
   }
 
   /** Reads a priority as a word or a number. */

@@ -82,6 +82,7 @@ final class Admission {
             .setPriority(spec.getPriority())
             .setSubmittedMillis(time)
             .setInputBytes(bytes)
+            .setInputFiles(inputs.size())
             .setReducers(spec.getReducers())
             .setRanges(spec.getReducers());
     return JobImage.newBuilder()
