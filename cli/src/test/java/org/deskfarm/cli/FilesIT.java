@@ -99,7 +99,7 @@ final class FilesIT {
     String script =
         """
         name=$(printf 'M\\303\\274ller')
-        printf piped | "$0" put - "/pipes/$name" && "$0" get /pipes pipes &&
+        printf piped | "$0" put - "/pipes/$name" && "$0" get /pipes pipes 2>/dev/null &&
           cat "pipes/$name" && "$0" ls /pipes
         """;
 
