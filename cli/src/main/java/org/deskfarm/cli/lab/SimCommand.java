@@ -61,8 +61,8 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--cpu-per-gb",
       paramLabel = "SECONDS",
-      description = "CPU time for a GB of the job's input. Default: 11.")
-  private double cpuPerGigabyte = 11;
+      description = "CPU time for a GB of the job's input. Default: 9.")
+  private double cpuPerGigabyte = 9;
 
   @Option(names = "--warm", description = "The PCs have just run the job, so its code is compiled.")
   private boolean warm;

@@ -116,8 +116,10 @@ final class Balance {
     Group group = requireNonNull(table.group(id));
     int takers = Math.max(1, members.reconciledCount() - unwelcoming);
     int share = Math.ceilDiv(group.parityCount(), takers);
-    return group.parity().filter(other -> other < end && table.heldBy(other, peer)).count()
-        >= share;
+    for (int block = group.width(); block < group.blocks() && group.id(block) < end; block++) {
+      share -= table.heldBy(group.id(block), peer) ? 1 : 0;
+    }
+    return share <= 0;
   }
 
   private double margin() {

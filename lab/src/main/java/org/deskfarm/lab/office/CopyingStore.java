@@ -90,16 +90,16 @@ final class CopyingStore implements Store {
   }
 
   @Override
-  public void put(String path, long rawBytes) {
-    for (Chunk chunk : write(rawBytes)) {
+  public void put(String path, long storedBytes) {
+    for (Chunk chunk : write(storedBytes)) {
       claims.add(ObjectRef.newBuilder().setId(claims.size()).setSize(chunk.size).build());
       claimChunks.add(chunk);
     }
   }
 
   @Override
-  public void publish(long rawBytes) {
-    List<Chunk> written = write(rawBytes);
+  public void publish(long storedBytes) {
+    List<Chunk> written = write(storedBytes);
     output.forEach(CopyingStore::delete);
     output = written;
   }
@@ -133,10 +133,10 @@ final class CopyingStore implements Store {
     return claimChunks.stream().filter(chunk -> chunk.holders.isEmpty()).count();
   }
 
-  private List<Chunk> write(long rawBytes) {
+  private List<Chunk> write(long storedBytes) {
     var written = new ArrayList<Chunk>();
-    for (int left = scenario.chunksIn(rawBytes); left > 0; left--) {
-      var chunk = new Chunk(scenario.chunkBytesIn(rawBytes));
+    for (int left = scenario.chunksIn(storedBytes); left > 0; left--) {
+      var chunk = new Chunk(scenario.chunkBytesIn(storedBytes));
       written.add(chunk);
       for (int copy = 0; copy < COPIES; copy++) {
         Disk target = target(chunk, (left + copy) % 2);

@@ -13,7 +13,6 @@ import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.StoreLeader;
-import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Reply;
@@ -61,9 +60,9 @@ final class ModelCoordinator implements Replica.Log, Roster.Listener {
             LONGEST_TICK_MILLIS * CHUNKS_AT_LONGEST_TICK / scenario.chunks(),
             100,
             LONGEST_TICK_MILLIS);
-    double chunkBytes = scenario.rawChunkBytes() / Scenario.COMPRESSION;
+    double chunkBytes = (double) scenario.chunkBytes();
     crossingMillis = 1_000 * chunkBytes / (scenario.hardware().trunkBytesPerSecond() / 2);
-    double realChunks = chunkBytes * Scenario.COMPRESSION / ChunkCutter.DEFAULT_CHUNK_SIZE;
+    double realChunks = chunkBytes / Scenario.REAL_CHUNK_BYTES;
     orderMillis = realChunks / REAL_ORDERS_PER_MILLI;
     loop = new VirtualLoop(timeline);
     var stillLoop = new StillLoop();

@@ -18,10 +18,10 @@ import org.deskfarm.format.wire.ObjectRef;
  * where each chunk is, and how it can be rebuilt, come from the store.
  */
 final class NightlyJob {
-  /** Measured, for each byte of raw input. */
-  static final double OUTPUT = 0.052;
+  /** Measured as stored, for each byte of raw input. */
+  static final double OUTPUT = 0.018;
 
-  private static final double SHUFFLE = 0.138;
+  private static final double SHUFFLE = 0.13;
 
   /** Measured: what each PC spends on starting and compiling a job that it hasn't just run. */
   private static final double WARMING_CPU_SECONDS = 2.5;
@@ -34,7 +34,10 @@ final class NightlyJob {
   /** One key can't be split: the busiest policy's 1% of the rows, taken to span ten years. */
   private static final double LARGEST_KEY = 0.001;
 
-  private static final double LONGEST_STEP_SECONDS = 10;
+  /** Between these, a step is 2% of the job's computing, or 1% of its time so far. */
+  private static final long SHORTEST_STEP_MILLIS = 50;
+
+  private static final long LONGEST_STEP_MILLIS = 10_000;
   private static final int HOME_FLOOR = 0;
 
   /** A range of keys, and the PC that gathers and reduces it. */
@@ -62,7 +65,6 @@ final class NightlyJob {
   }
 
   final double inputBytes;
-  final long stepMillis;
 
   private final Office office;
   private final Hardware hardware;
@@ -78,6 +80,7 @@ final class NightlyJob {
 
   private final double reduceSecondsPerByte;
   private final boolean oneFloor;
+  private long stepMillis;
   private boolean reducing;
   private double mappedBytes;
   private double seconds;
@@ -109,7 +112,7 @@ final class NightlyJob {
 
     double cpuSeconds =
         inputBytes * cpuSecondsPerByte / Math.max(1, office.present) / hardware.cores();
-    stepMillis = (long) (1_000 * Math.clamp(cpuSeconds / 50, 0.05, LONGEST_STEP_SECONDS));
+    stepMillis = Math.clamp((long) (20 * cpuSeconds), SHORTEST_STEP_MILLIS, LONGEST_STEP_MILLIS);
     oneFloor = quickerOnOneFloor(input, cpuSeconds);
     trunk = oneFloor ? -firstWaveBytes() * SHUFFLE : 0;
     cpu = scenario.job().warm() ? 0 : -WARMING_CPU_SECONDS * workers();
@@ -119,14 +122,18 @@ final class NightlyJob {
     reduceSecondsPerByte =
         Math.max(
             cpuSecondsPerByte / 2 * hardware.slots() / hardware.cores(),
-            (SHUFFLE + OUTPUT / COMPRESSION) * rangesPerDisk / hardware.diskBytesPerSecond());
+            (SHUFFLE + OUTPUT) * rangesPerDisk / hardware.diskBytesPerSecond());
     for (int i = 0; i < ranges; i++) {
       reducers.add(new Reducer(inputBytes * Math.max(1.0 / ranges, i == 0 ? LARGEST_KEY : 0)));
     }
   }
 
-  /** Does a step's work, and returns whether the job is then ready to commit. */
+  /**
+   * Lets a step's time pass, does its work, and returns whether the job is then ready to commit.
+   */
   boolean step() {
+    stepMillis = Math.clamp((long) (10 * seconds), stepMillis, LONGEST_STEP_MILLIS);
+    office.timeline.runFor(stepMillis);
     refill();
     reducers.forEach(Reducer::followDepartures);
     if (reducing) {
@@ -145,7 +152,7 @@ final class NightlyJob {
     reducing = unmapped.isEmpty() && hasCapacity() && trunk >= 0;
     if (reducing && !oneFloor) {
       // While the reducers run, one copy of their output crosses: half of it each way.
-      trunk -= inputBytes * OUTPUT / COMPRESSION / 2;
+      trunk -= inputBytes * OUTPUT / 2;
     }
     return false;
   }

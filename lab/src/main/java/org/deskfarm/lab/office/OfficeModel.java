@@ -42,7 +42,7 @@ public final class OfficeModel {
     office.desks.forEach(Desk::arrive);
     new Absences(timeline, scenario.routine(), office.desks).start();
     runUntil(Clock.NOON);
-    store.put("/claims/history", scenario.dataBytes());
+    store.put("/claims/history", scenario.storedHistoryBytes());
     measureHourly();
     var days = new ArrayList<Forecast.Day>();
     long lost = 0;
@@ -86,7 +86,7 @@ public final class OfficeModel {
     int before = store.claims().size();
     while (store.claims().size() == before) {
       try {
-        store.put("/claims/day-" + day, scenario.dailyBytes());
+        store.put("/claims/day-" + day, scenario.storedDailyBytes());
       } catch (Refused refused) {
         if (timeline.millis() + HOUR > day * DAY + Clock.JOB_START) {
           return;
@@ -102,7 +102,6 @@ public final class OfficeModel {
     var job = new NightlyJob(office, scenario, store, input);
     boolean committed = false;
     while (!committed && timeline.millis() < deadline) {
-      timeline.runFor(job.stepMillis);
       committed = job.step() && commit(job);
     }
     store.reading(input, false);

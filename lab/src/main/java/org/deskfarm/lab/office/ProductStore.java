@@ -47,14 +47,14 @@ final class ProductStore implements Store {
   }
 
   @Override
-  public void put(String path, long rawBytes) {
+  public void put(String path, long storedBytes) {
     if (scenario.policy() == Scenario.Policy.COPIES) {
-      claims.addAll(writeBare(rawBytes));
+      claims.addAll(writeBare(storedBytes));
       return;
     }
     var begin = BeginPut.newBuilder().setPath(path).setKey(ByteString.copyFrom(new byte[32]));
     int lease = ask(StoreRequest.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
-    List<StoredObject> written = write(lease, rawBytes);
+    List<StoredObject> written = write(lease, storedBytes);
     var add = AddChunks.newBuilder().setLease(lease);
     for (StoredObject stored : written) {
       Chunk chunk = chunk(stored.getObject(), add.getChunksCount());
@@ -69,8 +69,8 @@ final class ProductStore implements Store {
   }
 
   @Override
-  public void publish(long rawBytes) {
-    List<ObjectRef> chunks = writeBare(rawBytes);
+  public void publish(long storedBytes) {
+    List<ObjectRef> chunks = writeBare(storedBytes);
     if (scenario.policy() == Scenario.Policy.DESKFARM) {
       var manifest = Manifest.newBuilder().setSize(chunks.size());
       chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
@@ -129,10 +129,10 @@ final class ProductStore implements Store {
   }
 
   /** The store gives uncommitted chunks three copies and repair, but no parity. */
-  private List<ObjectRef> writeBare(long rawBytes) {
+  private List<ObjectRef> writeBare(long storedBytes) {
     int lease = catalogue.openLease();
     try {
-      List<StoredObject> written = write(lease, rawBytes);
+      List<StoredObject> written = write(lease, storedBytes);
       written.forEach(stored -> catalogue.add(stored, Purpose.FILE));
       return written.stream().map(StoredObject::getObject).toList();
     } finally {
@@ -140,11 +140,11 @@ final class ProductStore implements Store {
     }
   }
 
-  private List<StoredObject> write(int lease, long rawBytes) {
+  private List<StoredObject> write(int lease, long storedBytes) {
     var written = new ArrayList<StoredObject>();
-    for (int i = 0; i < scenario.chunksIn(rawBytes); i++) {
+    for (int i = 0; i < scenario.chunksIn(storedBytes); i++) {
       var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
-      written.add(write(object.setSize(scenario.chunkBytesIn(rawBytes)).build()));
+      written.add(write(object.setSize(scenario.chunkBytesIn(storedBytes)).build()));
     }
     return written;
   }

@@ -48,34 +48,40 @@ public record Scenario(
    */
   public record Job(long readBytes, double cpuSecondsPerGigabyte, boolean warm) {}
 
-  static final double COMPRESSION = 2.74;
+  /** Measured on generated claims. */
+  static final double COMPRESSION = 4.2;
+
+  static final long REAL_CHUNK_BYTES = (long) (ChunkCutter.DEFAULT_CHUNK_SIZE / COMPRESSION);
 
   /** A write that would fill a whole parity group is modelled with enough chunks to do so. */
   private static final int FEWEST_CHUNKS = 32;
 
   /** Three copies of the compressed history must fit on the disks. */
   public boolean fits() {
-    return 3 * dataBytes / COMPRESSION < (double) hardware.peers() * hardware.diskBytes();
+    return 3.0 * storedHistoryBytes() < (double) hardware.peers() * hardware.diskBytes();
   }
 
-  /** 50 GB for a history of 60 TB. */
-  long dailyBytes() {
-    return dataBytes / 1_200;
+  long storedHistoryBytes() {
+    return (long) (dataBytes / COMPRESSION);
   }
 
-  /** How much of the history, before compression, one modelled chunk stands for. */
-  long rawChunkBytes() {
-    return Math.max(ChunkCutter.DEFAULT_CHUNK_SIZE, dataBytes / chunks);
+  /** 50 GB before compression, for a history of 60 TB. */
+  long storedDailyBytes() {
+    return storedHistoryBytes() / 1_200;
   }
 
-  /** How many modelled chunks a write is cut into. */
-  int chunksIn(long rawBytes) {
-    long real = Math.max(1, Math.ceilDiv(rawBytes, ChunkCutter.DEFAULT_CHUNK_SIZE));
-    return (int) Math.max(rawBytes / rawChunkBytes(), Math.min(real, FEWEST_CHUNKS));
+  /** The stored size of a modelled chunk of the history. */
+  long chunkBytes() {
+    return Math.max(REAL_CHUNK_BYTES, storedHistoryBytes() / chunks);
   }
 
-  /** The stored size of each. */
-  long chunkBytesIn(long rawBytes) {
-    return Math.max(1, (long) (rawBytes / COMPRESSION / chunksIn(rawBytes)));
+  /** How many modelled chunks a write of this stored size is cut into. */
+  int chunksIn(long bytes) {
+    long real = Math.max(1, Math.ceilDiv(bytes, REAL_CHUNK_BYTES));
+    return (int) Math.max(bytes / chunkBytes(), Math.min(real, FEWEST_CHUNKS));
+  }
+
+  long chunkBytesIn(long bytes) {
+    return Math.max(1, bytes / chunksIn(bytes));
   }
 }

@@ -10,10 +10,10 @@ interface Store {
   List<ObjectRef> claims();
 
   /** Throws {@link Refused} if there is no room. */
-  void put(String path, long rawBytes);
+  void put(String path, long storedBytes);
 
   /** Replaces last night's output. Throws {@link Refused} if there is no room. */
-  void publish(long rawBytes);
+  void publish(long storedBytes);
 
   /** Says that a job has begun to read these chunks, or has ended. */
   void reading(List<ObjectRef> chunks, boolean begun);

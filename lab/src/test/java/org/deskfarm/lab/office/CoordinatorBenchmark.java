@@ -62,7 +62,7 @@ class CoordinatorBenchmark {
     var store = new ProductStore(office, scenario);
     for (int put = 0; put < 100; put++) {
       int before = store.claims().size();
-      store.put("/claims/" + put, DATA / 100);
+      store.put("/claims/" + put, scenario.storedHistoryBytes() / 100);
       ObjectRef chunk = store.claims().getLast();
       long firstParity = ObjectIds.first(ObjectIds.lease(chunk.getId()) + 1);
       for (int i = 0; i < store.claims().size() - before; i++) {

@@ -30,14 +30,14 @@ class OfficeModelTest {
 
   @Test
   void aJobTakesAsLongAsItsShuffleNeedsOfTheTrunk() {
-    double hoursOfTrunk = DATA * 0.138 / 4 / (TRUNK / 8.0) / 3_600;
+    double hoursOfTrunk = DATA * 0.13 / 4 / (TRUNK / 8.0) / 3_600;
     assertThat(run(Routine.SAME, 1, DATA, TRUNK).jobHours(50)).isGreaterThan(hoursOfTrunk);
     assertThat(run(Routine.SAME, 1, DATA / 50, TRUNK).jobHours(50)).isLessThan(hoursOfTrunk);
   }
 
   @Test
   void aTrunkThatIsFarTooThinMissesTheNight() {
-    assertThat(run(Routine.SAME, 1, DATA, TRUNK / 100).days()).noneMatch(Day::onTime);
+    assertThat(run(Routine.SAME, 1, DATA, TRUNK / 300).days()).noneMatch(Day::onTime);
   }
 
   @ParameterizedTest
