@@ -112,8 +112,12 @@ final class LogFile implements AutoCloseable {
   /** Closes this draft, and puts it in the place of {@code target}, which must not be open. */
   void install(Path target) throws IOException {
     close();
-    if (Files.exists(path)) {
+    if (!Files.notExists(path)) {
       Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+    // Java's rename isn't written through on Windows, where only a file can be synced.
+    try (FileChannel moved = FileChannel.open(target, WRITE)) {
+      moved.force(true);
     }
     FolderSync.sync(target.resolveSibling("."));
   }

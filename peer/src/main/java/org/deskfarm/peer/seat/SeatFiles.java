@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.net.FolderSync;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +76,11 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           Files.delete(draft);
         }
       }
-      if (!Files.exists(log)) {
+      // The last process may have died between making a name and syncing it.
+      FolderSync.sync(folder.resolve(".."));
+      FolderSync.sync(folder);
+      // Files.exists is also false when it can't tell, and a log must not pass for an empty disk.
+      if (Files.notExists(log)) {
         return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
       }
       return LogFile.read(log);
@@ -135,6 +140,19 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   private void drain() {
+    try {
+      writeBatch();
+    } catch (RuntimeException | Error fault) {
+      // The executor would carry on, and later syncs would vouch for a log with a hole in it.
+      writer.shutdownNow();
+      loop.execute(
+          () -> {
+            throw new IllegalStateException("writing the seat's log failed", fault);
+          });
+    }
+  }
+
+  private void writeBatch() {
     List<Step> batch = new ArrayList<>();
     steps.drainTo(batch);
     List<SeatRecord> records = new ArrayList<>();

@@ -7,11 +7,14 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -101,6 +104,38 @@ class SeatFilesTest {
       synced.await();
     }
     assertThat(load(false).records()).isEqualTo(records(0, 2));
+  }
+
+  @Test
+  void aLogThatCannotBeLookedAtIsNoEmptyDisk() throws IOException {
+    Files.createSymbolicLink(log(), log());
+
+    assertThatThrownBy(() -> load(true)).hasMessageContaining("can't read the seat's log");
+  }
+
+  @Test
+  void noSyncIsReportedOnceAWriteHasFailedUnexpectedly() throws Exception {
+    BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
+    List<SeatRecord> failing =
+        new AbstractList<>() {
+          @Override
+          public SeatRecord get(int index) {
+            throw new OutOfMemoryError("no direct buffer");
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    try (var disk = new SeatFiles(folder, loop::add, false)) {
+      disk.load();
+      disk.replace(failing);
+
+      assertThatThrownBy(loop.take()::run).hasMessageContaining("writing the seat's log failed");
+      disk.sync(() -> {});
+      assertThat(loop.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    }
   }
 
   @Test
