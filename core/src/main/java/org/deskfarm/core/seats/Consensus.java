@@ -47,18 +47,16 @@ final class Consensus {
 
   private record Outgoing(Member to, SeatMessage.Builder message) {}
 
-  static final int ENTRIES_PER_SNAPSHOT = 4_096;
+  /** The library takes a snapshot at each multiple of this, and keeps a tenth as many entries. */
+  private static final int MOST_ENTRIES_PER_SNAPSHOT = 32_768;
+
+  /**
+   * Of two snapshots that are closer than that tenth, the second would corrupt the library's log.
+   */
+  private static final int FEWEST_ENTRIES_PER_SNAPSHOT = 4_096;
 
   /** How long the library stands by a leader, unless {@link #forgetLeader} cuts it short. */
   private static final int LOYALTY_SECONDS = 3_600;
-
-  private static final RaftConfig CONFIG =
-      RaftConfig.newBuilder()
-          .setLeaderHeartbeatPeriodSecs(1)
-          .setLeaderHeartbeatTimeoutSecs(LOYALTY_SECONDS)
-          .setCommitCountToTakeSnapshot(ENTRIES_PER_SNAPSHOT)
-          .setTransferSnapshotsFromFollowersEnabled(false)
-          .build();
 
   private final Loop loop;
   private final SeatCharter charter;
@@ -96,7 +94,7 @@ final class Consensus {
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP)
-                .setConfig(CONFIG)
+                .setConfig(config(stored))
                 .setRestoredState(RaftModels.restore(stored))
                 .setStateMachine(machine)
                 .setStore(journal)
@@ -111,6 +109,21 @@ final class Consensus {
     // It starts with a pre-vote of its own accord.
     outbox.clear();
     state.toFollower(state.term());
+  }
+
+  /**
+   * The library's log is a ring that silently overwrites its oldest entries when it is loaded, and
+   * a log whose compactions failed may be of any length.
+   */
+  private static RaftConfig config(StoredSeat stored) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(LOYALTY_SECONDS)
+        .setCommitCountToTakeSnapshot(MOST_ENTRIES_PER_SNAPSHOT)
+        .setMaxPendingLogEntryCount(
+            RaftConfig.DEFAULT_MAX_PENDING_LOG_ENTRY_COUNT + stored.entries().size())
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .build();
   }
 
   void stop() {
@@ -316,6 +329,9 @@ final class Consensus {
     }
     long logEnd = lastIndex();
     action.run();
+    if (snapshotDue()) {
+      var _ = node.takeSnapshot();
+    }
     journal.saveSnapshot(state, snapshotArriving);
     List<Outgoing> messages = List.copyOf(outbox);
     outbox.clear();
@@ -326,6 +342,14 @@ final class Consensus {
       journal.whenSynced(() -> countOwnCopy(term, index));
     }
     changed.run();
+  }
+
+  private boolean snapshotDue() {
+    long applied = state.lastApplied();
+    return applied - state.log().snapshotIndex() >= FEWEST_ENTRIES_PER_SNAPSHOT
+        && Math.floorMod(-applied, MOST_ENTRIES_PER_SNAPSHOT) >= FEWEST_ENTRIES_PER_SNAPSHOT
+        && machine.worthASnapshot()
+        && !candidate();
   }
 
   /**

@@ -31,6 +31,8 @@ final class Machine implements StateMachine {
   private Position position;
   private Position claim = Position.getDefaultInstance();
   private Consumer<Reply> listener = _ -> {};
+  private long snapshotBytes;
+  private long bytesSinceSnapshot;
 
   Machine(Loop loop, Replica replica, long epoch) {
     this.loop = loop;
@@ -67,6 +69,11 @@ final class Machine implements StateMachine {
     return claim.getTerm() > 0 && position.getReign() == claim.getReign();
   }
 
+  /** A large state is not saved anew, with a pause and a write on every seat, for a few changes. */
+  boolean worthASnapshot() {
+    return bytesSinceSnapshot >= snapshotBytes / 8;
+  }
+
   /** The listener gets the result of each record of this member's reign, in order. */
   void onApplied(Consumer<Reply> listener) {
     this.listener = listener;
@@ -99,6 +106,7 @@ final class Machine implements StateMachine {
         }
       } else {
         position = position.toBuilder().setIndex(index).build();
+        bytesSinceSnapshot += entry.getSerializedSize();
         entry.getBatch().getRecordsList().forEach(this::apply);
       }
     }
@@ -123,23 +131,45 @@ final class Machine implements StateMachine {
     }
   }
 
-  /** MicroRaft would swallow the fault and skip the rest of the batch, on this member alone. */
+  /** MicroRaft would swallow the fault, and this member would go on with a state of its own. */
   private void raise(Exception fault) {
     Position at = position;
     loop.execute(
         () -> {
-          throw new IllegalStateException("applying entry " + at.getIndex() + " failed", fault);
+          throw new IllegalStateException(
+              "the coordinator failed at entry " + at.getIndex(), fault);
         });
   }
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> parts) {
-    snapshotOf(reigns, replica.snapshot()).forEach(parts);
+    try {
+      List<ByteString> snapshot = snapshotOf(reigns, replica.snapshot());
+      weigh(snapshot);
+      snapshot.forEach(parts);
+    } catch (RuntimeException fault) {
+      raise(fault);
+      throw fault;
+    }
   }
 
   @Override
   public void installSnapshot(long index, List<Object> snapshot) {
-    List<ByteString> parts = snapshot.stream().map(ByteString.class::cast).toList();
+    try {
+      install(index, snapshot.stream().map(ByteString.class::cast).toList());
+    } catch (RuntimeException fault) {
+      raise(fault);
+      throw fault;
+    }
+  }
+
+  private void weigh(List<ByteString> snapshot) {
+    snapshotBytes = snapshot.stream().mapToLong(ByteString::size).sum();
+    bytesSinceSnapshot = 0;
+  }
+
+  private void install(long index, List<ByteString> parts) {
+    weigh(parts);
     reigns.clear();
     try {
       reigns.addAll(Reigns.parseFrom(parts.getFirst()).getStartsList());

@@ -1,6 +1,7 @@
 package org.deskfarm.core.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -11,13 +12,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.RaftBatch;
+import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.RaftSnapshotHead;
 import org.deskfarm.format.wire.Reply;
@@ -29,6 +35,10 @@ import org.junit.jupiter.api.Test;
 class ConsensusTest {
   private record Letter(int from, int to, SeatMessage message) {}
 
+  private static final RaftOperation NOTHING =
+      RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build();
+
+  private List<ByteString> state = List.of();
   private final List<Consensus> nodes = new ArrayList<>();
   private final Deque<Letter> post = new ArrayDeque<>();
   private final Map<Integer, List<Runnable>> heldSyncs = new HashMap<>();
@@ -38,7 +48,7 @@ class ConsensusTest {
     Consensus leader = elect(3, 0, 1);
     long committed = leader.commitIndex();
     holdSyncs(0, 1, 2);
-    leader.propose(RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build());
+    leader.propose(NOTHING);
     deliverAmong(0, 1);
     releaseSyncs(1);
     deliverAmong(0, 1);
@@ -82,6 +92,50 @@ class ConsensusTest {
     assertThat(second.commitIndex()).isEqualTo(common);
   }
 
+  @Test
+  void aLogOfAnyLengthIsTakenUpWhole() {
+    StoredSeat founded = StoredSeat.founding(1, member(0), List.of());
+    List<RaftEntry> entries =
+        LongStream.rangeClosed(2, 50_000)
+            .mapToObj(
+                index ->
+                    RaftEntry.newBuilder().setIndex(index).setTerm(1).setOperation(NOTHING).build())
+            .toList();
+    Consensus alone =
+        node(
+            0,
+            new StoredSeat(
+                founded.charter(), founded.vote(), founded.snapshot(), founded.parts(), entries));
+
+    alone.campaign();
+
+    assertThat(alone.commitIndex()).isEqualTo(50_001);
+  }
+
+  @Test
+  void aLargeStateIsSnapshottedLessOftenThanASmallOne() {
+    Consensus leader = elect(1, 0);
+    state = List.of(ByteString.copyFrom(new byte[1 << 20]));
+
+    IntStream.range(0, 5_000).forEach(_ -> leader.propose(NOTHING));
+    assertThat(leader.stored().snapshot().getIndex()).isEqualTo(4_097);
+    IntStream.range(0, 20_000).forEach(_ -> leader.propose(NOTHING));
+    assertThat(leader.stored().snapshot().getIndex()).isEqualTo(4_097);
+    IntStream.range(0, 10_000).forEach(_ -> leader.propose(NOTHING));
+    assertThat(leader.stored().snapshot().getIndex()).isEqualTo(32_768);
+  }
+
+  @Test
+  void aSnapshotThatCannotBeRestoredStopsTheMember() {
+    List<Runnable> later = new ArrayList<>();
+    var machine = new Machine(new StillLoop(new SplittableRandom(1), later::add), new Blank(), 1);
+
+    assertThatThrownBy(() -> machine.installSnapshot(5, List.of(ByteString.copyFromUtf8("rot"))));
+
+    // The library swallows the first failure, so it must come again on the loop.
+    assertThatThrownBy(later.getFirst()::run).hasMessageContaining("the coordinator failed");
+  }
+
   /** Starts a group, in which node 0 stands with only these nodes in touch. */
   private Consensus elect(int size, int... inTouch) {
     for (int number = 0; number < size; number++) {
@@ -95,8 +149,12 @@ class ConsensusTest {
   private Consensus node(int number, int size) {
     StoredSeat alone = StoredSeat.founding(1, member(number), List.of());
     RaftSnapshotHead head = alone.snapshot().toBuilder().setMembership(voters(size)).build();
-    var stored = new StoredSeat(alone.charter(), alone.vote(), head, alone.parts(), List.of());
-    var loop = new StillLoop(new SplittableRandom(number));
+    return node(
+        number, new StoredSeat(alone.charter(), alone.vote(), head, alone.parts(), List.of()));
+  }
+
+  private Consensus node(int number, StoredSeat stored) {
+    var loop = new StillLoop(new SplittableRandom(number), Runnable::run);
     return new Consensus(
         loop,
         new Disk(number),
@@ -138,7 +196,7 @@ class ConsensusTest {
     return Member.newBuilder().setName("" + number).setId(number).build();
   }
 
-  private record StillLoop(RandomGenerator random) implements Loop {
+  private record StillLoop(RandomGenerator random, Executor executor) implements Loop {
     @Override
     public long now() {
       return 0;
@@ -154,7 +212,7 @@ class ConsensusTest {
 
     @Override
     public void execute(Runnable action) {
-      action.run();
+      executor.execute(action);
     }
   }
 
@@ -189,7 +247,7 @@ class ConsensusTest {
     }
   }
 
-  private static final class Blank implements Replica {
+  private final class Blank implements Replica {
     @Override
     public Reply apply(LogRecord record) {
       return Reply.getDefaultInstance();
@@ -197,7 +255,7 @@ class ConsensusTest {
 
     @Override
     public List<ByteString> snapshot() {
-      return List.of();
+      return state;
     }
 
     @Override
