@@ -32,20 +32,20 @@ final class Node {
   private final NavigableMap<String, Node> children;
   private long size;
 
-  private Node(String owner, long createdMillis, @Nullable Manifest file) {
+  private Node(String owner, long createdMillis, @Nullable ByteString manifest, long size) {
     this.owner = owner;
     this.createdMillis = createdMillis;
-    manifest = file == null ? null : file.toByteString();
-    size = file == null ? 0 : file.getSize();
-    children = file == null ? new TreeMap<>() : Collections.emptyNavigableMap();
+    this.manifest = manifest;
+    this.size = size;
+    children = manifest == null ? new TreeMap<>() : Collections.emptyNavigableMap();
   }
 
   static Node folder(String owner, long createdMillis) {
-    return new Node(owner, createdMillis, null);
+    return new Node(owner, createdMillis, null, 0);
   }
 
   static Node file(String owner, long createdMillis, Manifest manifest) {
-    return new Node(owner, createdMillis, manifest);
+    return new Node(owner, createdMillis, manifest.toByteString(), manifest.getSize());
   }
 
   boolean isFolder() {
@@ -53,12 +53,8 @@ final class Node {
   }
 
   Manifest manifest() {
-    return parse(requireNonNull(manifest));
-  }
-
-  private static Manifest parse(ByteString manifest) {
     try {
-      return Manifest.parseFrom(manifest);
+      return Manifest.parseFrom(requireNonNull(manifest));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a manifest was damaged in memory", e);
     }
@@ -162,7 +158,7 @@ final class Node {
   void save(String name, Snapshot.Writer out) {
     var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
     if (manifest != null) {
-      fact.setManifest(manifest);
+      fact.setManifest(manifest).setSize(size);
     }
     out.add(StoreFact.newBuilder().setNode(fact.setChildren(children.size())));
     children.forEach((childName, child) -> child.save(childName, out));
@@ -177,7 +173,8 @@ final class Node {
         new Node(
             fact.getOwner().intern(),
             fact.getCreatedMillis(),
-            fact.hasManifest() ? parse(fact.getManifest()) : null);
+            fact.hasManifest() ? fact.getManifest() : null,
+            fact.getSize());
     for (int i = 0; i < fact.getChildren(); i++) {
       NodeFact childFact = in.next().getNode();
       Node child = load(childFact, in);

@@ -1,10 +1,11 @@
 package org.deskfarm.core.store;
 
-import static org.deskfarm.core.store.Snapshot.pack;
-import static org.deskfarm.core.store.Snapshot.unpack;
-
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class ObjectTable {
   static final int MAX_HOLDERS = 8;
 
-  /** So that one fact nearly fills a part of a snapshot. */
-  private static final int ROWS_PER_FACT = 24_000;
+  /** So that one fact always fits in a part of a snapshot. */
+  private static final int ROWS_PER_FACT = 16_000;
+
+  private static final int MOST_BYTES_PER_ROW = 10 + 10 + 5 + 1 + 1 + 3 * MAX_HOLDERS;
 
   /** What one peer holds. */
   private static final class Shelf {
@@ -95,7 +98,7 @@ final class ObjectTable {
       throw new IllegalStateException("object " + ObjectIds.name(object.getId()) + " can't enter");
     }
     int row = index.insert(object.getId());
-    makeRoom();
+    makeRoom(rows());
     sizes[row] = object.getSize();
     kinds[row] = kind.code();
     dataBytes += kind == Kind.PARITY ? 0 : object.getSize();
@@ -232,57 +235,84 @@ final class ObjectTable {
     return ids;
   }
 
-  /** Copies the columns as they are, since the seat can do nothing else meanwhile. */
+  /** Keeps to plain loops, since the seat can do nothing else meanwhile. */
   void save(Snapshot.Writer out) {
-    for (int row = 0; row < rows(); row += ROWS_PER_FACT) {
-      out.add(StoreFact.newBuilder().setRows(fact(row, Math.min(ROWS_PER_FACT, rows() - row))));
+    byte[] buffer = new byte[Math.min(rows(), ROWS_PER_FACT) * MOST_BYTES_PER_ROW];
+    for (int from = 0; from < rows(); from += ROWS_PER_FACT) {
+      int length = pack(from, Math.min(rows(), from + ROWS_PER_FACT), buffer);
+      var fact = RowsFact.newBuilder().setRows(ByteString.copyFrom(buffer, 0, length));
+      out.add(StoreFact.newBuilder().setRows(fact.setTotal(rows())));
     }
     index.saveFreeRows(out);
   }
 
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.ROWS)) {
-      load(in.next().getRows());
+      RowsFact fact = in.next().getRows();
+      makeRoom(fact.getTotal());
+      index.expect(sizes.length);
+      unpack(fact.getRows().newCodedInput());
     }
-    index.loadFreeRows(in);
-  }
-
-  private RowsFact.Builder fact(int from, int count) {
-    int places = count * MAX_HOLDERS;
-    return RowsFact.newBuilder()
-        .setIds(index.packIds(from, count))
-        .setSizes(pack(count * Long.BYTES, to -> to.asLongBuffer().put(sizes, from, count)))
-        .setHolds(pack(count * Integer.BYTES, to -> to.asIntBuffer().put(holds, from, count)))
-        .setKinds(ByteString.copyFrom(kinds, from, count))
-        .setHolders(
-            pack(
-                places * Character.BYTES,
-                to -> to.asCharBuffer().put(holders, from * MAX_HOLDERS, places)))
-        .setDamaged(ByteString.copyFrom(damaged.get(from, from + count).toByteArray()));
-  }
-
-  private void load(RowsFact fact) {
-    int from = rows();
-    int count = fact.getKinds().size();
-    index.appendRows(unpack(fact.getIds()).asLongBuffer());
-    makeRoom();
-    unpack(fact.getSizes()).asLongBuffer().get(sizes, from, count);
-    unpack(fact.getHolds()).asIntBuffer().get(holds, from, count);
-    unpack(fact.getKinds()).get(kinds, from, count);
-    unpack(fact.getHolders()).asCharBuffer().get(holders, from * MAX_HOLDERS, count * MAX_HOLDERS);
-    BitSet.valueOf(unpack(fact.getDamaged())).stream().forEach(row -> damaged.set(from + row));
-    for (int row = from; row < from + count; row++) {
-      dataBytes += Kind.of(kinds[row]) == Kind.PARITY ? 0 : sizes[row];
-      pinnedBytes += pinnedSize(row);
-      for (int i = copiesIn(row) - 1; i >= 0; i--) {
-        shelve(row, peers.numbered(holders[row * MAX_HOLDERS + i] - 1));
+    index.finishLoading(in);
+    for (Shelf shelf : shelves) {
+      shelf.rows = new IntArrayList(shelf.count);
+    }
+    for (int place = 0; place < rows() * MAX_HOLDERS; place++) {
+      if (holders[place] != 0) {
+        shelves.get(holders[place] - 1).rows.add(place / MAX_HOLDERS);
       }
     }
   }
 
-  private void makeRoom() {
-    if (rows() > sizes.length) {
-      int capacity = rows() + rows() / 8 + 64;
+  private int pack(int from, int to, byte[] buffer) {
+    var out = CodedOutputStream.newInstance(buffer);
+    try {
+      for (int row = from; row < to; row++) {
+        int copies = copiesIn(row);
+        out.writeSInt64NoTag(index.id(row) - (row == from ? 0 : index.id(row - 1)));
+        out.writeUInt64NoTag(sizes[row]);
+        out.writeUInt32NoTag(holds[row]);
+        out.writeUInt32NoTag(kinds[row] * 2 + (damaged.get(row) ? 1 : 0));
+        out.writeUInt32NoTag(copies);
+        for (int i = 0; i < copies; i++) {
+          out.writeUInt32NoTag(holders[row * MAX_HOLDERS + i] - 1);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.getTotalBytesWritten();
+  }
+
+  private void unpack(CodedInputStream in) {
+    try {
+      for (long id = 0; !in.isAtEnd(); ) {
+        int row = rows();
+        id += in.readSInt64();
+        index.appendRow(id);
+        sizes[row] = in.readUInt64();
+        holds[row] = in.readUInt32();
+        int flags = in.readUInt32();
+        kinds[row] = (byte) (flags / 2);
+        if (flags % 2 == 1) {
+          damaged.set(row);
+        }
+        dataBytes += Kind.of(kinds[row]) == Kind.PARITY ? 0 : sizes[row];
+        pinnedBytes += pinnedSize(row);
+        for (int i = 0, copies = in.readUInt32(); i < copies; i++) {
+          int number = in.readUInt32();
+          holders[row * MAX_HOLDERS + i] = (char) (number + 1);
+          count(row, shelf(number));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void makeRoom(int rows) {
+    if (rows > sizes.length) {
+      int capacity = rows + rows / 8 + 64;
       sizes = Arrays.copyOf(sizes, capacity);
       holds = Arrays.copyOf(holds, capacity);
       kinds = Arrays.copyOf(kinds, capacity);
@@ -291,12 +321,16 @@ final class ObjectTable {
     }
   }
 
-  private void shelve(int row, Peer peer) {
+  private void count(int row, Shelf shelf) {
     storedBytes += sizes[row];
-    Shelf shelf = shelf(peer);
-    shelf.rows.add(row);
     shelf.count++;
     shelf.digest += ObjectIds.hash(index.id(row));
+  }
+
+  private void shelve(int row, Peer peer) {
+    Shelf shelf = shelf(peer);
+    shelf.rows.add(row);
+    count(row, shelf);
     if (shelf.rows.size() > 2 * shelf.count + 16) {
       tidy(peer);
     }
@@ -328,10 +362,14 @@ final class ObjectTable {
   }
 
   private Shelf shelf(Peer peer) {
-    while (shelves.size() <= peer.number) {
+    return shelf(peer.number);
+  }
+
+  private Shelf shelf(int peer) {
+    while (shelves.size() <= peer) {
       shelves.add(new Shelf());
     }
-    return shelves.get(peer.number);
+    return shelves.get(peer);
   }
 
   private void tidy(Peer peer) {

@@ -1,11 +1,9 @@
 package org.deskfarm.core.store;
 
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.FreeRowsFact;
 import org.deskfarm.format.wire.StoreFact;
 
 /**
@@ -15,7 +13,7 @@ import org.deskfarm.format.wire.StoreFact;
 final class RowIndex {
   static final int NONE = -1;
 
-  private static final int FREE_ROWS_PER_FACT = 200_000;
+  private static final int FREE_ROWS_PER_FACT = 150_000;
 
   private final LongArrayList ids = new LongArrayList();
   private final IntArrayList freeRows = new IntArrayList();
@@ -42,7 +40,9 @@ final class RowIndex {
   }
 
   int insert(long id) {
-    makeRoom();
+    if (size() >= slots.length / 4 * 3) {
+      rebuild();
+    }
     if (freeRows.isEmpty()) {
       freeRows.push(ids.size());
       ids.add(0);
@@ -66,56 +66,53 @@ final class RowIndex {
     }
   }
 
-  ByteString packIds(int from, int count) {
-    return Snapshot.pack(
-        count * Long.BYTES, to -> to.asLongBuffer().put(ids.elements(), from, count));
+  /** For loading, which {@link #finishLoading} must follow. */
+  void expect(int rows) {
+    ids.ensureCapacity(rows);
   }
 
-  /** For loading. The free ones among these rows are known only from {@link #loadFreeRows}. */
-  void appendRows(LongBuffer more) {
-    while (more.hasRemaining()) {
-      makeRoom();
-      long id = more.get();
-      ids.add(id);
-      if (id != 0) {
-        slots[slotOf(id)] = ids.size();
-      }
-    }
+  void appendRow(long id) {
+    ids.add(id);
   }
 
   void saveFreeRows(Snapshot.Writer out) {
     for (int from = 0; from < freeRows.size(); from += FREE_ROWS_PER_FACT) {
-      int[] rows =
-          freeRows.subList(from, Math.min(freeRows.size(), from + FREE_ROWS_PER_FACT)).toIntArray();
-      ByteString packed =
-          Snapshot.pack(rows.length * Integer.BYTES, to -> to.asIntBuffer().put(rows));
-      out.add(StoreFact.newBuilder().setFreeRows(packed));
+      var rows = freeRows.subList(from, Math.min(freeRows.size(), from + FREE_ROWS_PER_FACT));
+      out.add(StoreFact.newBuilder().setFreeRows(FreeRowsFact.newBuilder().addAllRows(rows)));
     }
   }
 
-  void loadFreeRows(Snapshot.Reader in) {
+  void finishLoading(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.FREE_ROWS)) {
-      IntBuffer rows = Snapshot.unpack(in.next().getFreeRows()).asIntBuffer();
-      while (rows.hasRemaining()) {
-        freeRows.add(rows.get());
+      freeRows.addAll(in.next().getFreeRows().getRowsList());
+    }
+    rebuild();
+  }
+
+  /** No id is there twice, so this needn't look at those that it probes past, which is slow. */
+  private void rebuild() {
+    int length = slots.length;
+    while (size() >= length / 4 * 3) {
+      length *= 2;
+    }
+    slots = new int[length];
+    for (int row = 0; row < rows(); row++) {
+      if (id(row) != 0) {
+        int slot = home(id(row));
+        while (slots[slot] != 0) {
+          slot = next(slot);
+        }
+        slots[slot] = row + 1;
       }
     }
   }
 
-  private void makeRoom() {
-    if (size() >= slots.length / 4 * 3) {
-      int[] old = slots;
-      slots = new int[old.length * 2];
-      for (int entry : old) {
-        if (entry != 0) {
-          slots[slotOf(id(entry - 1))] = entry;
-        }
-      }
-    }
+  private int home(long id) {
+    return (int) ObjectIds.hash(id) & (slots.length - 1);
   }
 
   private int slotOf(long id) {
-    int slot = (int) ObjectIds.hash(id) & (slots.length - 1);
+    int slot = home(id);
     while (slots[slot] != 0 && id(slots[slot] - 1) != id) {
       slot = next(slot);
     }

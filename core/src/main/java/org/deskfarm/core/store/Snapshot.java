@@ -2,15 +2,11 @@ package org.deskfarm.core.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
 
@@ -20,17 +16,6 @@ final class Snapshot {
   private static final int PART_BYTES = 900_000;
 
   private Snapshot() {}
-
-  /** Packs a column of numbers, which {@code fill} puts into a buffer of this many bytes. */
-  static ByteString pack(int bytes, Consumer<ByteBuffer> fill) {
-    byte[] packed = new byte[bytes];
-    fill.accept(ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN));
-    return UnsafeByteOperations.unsafeWrap(packed);
-  }
-
-  static ByteBuffer unpack(ByteString column) {
-    return column.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-  }
 
   static final class Writer {
     private final List<ByteString> parts = new ArrayList<>();

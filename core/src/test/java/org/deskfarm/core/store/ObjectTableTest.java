@@ -68,7 +68,7 @@ class ObjectTableTest {
   void aLargeSnapshotComesInPartsAndRestoresExactly() {
     var office = new FakeOffice(3, 1);
     int lease = office.catalogue.openLease();
-    LongStream.range(0, 60_000)
+    LongStream.range(0, 120_000)
         .forEach(
             serial ->
                 office.catalogue.add(

@@ -1,24 +1,22 @@
 package org.deskfarm.lab.sim.trial;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteOrder;
-import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NodeFact;
-import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -49,7 +47,7 @@ final class Books {
       CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())))
           .getJobsList()
           .forEach(job -> jobs.put(job.getStatus().getJob(), job));
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
@@ -70,25 +68,28 @@ final class Books {
     return jobs.getOrDefault(job, JobImage.getDefaultInstance()).getWinnersList();
   }
 
-  private void readHolders(List<StoreFact> facts) {
+  private void readHolders(List<StoreFact> facts) throws IOException {
     List<String> peers = new ArrayList<>();
     for (StoreFact fact : facts) {
       if (fact.hasPeer()) {
         peers.add(fact.getPeer().getInfo().getContact().getName());
       } else if (fact.hasRows()) {
-        readRows(fact.getRows(), peers);
+        readRows(fact.getRows().getRows().newCodedInput(), peers);
       }
     }
   }
 
-  private void readRows(RowsFact rows, List<String> peers) {
-    var ids = rows.getIds().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
-    var places = rows.getHolders().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-    char[] row = new char[places.remaining() / Character.BYTES / ids.remaining()];
-    for (CharBuffer numbers = places.asCharBuffer(); ids.hasRemaining(); ) {
-      numbers.get(row);
-      IntStream taken = CharBuffer.wrap(row).chars().filter(number -> number != 0);
-      holders.put(ids.get(), taken.mapToObj(number -> peers.get(number - 1)).toList());
+  private void readRows(CodedInputStream rows, List<String> peers) throws IOException {
+    for (long id = 0; !rows.isAtEnd(); ) {
+      id += rows.readSInt64();
+      for (int beforeHolders = 3; beforeHolders > 0; beforeHolders--) {
+        rows.readUInt64();
+      }
+      List<String> names = new ArrayList<>();
+      for (int left = rows.readUInt32(); left > 0; left--) {
+        names.add(peers.get(rows.readUInt32()));
+      }
+      holders.put(id, names);
     }
     holders.remove(0L);
   }
