@@ -12,21 +12,36 @@ final class HeapSweeper {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final long SLACK_BYTES = 32 << 20;
 
+  /** A large office's catalogue would not fit twice in a gigabyte. */
+  private static final long MOST_GROWTH_BYTES = 160 << 20;
+
+  private static final long QUIET_BYTES = 1 << 20;
+  private static final int PERIODS_UNTIL_REST = 6;
+
   private HeapSweeper() {}
 
   static void start() {
     Thread.ofPlatform().name("heap sweeper").daemon().start(HeapSweeper::sweep);
   }
 
-  /** Waiting for the heap to double keeps the pauses in proportion to the work that was done. */
+  /**
+   * Waiting for the heap to double keeps the pauses in proportion to the work that was done. One
+   * more collection, when the work has stopped, gives back what it took.
+   */
   private static void sweep() {
     long survivedBytes = 0;
+    long earlierBytes = 0;
+    long quietPeriods = 0;
     while (true) {
       LockSupport.parkNanos(PERIOD.toNanos());
-      if (usedBytes() > 2 * survivedBytes + SLACK_BYTES) {
+      long bytes = usedBytes();
+      quietPeriods = Math.abs(bytes - earlierBytes) < QUIET_BYTES ? quietPeriods + 1 : 0;
+      if (bytes > survivedBytes + Math.min(survivedBytes, MOST_GROWTH_BYTES) + SLACK_BYTES
+          || quietPeriods == PERIODS_UNTIL_REST) {
         System.gc();
         survivedBytes = usedBytes();
       }
+      earlierBytes = usedBytes();
     }
   }
 
