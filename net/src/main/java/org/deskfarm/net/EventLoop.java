@@ -4,16 +4,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Loop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The real {@link Loop}: one daemon thread, on the machine's clocks. */
 public final class EventLoop implements Loop, AutoCloseable {
+  private record Appointment(long at, Runnable action) {}
+
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
           1,
@@ -23,6 +29,10 @@ public final class EventLoop implements Loop, AutoCloseable {
   // PCs that boot in the same millisecond must not draw the same ids.
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Consumer<Throwable> onCrash;
+  private final Queue<Appointment> appointments =
+      new PriorityQueue<>(Comparator.comparingLong(Appointment::at));
+  private long actionStartedAt;
+  private volatile @Nullable Thread runner;
 
   /** A loop that halts the process if an action throws: its state can no longer be trusted. */
   public EventLoop() {
@@ -44,7 +54,17 @@ public final class EventLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public void punctually(long millis, Runnable action) {
+    appointments.add(new Appointment(now() + millis, action));
+    after(millis, () -> {});
+  }
+
+  @Override
   public long now() {
+    return Thread.currentThread().equals(runner) ? actionStartedAt : elapsedMillis();
+  }
+
+  private long elapsedMillis() {
     return NANOSECONDS.toMillis(System.nanoTime() - origin);
   }
 
@@ -66,7 +86,12 @@ public final class EventLoop implements Loop, AutoCloseable {
   }
 
   private void run(Runnable action) {
+    runner = Thread.currentThread();
+    actionStartedAt = elapsedMillis();
     try {
+      while (!appointments.isEmpty() && appointments.element().at() <= actionStartedAt) {
+        appointments.remove().action().run();
+      }
       action.run();
     } catch (Throwable crash) {
       onCrash.accept(crash);

@@ -5,6 +5,7 @@ import static org.deskfarm.net.Office.next;
 
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,30 @@ class EventLoopTest {
       assertThat(next(seen)).isEqualTo(count);
     }
     assertThat((Long) next(seen)).isGreaterThanOrEqualTo(50);
+  }
+
+  @Test
+  void theClockStandsStillDuringAnAction() throws InterruptedException {
+    loop.execute(
+        () -> {
+          long before = loop.now();
+          LockSupport.parkNanos(5_000_000);
+          seen.add(loop.now() - before);
+        });
+
+    assertThat(next(seen)).isEqualTo(0L);
+  }
+
+  @Test
+  void aPunctualActionOvertakesABacklog() throws InterruptedException {
+    loop.execute(
+        () -> {
+          loop.execute(() -> seen.add("backlog"));
+          loop.punctually(0, () -> seen.add("punctual"));
+        });
+
+    assertThat(next(seen)).isEqualTo("punctual");
+    assertThat(next(seen)).isEqualTo("backlog");
   }
 
   @Test

@@ -79,6 +79,11 @@ final class Leader implements Replica.Leadership, Roster.Listener {
   }
 
   @Override
+  public int members() {
+    return store.members();
+  }
+
+  @Override
   public void depose() {
     deposed = true;
     jobs.close();

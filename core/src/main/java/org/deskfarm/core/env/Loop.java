@@ -8,13 +8,21 @@ import java.util.random.RandomGenerator;
  * may be called from other threads. The simulator supplies its own.
  */
 public interface Loop extends Executor {
-  /** Milliseconds on a clock that never goes back, and that may stand still while the PC sleeps. */
+  /**
+   * Milliseconds on a clock that never goes back, and that may stand still while the PC sleeps. It
+   * stands still during an action, so a comparator may read it.
+   */
   long now();
 
   /** Milliseconds since 1970. It may jump, so it dates things but never times them. */
   long wallClock();
 
   void after(long millis, Runnable action);
+
+  /** As {@link #after}, but once it is due, the action goes ahead of any that are waiting. */
+  default void punctually(long millis, Runnable action) {
+    after(millis, action);
+  }
 
   RandomGenerator random();
 }

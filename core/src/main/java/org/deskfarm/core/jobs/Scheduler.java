@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.deskfarm.core.jobs.Planner.Search;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Gather;
@@ -26,6 +28,12 @@ final class Scheduler {
   /** A new leader waits this long for peers to say what they are running and have gathered. */
   private static final long ADOPTION_MILLIS = 200;
 
+  /**
+   * A search far and wide that finds nothing has looked at all the waiting work. In a crowd, most
+   * of which is idle at a job's end, only this many are allowed for each tick.
+   */
+  private static final int VAIN_SEARCHES = 16;
+
   private static final Comparator<Run> FAIR =
       Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
           .thenComparingInt(Run::demand)
@@ -41,6 +49,7 @@ final class Scheduler {
 
   private final long startedAt;
   private boolean passDue;
+  private int vainSearches;
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
   Scheduler(Office office, JobTable jobs, Runnable changed) {
@@ -116,6 +125,7 @@ final class Scheduler {
   }
 
   void tick() {
+    vainSearches = 0;
     if (!runs.isEmpty() && adopted()) {
       runs.values().forEach(Run::tick);
       stirAll();
@@ -135,12 +145,20 @@ final class Scheduler {
     return run;
   }
 
+  private boolean crowded() {
+    return office.hands().size() >= Timing.CROWD;
+  }
+
   private boolean adopted() {
-    return office.now() - startedAt >= ADOPTION_MILLIS;
+    return office.now() - startedAt >= ADOPTION_MILLIS && !office.roster.crowdArriving();
   }
 
   private void stirAll() {
-    office.hands().forEach(this::stir);
+    List<Hand> hands = new ArrayList<>(office.hands());
+    if (crowded()) {
+      Collections.shuffle(hands, office.loop.random());
+    }
+    hands.forEach(this::stir);
   }
 
   /** However many events arrive together, they cause one pass. */
@@ -155,8 +173,10 @@ final class Scheduler {
   private void pass() {
     passDue = false;
     long now = office.now();
-    List<Hand> hands = new ArrayList<>(stirred);
-    stirred.clear();
+    // A crowd is dealt with in turns, so that the leader is never deaf for long.
+    List<Hand> hands = new ArrayList<>(stirred.stream().limit(Timing.CROWD).toList());
+    hands.forEach(stirred::remove);
+    stirred.stream().findFirst().ifPresent(this::stir);
     hands.retainAll(office.hands());
     List<Run> hungry = new ArrayList<>(runs.values());
     hungry.removeIf(run -> !run.leased() || !run.planner.hasWork());
@@ -188,10 +208,15 @@ final class Scheduler {
     }
   }
 
-  private static boolean deal(Hand hand, List<Run> hungry, List<Search> searches) {
+  private boolean deal(Hand hand, List<Run> hungry, List<Search> searches) {
     for (Run run : hungry) {
       for (Search search : searches) {
+        boolean rationed = search == Search.ANYWHERE && crowded();
+        if (rationed && vainSearches >= VAIN_SEARCHES) {
+          continue;
+        }
         TaskName task = run.leased() ? run.planner.next(hand, search) : null;
+        vainSearches += rationed && task == null ? 1 : 0;
         if (task != null) {
           run.start(task, hand);
           hungry.sort(FAIR);

@@ -18,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A peer's end of its session with the leader. Whatever goes wrong, the cure is the same: drop the
- * session and open another, which starts from the whole truth.
+ * A peer's end of its session with the leader. Whatever is lost, the cure is the same: drop the
+ * session and open another, which starts from the whole truth. Silence alone ends no session, since
+ * a leader that is only slow would be sunk by everyone starting afresh.
  */
 public final class Attendance implements Network.Receiver {
   private static final Logger log = LoggerFactory.getLogger(Attendance.class);
@@ -45,6 +46,8 @@ public final class Attendance implements Network.Receiver {
   private long sentAt;
   private long refusedUntil = Long.MIN_VALUE;
   private String refusal = "";
+  private long openAt = Long.MIN_VALUE;
+  private boolean overdue;
   private boolean flushDue;
   private boolean gone;
 
@@ -134,23 +137,30 @@ public final class Attendance implements Network.Receiver {
     }
   }
 
-  /** A session that the same leader has welcomed is kept: if it is over, the leader will say so. */
+  /**
+   * A session that the same leader has had time to see is kept: if it is over, the leader will say
+   * so.
+   */
   private void leaderIs(Contact leader) {
-    if (link == null || nextOrders == 0 || !link.remote().name().equals(leader.getName())) {
-      open();
-    } else {
+    boolean same = link != null && link.remote().name().equals(leader.getName());
+    if (same && network.to(leader).equals(link) && (nextOrders > 0 || overdue)) {
       flushSoon();
+    } else {
+      openAt = loop.now() + Timing.turnMillis(directory.size(), loop.random());
+      open();
     }
   }
 
   private void tick() {
     long now = loop.now();
-    long beat = agenda.busy() ? Timing.BUSY_BEAT_MILLIS : Timing.IDLE_BEAT_MILLIS;
+    long beat = agenda.busy() ? busyBeatMillis() : Timing.IDLE_BEAT_MILLIS;
     if (link == null) {
       open();
     } else if (now - heardAt > (nextOrders == 0 ? WELCOME_MILLIS : beat + Timing.PATIENCE_MILLIS)) {
-      close();
+      heardAt = now;
+      overdue = true;
       directory.suspect();
+      flush();
     } else if (now - sentAt > beat - Timing.BUSY_BEAT_MILLIS) {
       flush();
     }
@@ -159,15 +169,21 @@ public final class Attendance implements Network.Receiver {
     }
   }
 
+  private long busyBeatMillis() {
+    return Timing.busyBeatMillis(directory.size());
+  }
+
   private void open() {
     close();
-    Contact leader = gone || loop.now() < refusedUntil ? null : directory.leader();
+    Contact leader =
+        gone || loop.now() < Math.max(refusedUntil, openAt) ? null : directory.leader();
     if (leader == null) {
       return;
     }
     session++;
     nextReport = 0;
     nextOrders = 0;
+    overdue = false;
     openedAt = loop.now();
     heardAt = openedAt;
     agenda.describeAll(report);
@@ -216,7 +232,7 @@ public final class Attendance implements Network.Receiver {
             .setNumber(nextReport++)
             .setDisk(storage.state())
             .setReading(storage.takeReading())
-            .setBusy(agenda.busy())
+            .setBusyBeatMillis(agenda.busy() ? (int) busyBeatMillis() : 0)
             .build();
     report = Report.newBuilder();
     sentAt = loop.now();

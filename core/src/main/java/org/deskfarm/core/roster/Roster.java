@@ -49,6 +49,7 @@ public final class Roster {
   private final Map<String, Session> present = new LinkedHashMap<>();
   private final Map<Link, Session> byLink = new HashMap<>();
   private final Set<Session> unflushed = new LinkedHashSet<>();
+  private final long openedAt;
   private long attentiveSince;
   private long tickedAt;
 
@@ -56,8 +57,9 @@ public final class Roster {
     this.loop = loop;
     this.log = log;
     this.listener = listener;
-    attentiveSince = loop.now();
-    tickedAt = attentiveSince;
+    openedAt = loop.now();
+    attentiveSince = openedAt;
+    tickedAt = openedAt;
   }
 
   public Collection<Session> present() {
@@ -71,7 +73,18 @@ public final class Roster {
   /** False while this leader is new, or was itself paused: a peer's absence then proves nothing. */
   public boolean settled() {
     long now = loop.now();
-    return now - tickedAt < PAUSE_MILLIS && now - attentiveSince >= SETTLING_MILLIS;
+    return now - tickedAt < PAUSE_MILLIS
+        && now - attentiveSince >= SETTLING_MILLIS
+        && now - openedAt >= SETTLING_MILLIS + arrivalMillis();
+  }
+
+  /** Whether the peers of a large office are still taking their turns to call on this leader. */
+  public boolean crowdArriving() {
+    return loop.now() - openedAt < arrivalMillis();
+  }
+
+  private long arrivalMillis() {
+    return 3 * Timing.arrivalMillis(log.seating().getSize()) / 2;
   }
 
   public void hello(Link link, Hello hello) {
@@ -171,7 +184,8 @@ public final class Roster {
     session.calledSilent = false;
     session.heardAt = loop.now();
     session.disk = report.getDisk();
-    session.beatMillis = report.getBusy() ? Timing.BUSY_BEAT_MILLIS : Timing.IDLE_BEAT_MILLIS;
+    session.busy = report.getBusyBeatMillis() > 0;
+    session.beatMillis = session.busy ? report.getBusyBeatMillis() : Timing.IDLE_BEAT_MILLIS;
     listener.reported(session, report);
   }
 
@@ -179,9 +193,7 @@ public final class Roster {
   private void callSilent(Session silent) {
     silent.calledSilent = true;
     for (Session other : present.values()) {
-      if (present.size() >= ENOUGH_TO_SPARE_ONE
-          && other.beatMillis == Timing.BUSY_BEAT_MILLIS
-          && !other.equals(silent)) {
+      if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.equals(silent)) {
         other.silentPeers.add(silent.name());
         flushSoon(other);
       }

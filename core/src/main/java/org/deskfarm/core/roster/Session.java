@@ -26,6 +26,7 @@ public final class Session {
   long heardAt;
   long sentAt;
   long beatMillis;
+  boolean busy;
   boolean calledSilent;
   DiskState disk;
   final List<String> silentPeers = new ArrayList<>();

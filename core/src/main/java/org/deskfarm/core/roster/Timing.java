@@ -1,5 +1,7 @@
 package org.deskfarm.core.roster;
 
+import java.util.random.RandomGenerator;
+
 /** The heartbeat of a session, which both of its ends keep to. */
 public final class Timing {
   /** The longest gap between a peer's reports while it has attempts, and while it has none. */
@@ -10,5 +12,33 @@ public final class Timing {
   /** How late a beat may be before the other end counts as gone. */
   public static final long PATIENCE_MILLIS = 1_500;
 
+  /** With this many peers, what they all do at once has to be spread out. */
+  public static final int CROWD = 100;
+
   private Timing() {}
+
+  /** A leader hears about 4,000 beats a second at most, until they are as slow as idle ones. */
+  public static long busyBeatMillis(int peers) {
+    return Math.clamp(peers / 1_000 * BUSY_BEAT_MILLIS, BUSY_BEAT_MILLIS, IDLE_BEAT_MILLIS);
+  }
+
+  /**
+   * A crowd calls on a new leader over this long, since each TLS handshake costs it a millisecond.
+   */
+  public static long arrivalMillis(int peers) {
+    return peers >= CROWD ? peers : 0;
+  }
+
+  /**
+   * A large office's seats are given this much longer to answer each other. They pause to collect
+   * garbage and take snapshots, and replacing one costs seconds.
+   */
+  public static long allowanceMillis(int peers) {
+    return Math.min(arrivalMillis(peers), 1_000);
+  }
+
+  /** When one peer makes its call. */
+  public static long turnMillis(int peers, RandomGenerator random) {
+    return peers >= CROWD ? random.nextLong(arrivalMillis(peers)) : 0;
+  }
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.core.seats;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 
 /** The addresses of the peers that a process has most lately heard of. */
@@ -25,13 +29,24 @@ final class AddressBook {
   private final Set<String> failing = new HashSet<>();
   private @Nullable Contact self;
   private int cursor;
+  private Set<String> members = Set.of();
+
+  /** However many peers come asking, the seats must still be able to call each other. */
+  void neverForget(Seating seating) {
+    members =
+        Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
+            .map(Contact::getName)
+            .collect(Collectors.toSet());
+  }
 
   /** Takes the word of the peer itself, or of a leader. */
   void put(Contact contact) {
     boolean aboutSelf = self != null && self.getName().equals(contact.getName());
     contacts.putLast(contact.getName(), aboutSelf ? requireNonNull(self) : contact);
     if (contacts.size() > CAPACITY) {
-      String oldest = requireNonNull(contacts.pollFirstEntry()).getKey();
+      String oldest =
+          contacts.keySet().stream().filter(not(members::contains)).findFirst().orElseThrow();
+      contacts.remove(oldest);
       fallbacks.remove(oldest);
       failing.remove(oldest);
     }

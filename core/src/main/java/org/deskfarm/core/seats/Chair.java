@@ -69,12 +69,13 @@ final class Chair {
     this.directory = directory;
     self = charter.getMember();
     term = consensus.term();
-    turnout = new Turnout(loop, consensus);
+    turnout = new Turnout(loop, consensus, directory);
     readmissions = new Readmissions(consensus, courier);
     seating =
         Seating.newBuilder()
             .setEpoch(charter.getEpoch())
             .setTerm(term)
+            .setSize(directory.size())
             .setLeader(courier.contact())
             .build();
     tidyAt = loop.now() + TIDY_MILLIS;
@@ -82,6 +83,7 @@ final class Chair {
     remindAt = loop.now() + REMIND_MILLIS;
     observe();
     publish(List.of());
+    beatIfLate();
   }
 
   int term() {
@@ -209,6 +211,16 @@ final class Chair {
     }
   }
 
+  /** A leader with a backlog must not be taken for dead: its successor would have a larger one. */
+  private void beatIfLate() {
+    if (!closed) {
+      if (loop.now() > beatAt + BEAT_MILLIS) {
+        beat();
+      }
+      loop.punctually(BEAT_MILLIS, this::beatIfLate);
+    }
+  }
+
   private void beat() {
     beatAt = loop.now() + BEAT_MILLIS;
     for (Member member : others()) {
@@ -294,6 +306,9 @@ final class Chair {
         .map(PeerInfo::getContact)
         .sorted(Comparator.comparing(Contact::getName))
         .forEach(next::addPeers);
+    if (leadership != null) {
+      next.setSize(leadership.members() / 100 * 100);
+    }
     if (!next.build().equals(seating)) {
       if (!next.getSeatsList().equals(seating.getSeatsList())) {
         LOG.info(

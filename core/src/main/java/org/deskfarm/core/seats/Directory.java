@@ -12,6 +12,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Position;
@@ -36,13 +37,18 @@ public final class Directory implements Network.Receiver {
   /** The seats of the newest known seating, and those of them that can't vote now. */
   public record RollCall(List<String> seats, List<String> missing) {}
 
-  private static final long QUIET_MILLIS = 300;
+  /** The leader is quiet once a beat is this late. */
+  private static final long LATE_MILLIS = 50;
+
   private static final long DOUBT_MILLIS = 200;
   private static final long ANSWER_MILLIS = 700;
   private static final long FIRST_SEARCH_GAP_MILLIS = 100;
   private static final long LONGEST_SEARCH_GAP_MILLIS = 1_000;
   private static final long ROLL_CALL_MILLIS = 1_500;
   private static final int STRANGERS_PER_ROUND = 8;
+
+  /** For this long, a peer in a crowd asks nobody but seats, and keeps to one that answers. */
+  private static final long RESTRAINT_MILLIS = 5_000;
 
   private static final Comparator<Seating> AGE =
       Comparator.comparingLong(Seating::getEpoch)
@@ -64,6 +70,12 @@ public final class Directory implements Network.Receiver {
   private boolean searching;
   private boolean checking;
   private long searchGap;
+  private long searchedSince;
+  private boolean seatAnswered;
+
+  /** Which seat a peer in a crowd asks, for as long as it answers. */
+  private int favourite;
+
   private long heardAt;
 
   /** {@code seeds} are configured peers. Their addresses are tried before remembered ones. */
@@ -75,6 +87,7 @@ public final class Directory implements Network.Receiver {
     saved = seating;
     seen = seating.getSeen();
     rumoured = seen;
+    addresses.neverForget(seating);
     contactsIn(seating).forEach(addresses::put);
     seeds.forEach(addresses::suggest);
     trusted = seating.hasLeader();
@@ -100,6 +113,11 @@ public final class Directory implements Network.Receiver {
     return seen;
   }
 
+  /** Roughly how many peers may be doing what this process does. A client is on its own. */
+  public int size() {
+    return question.hasSender() ? seating.getSize() : 0;
+  }
+
   /** The newest known seating, with the newest addresses, and no leader if it is suspected. */
   public Seating seating() {
     var current = seating.toBuilder().clearLeader().clearSeats().clearStandbys().clearPeers();
@@ -123,7 +141,9 @@ public final class Directory implements Network.Receiver {
   public void check() {
     Contact leader = leader();
     long askedAt = loop.now();
-    if (leader == null || checking || askedAt - heardAt < QUIET_MILLIS) {
+    if (leader == null
+        || checking
+        || askedAt - heardAt < Timing.busyBeatMillis(size()) + LATE_MILLIS) {
       return;
     }
     checking = true;
@@ -131,13 +151,13 @@ public final class Directory implements Network.Receiver {
     loop.after(
         DOUBT_MILLIS,
         () -> {
-          if (heardAt < askedAt) {
+          if (heardAt < askedAt && size() < Timing.CROWD) {
             // They will then tell this process of a successor as soon as there is one.
             seating.getSeatsList().forEach(seat -> ask(addresses.current(seat)));
           }
         });
     loop.after(
-        ANSWER_MILLIS,
+        ANSWER_MILLIS + Timing.allowanceMillis(size()),
         () -> {
           checking = false;
           if (heardAt < askedAt) {
@@ -174,6 +194,7 @@ public final class Directory implements Network.Receiver {
       case SEATING -> {
         if (message.getSeating().getSeated()) {
           rollCalls.forEach(seated -> seated.add(sender));
+          seatAnswered = true;
         }
         learn(sender, message.getSeating());
       }
@@ -252,6 +273,7 @@ public final class Directory implements Network.Receiver {
       boolean keepLeader = sameTerm && !news.hasLeader() && seating.hasLeader();
       seating = keepLeader ? news.toBuilder().setLeader(seating.getLeader()).build() : news;
       trusted &= sameTerm;
+      addresses.neverForget(seating);
     }
     if (news.hasLeader() && !trusted && (sameTerm ? firstHand : newer)) {
       seating = seating.toBuilder().setLeader(news.getLeader()).build();
@@ -292,17 +314,43 @@ public final class Directory implements Network.Receiver {
     if (!searching) {
       searching = true;
       searchGap = FIRST_SEARCH_GAP_MILLIS;
-      loop.execute(this::searchRound);
+      searchedSince = loop.now();
+      // A crowd shares its questions among the seats, so it needs less time than for one leader.
+      loop.after(Timing.turnMillis(size(), loop.random()) / 4, this::searchRound);
     }
   }
 
   private void searchRound() {
     searching = !trusted;
-    if (searching) {
+    if (searching && size() >= Timing.CROWD) {
+      askSparingly();
+      loop.after(
+          Math.clamp(Timing.arrivalMillis(size()) / 2, DOUBT_MILLIS, LONGEST_SEARCH_GAP_MILLIS),
+          this::searchRound);
+    } else if (searching) {
       askAround();
       loop.after(searchGap, this::searchRound);
       searchGap = Math.min(LONGEST_SEARCH_GAP_MILLIS, searchGap * 3 / 2);
     }
+  }
+
+  /** If thousands asked every seat, the handshakes would keep the seats from hearing each other. */
+  private void askSparingly() {
+    if (seating.hasLeader()) {
+      ask(addresses.current(seating.getLeader()));
+    }
+    List<Contact> seats = seating.getSeatsList();
+    boolean impatient = loop.now() - searchedSince > RESTRAINT_MILLIS;
+    if (!seatAnswered || impatient) {
+      favourite = loop.random().nextInt();
+    }
+    if (!seats.isEmpty()) {
+      ask(addresses.current(seats.get(Math.floorMod(favourite, seats.size()))));
+    }
+    if (!seatAnswered && impatient) {
+      addresses.next(1).forEach(this::ask);
+    }
+    seatAnswered = false;
   }
 
   /** Asks many at once and waits for none, so a frozen peer holds nothing up. */

@@ -108,11 +108,12 @@ final class Elections {
     }
   }
 
-  void tick() {
+  void tick(long allowanceMillis) {
     // A leader that has lately been slow but alive, as under a heavy job, is given longer.
     long patience =
         Math.clamp((long) (2 * longestGap), LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
-    if (hasLeader() && loop.now() - heardAt > patience) {
+    if (hasLeader()
+        && loop.now() - heardAt > Math.max(patience, LEAST_PATIENCE_MILLIS + allowanceMillis)) {
       giveUp();
     } else if (consensus.candidate() && consensus.diskLagMillis() > 0) {
       // Its ballots have not even left yet.

@@ -59,6 +59,9 @@ public interface Replica {
     /** How many peers that may hold a seat belong to the cluster, present or away. */
     int eligible();
 
+    /** How many peers of any kind do. */
+    int members();
+
     void depose();
   }
 }

@@ -2,6 +2,7 @@ package org.deskfarm.core.seats;
 
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
@@ -271,7 +272,7 @@ final class Seat {
     }
     tickedAt = loop.now();
     if (chair == null) {
-      elections.tick();
+      elections.tick(Timing.allowanceMillis(directory.size()));
     } else if (chair.hasQuorum() && !retiring()) {
       chair.tick();
     } else {

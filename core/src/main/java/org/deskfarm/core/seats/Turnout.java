@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.SeatEcho;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +51,12 @@ final class Turnout {
 
   private final Loop loop;
   private final Consensus consensus;
+  private final Directory directory;
   private final Map<Member, Seen> members = new LinkedHashMap<>();
   private long lapses;
 
-  Turnout(Loop loop, Consensus consensus) {
+  Turnout(Loop loop, Consensus consensus, Directory directory) {
+    this.directory = directory;
     this.loop = loop;
     this.consensus = consensus;
   }
@@ -138,7 +141,7 @@ final class Turnout {
       seen.currentAt = now;
       seen.everReady = true;
     }
-    long silence = now - seen.heardAt;
+    long silence = now - seen.heardAt - Timing.allowanceMillis(directory.size());
     if (seen.unreachable || silence > GONE_MILLIS || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
     } else if (seen.standing == SeatEcho.Standing.DORMANT

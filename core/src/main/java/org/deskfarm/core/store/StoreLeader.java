@@ -188,6 +188,10 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     return catalogue.peers.seatable();
   }
 
+  public int members() {
+    return catalogue.peers.members();
+  }
+
   @Override
   public void joined(Session peer) {
     custody.joined(peer);

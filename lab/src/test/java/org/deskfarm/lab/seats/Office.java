@@ -33,6 +33,10 @@ final class Office {
   long acknowledged;
 
   int reigns;
+
+  /** How many peers the leader says that there are. */
+  int claimedSize;
+
   private final Map<List<Long>, Long> digests = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
   private final Set<List<Long>> terms = new HashSet<>();

@@ -7,7 +7,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.WhoLeads;
+import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
@@ -164,6 +168,42 @@ class SeatsTest {
     long start = office.timeline.millis();
     assertThat(new Client(office, Identity.Role.USER, disk).change()).isEqualTo(2);
     assertThat(office.timeline.millis() - start).isLessThan(3_000);
+  }
+
+  @Test
+  void seatsRememberEachOtherHoweverManyPeersHaveAskedThem() {
+    var office = new Office(1, 3);
+    Client client = office.client();
+    office.timeline.runFor(1_000);
+    for (int number = 0; number < 200; number++) {
+      var stranger = Contact.newBuilder().setName("stranger" + number);
+      var identity = new Identity(Identity.Role.PEER, stranger.getName());
+      var port = office.network.attach(new VirtualLoop(office.timeline), identity);
+      var question = Message.newBuilder().setWhoLeads(WhoLeads.newBuilder().setSender(stranger));
+      office.pcs.forEach(seat -> port.to(seat.info.getContact()).send(question.build()));
+    }
+    office.timeline.runFor(10);
+
+    office.leader().crash();
+
+    assertThat(client.await(true, 200)).isPresent();
+  }
+
+  @Test
+  void peersOfALargeOfficeFindANewLeaderAndTheirSeatsAfterABlackout() {
+    var office = new Office(1, 24);
+    office.claimedSize = 4_000;
+    office.timeline.runFor(35_000);
+    assertThat(office.seating().getSize()).isEqualTo(4_000);
+
+    office.leader().crash();
+    assertThat(office.client().await(true, 200)).isPresent();
+    office.awaitFullSeats();
+
+    office.pcs.forEach(Pc::cutPower);
+    office.pcs.forEach(Pc::start);
+    assertThat(office.client().change()).isEqualTo(2);
+    office.awaitFullSeats();
   }
 
   @Test

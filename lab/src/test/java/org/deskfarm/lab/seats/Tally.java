@@ -128,6 +128,11 @@ final class Tally implements Replica {
       }
 
       @Override
+      public int members() {
+        return office.claimedSize;
+      }
+
+      @Override
       public void depose() {
         office.deposed(log);
       }

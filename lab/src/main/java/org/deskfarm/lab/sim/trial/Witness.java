@@ -78,6 +78,11 @@ final class Witness implements Replica {
       }
 
       @Override
+      public int members() {
+        return leader.members();
+      }
+
+      @Override
       public void depose() {
         office.trace.note(seat, "stops leading");
         leader.depose();
