@@ -1,0 +1,192 @@
+package org.deskfarm.lab.crowd;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.net.Authority;
+
+/** What {@code bench/coordinator} runs: real seats under a crowd of stand-ins. Linux only. */
+public final class CoordinatorLoad {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final int SEATS = 7;
+  private static final int REDUCERS = 400;
+
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private interface Visit {
+    void run(StandIn peer) throws IOException;
+  }
+
+  private final SeatHosts hosts;
+  private final Crowd crowd;
+  private final Operator operator;
+
+  private CoordinatorLoad(Path launcher, Path folder, int peers)
+      throws IOException, InterruptedException {
+    var authority = Authority.create();
+    hosts = new SeatHosts(launcher, folder, authority);
+    Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
+    crowd = new Crowd(authority, peers);
+    operator = new Operator(authority, hosts.contacts);
+  }
+
+  /** Takes deskfarm's launcher, an empty folder, and how many stand-ins, objects and failovers. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    int peers = Integer.parseInt(arguments[2]);
+    var load = new CoordinatorLoad(Path.of(arguments[0]), Path.of(arguments[1]), peers);
+    load.awaitPresent(0);
+    load.operator.keepRenaming();
+    System.out.println(
+        "                              seconds  leader's  peak MB,  longest   broken  inventories"
+            + "  leader\n"
+            + "                                          cores  any seat  wait, ms  sessions");
+    if (peers > 0) {
+      load.office(Long.parseLong(arguments[3]));
+    }
+    for (int trial = Integer.parseInt(arguments[4]); trial > 0; trial--) {
+      load.loseLeader(false);
+      load.loseLeader(true);
+    }
+    if (peers > 0) {
+      load.loseSeats();
+      load.measure(
+          Operator.CHUNKS_PER_PUT + " maps", () -> load.operator.runJob("/claims/0", REDUCERS));
+    }
+  }
+
+  private void office(long objects) throws IOException, InterruptedException {
+    List<StandIn> everyone = crowd.everyone;
+    List<StandIn> most = everyone.subList(0, everyone.size() * 3 / 4);
+    measure(everyone.size() + " join", () -> arrive(everyone, MINUTE.dividedBy(2)));
+    measure("puts", () -> fill(objects));
+    System.out.println(operator.status().getObjects() + " objects");
+    measure("the half minute after", () -> Thread.sleep(MINUTE.dividedBy(2)));
+    measure("calm", () -> Thread.sleep(MINUTE.dividedBy(2)));
+    measure(most.size() + " leave", () -> spread(most, MINUTE, StandIn::crash));
+    most.forEach(peer -> peer.shelf.loseOne());
+    measure(most.size() + " rejoin", () -> arrive(most, MINUTE));
+  }
+
+  private void fill(long objects) throws IOException, InterruptedException {
+    var random = new SplittableRandom(1);
+    for (long put = 0; put * 2 * Operator.CHUNKS_PER_PUT < objects; put++) {
+      operator.put("/claims/" + put, crowd, random);
+    }
+  }
+
+  private void arrive(List<StandIn> peers, Duration span) throws IOException, InterruptedException {
+    List<Contact> seed = List.of(hosts.contacts.getFirst());
+    spread(peers, span, peer -> peer.start(seed));
+    awaitPresent(0);
+  }
+
+  /** The step ends when the seats are full again and everyone is back. */
+  private void loseLeader(boolean frozen) throws IOException, InterruptedException {
+    String leader = operator.status().getLeader();
+    measure(
+        frozen ? "leader frozen" : "leader killed",
+        () -> {
+          if (frozen) {
+            hosts.freeze(leader);
+          } else {
+            hosts.kill(leader);
+          }
+          awaitPresent(1);
+        });
+    hosts.kill(leader);
+    hosts.start(leader);
+    awaitPresent(0);
+    Thread.sleep(crowd.everyone.isEmpty() ? Duration.ofSeconds(3) : Duration.ofSeconds(15));
+  }
+
+  /** One more than there are standbys, so a newcomer has to load the whole catalogue. */
+  private void loseSeats() throws IOException, InterruptedException {
+    ClusterStatus before = operator.status();
+    List<String> lost =
+        before.getSeatsList().stream()
+            .filter(seat -> !seat.equals(before.getLeader()))
+            .limit(3)
+            .toList();
+    measure(
+        "3 seats killed, and replaced",
+        () -> {
+          for (String seat : lost) {
+            hosts.kill(seat);
+          }
+          await(
+              status ->
+                  status.getSeatsCount() == SEATS
+                      && Collections.disjoint(status.getSeatsList(), lost));
+        });
+  }
+
+  private void awaitPresent(int missing) throws IOException, InterruptedException {
+    long expected = SeatHosts.COUNT + crowd.everyone.stream().filter(StandIn::runs).count();
+    await(
+        status ->
+            status.getSeatsCount() == SEATS
+                && status.getPeersList().stream()
+                        .filter(peer -> peer.getPresence() == Presence.PRESENT)
+                        .count()
+                    == expected - missing);
+  }
+
+  private void await(Predicate<ClusterStatus> done) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    while (!done.test(operator.status())) {
+      if (System.nanoTime() - start > PATIENCE.toNanos()) {
+        throw new IOException("the cluster did not settle in " + PATIENCE.toSeconds() + " s");
+      }
+      Thread.sleep(Duration.ofMillis(250));
+    }
+  }
+
+  private static void spread(List<StandIn> peers, Duration span, Visit visit)
+      throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    for (int number = 0; number < peers.size(); number++) {
+      NANOSECONDS.sleep(start + span.toNanos() * number / peers.size() - System.nanoTime());
+      visit.run(peers.get(number));
+    }
+  }
+
+  /** The CPU time is that of the process which leads at the end. */
+  private void measure(String name, Step step) throws IOException, InterruptedException {
+    Map<String, Double> cpuBefore = new HashMap<>();
+    hosts.contacts.forEach(host -> cpuBefore.put(host.getName(), hosts.cpuSeconds(host.getName())));
+    hosts.peakMegabytes();
+    operator.longestWaitMillis();
+    crowd.brokenSessions.reset();
+    crowd.inventories.reset();
+    long start = System.nanoTime();
+    step.run();
+    operator.awaitCommit();
+    String leader = operator.status().getLeader();
+    double seconds = (System.nanoTime() - start) / 1e9;
+    System.out.printf(
+        "%-29s %7.1f %9.2f %9d %9d %8d %12d  %s%n",
+        name,
+        seconds,
+        (hosts.cpuSeconds(leader) - requireNonNull(cpuBefore.get(leader))) / seconds,
+        hosts.peakMegabytes(),
+        operator.longestWaitMillis(),
+        crowd.brokenSessions.sum(),
+        crowd.inventories.sum(),
+        leader);
+  }
+}

@@ -1,0 +1,187 @@
+package org.deskfarm.lab.crowd;
+
+import static org.deskfarm.format.text.ChunkCutter.DEFAULT_CHUNK_SIZE;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Placement;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StatusRequest;
+import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.WatchJob;
+import org.deskfarm.net.Authority;
+import org.deskfarm.net.BlockingRequests;
+import org.deskfarm.net.DirectoryFile;
+import org.deskfarm.net.EventLoop;
+import org.deskfarm.net.Transport;
+
+/** The client. It also renames a folder over and over, to see how long a commit can take. */
+final class Operator {
+  static final int CHUNKS_PER_PUT = 9_000;
+
+  private static final long CHUNK_BYTES = 8_000_000;
+  private static final int CHUNKS_PER_REQUEST = 500;
+  private static final Duration RENAME_PAUSE = Duration.ofMillis(20);
+  private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+
+  private final BlockingRequests requests;
+  private final AtomicLong longestWaitMillis = new AtomicLong();
+  private final AtomicLong renames = new AtomicLong();
+
+  Operator(Authority authority, List<Contact> seeds) throws IOException {
+    var loop = new EventLoop();
+    var transport = new Transport(authority.issue(new Identity(Identity.Role.ADMIN, "it")), loop);
+    var directory = new Directory(loop, transport, new DirectoryFile(null), seeds);
+    var caller = new Caller(loop, transport, directory);
+    transport.receiveWith(
+        new Network.Receiver() {
+          @Override
+          public void receive(Link from, Message message) {
+            directory.receive(from, message);
+            caller.receive(from, message);
+          }
+
+          @Override
+          public void broken(Link link) {
+            directory.broken(link);
+            caller.broken(link);
+          }
+        });
+    requests = new BlockingRequests(loop, caller, directory, Duration.ofMinutes(5));
+  }
+
+  ClusterStatus status() throws IOException, InterruptedException {
+    return requests
+        .ask(Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+        .getStatus();
+  }
+
+  /** Parity is then dealt out as if it had been built, and the leader finds it by reconciling. */
+  void put(String path, Crowd crowd, RandomGenerator random)
+      throws IOException, InterruptedException {
+    int lease = begin(path);
+    for (int from = 0; from < CHUNKS_PER_PUT; from += CHUNKS_PER_REQUEST) {
+      var place = Place.newBuilder().setCount(CHUNKS_PER_REQUEST).setSize(CHUNK_BYTES);
+      var add = AddChunks.newBuilder().setLease(lease);
+      for (Placement placement :
+          ask(StoreRequest.newBuilder().setPlace(place)).getPlacements().getPlacementsList()) {
+        long number = (long) from + add.getChunksCount();
+        ObjectRef object = object(lease, number);
+        add.addChunksBuilder()
+            .addAllCopies(crowd.write(object, placement))
+            .getChunkBuilder()
+            .setObject(object)
+            .setOffset(number * DEFAULT_CHUNK_SIZE)
+            .setLength(DEFAULT_CHUNK_SIZE)
+            .setLine(1 + number * 200_000);
+      }
+      ask(StoreRequest.newBuilder().setAddChunks(add));
+    }
+    var file = PutFile.newBuilder().setSize((long) CHUNKS_PER_PUT * DEFAULT_CHUNK_SIZE);
+    ask(
+        StoreRequest.newBuilder()
+            .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)));
+    for (int number = 0; number < CHUNKS_PER_PUT; number++) {
+      StandIn holder = crowd.everyone.get(random.nextInt(crowd.everyone.size()));
+      holder.shelf.write(object(lease + 1, number));
+    }
+  }
+
+  void runJob(String input, int reducers) throws IOException, InterruptedException {
+    var submit =
+        SubmitJob.newBuilder()
+            .addInputs(input)
+            .setOutput("/output")
+            .setReplace(true)
+            .setMaps(CHUNKS_PER_PUT)
+            .setReducers(reducers)
+            .setKey(KEY);
+    JobStatus job = ask(JobRequest.newBuilder().setSubmit(submit));
+    while (job.getState() == JobState.RUNNING) {
+      var watch = WatchJob.newBuilder().setJob(job.getJob()).setWaitMillis(1_000);
+      job = ask(JobRequest.newBuilder().setWatch(watch));
+    }
+    if (job.getState() != JobState.COMMITTED) {
+      throw new IOException("the job failed: " + job.getFailure());
+    }
+  }
+
+  void keepRenaming() throws IOException, InterruptedException {
+    var commit = CommitPut.newBuilder().setLease(begin("/0")).addEmptyFolders("");
+    ask(StoreRequest.newBuilder().setCommitPut(commit));
+    Thread.ofPlatform().daemon().start(this::rename);
+  }
+
+  /** Returns once a rename that was asked for after this call has been committed. */
+  void awaitCommit() throws InterruptedException {
+    for (long before = renames.get(); renames.get() < before + 2; ) {
+      Thread.sleep(RENAME_PAUSE);
+    }
+  }
+
+  /** Since this was last asked. */
+  long longestWaitMillis() {
+    return longestWaitMillis.getAndSet(0);
+  }
+
+  private void rename() {
+    try {
+      for (long number = 0; ; number = renames.incrementAndGet()) {
+        long start = System.nanoTime();
+        var move = Move.newBuilder().setFrom("/" + number).setTo("/" + (number + 1));
+        ask(StoreRequest.newBuilder().setMove(move));
+        longestWaitMillis.accumulateAndGet((System.nanoTime() - start) / 1_000_000, Math::max);
+        Thread.sleep(RENAME_PAUSE);
+      }
+    } catch (IOException | InterruptedException | Refused e) {
+      System.err.println("A rename failed: " + e);
+      System.exit(1);
+    }
+  }
+
+  private int begin(String path) throws IOException, InterruptedException {
+    var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
+    return ask(StoreRequest.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
+  }
+
+  private StoreReply ask(StoreRequest.Builder request) throws IOException, InterruptedException {
+    return requests.ask(Request.newBuilder().setStore(request)).getStore();
+  }
+
+  private JobStatus ask(JobRequest.Builder request) throws IOException, InterruptedException {
+    return requests.ask(Request.newBuilder().setJob(request)).getJob().getStatus();
+  }
+
+  private static ObjectRef object(int lease, long number) {
+    return ObjectRef.newBuilder()
+        .setId(ObjectIds.first(lease) + number)
+        .setSize(CHUNK_BYTES)
+        .build();
+  }
+}

@@ -1,0 +1,126 @@
+package org.deskfarm.lab.crowd;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.net.Authority;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.peer.Peer;
+
+/** The real peer processes that hold the seats. They have no slots, and no room for objects. */
+final class SeatHosts implements AutoCloseable {
+  static final int COUNT = 12;
+  static final long PORT_BITS_PER_SECOND = 1_000_000_000;
+  static final long TRUNK_BITS_PER_SECOND = 20_000_000_000L;
+
+  final List<Contact> contacts =
+      IntStream.range(0, COUNT).mapToObj(number -> Crowd.contact("host" + number, number)).toList();
+  private final Path launcher;
+  private final Path root;
+  private final Map<String, Process> processes = new ConcurrentHashMap<>();
+
+  SeatHosts(Path launcher, Path root, Authority authority)
+      throws IOException, InterruptedException {
+    this.launcher = launcher;
+    this.root = root;
+    for (Contact contact : contacts) {
+      Path folder = root.resolve(contact.getName());
+      authority.issue(new Identity(Identity.Role.PEER, contact.getName())).write(folder);
+      if (contact.equals(contacts.getFirst())) {
+        configure(contact, true);
+        try (var _ = new Peer(folder, Peer.Limits.NONE)) {
+          while (!Files.exists(folder.resolve("seat/log"))) {
+            Thread.sleep(50);
+          }
+        }
+      }
+      configure(contact, false);
+      start(contact.getName());
+    }
+  }
+
+  private void configure(Contact contact, boolean founder) throws IOException {
+    String name = contact.getName();
+    new PeerConfig(
+            contact,
+            contact.getHost(),
+            name,
+            name,
+            0,
+            true,
+            0,
+            0,
+            PORT_BITS_PER_SECOND,
+            TRUNK_BITS_PER_SECOND,
+            contacts,
+            founder)
+        .write(root.resolve(name));
+    Files.writeString(root.resolve(name).resolve(PeerConfig.FILE), "owner=none\n", APPEND);
+  }
+
+  void start(String name) throws IOException {
+    // In a session of its own, it gets a fair share of a busy machine.
+    var builder =
+        new ProcessBuilder(
+                "setsid",
+                launcher.toString(),
+                "peer",
+                "run",
+                "--folder",
+                root.resolve(name).toString())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(root.resolve(name + ".log").toFile()));
+    // The JVM would size its thread pools for this machine, and not for a desktop.
+    builder.environment().merge("JAVA_TOOL_OPTIONS", " -XX:ActiveProcessorCount=4", String::concat);
+    processes.put(name, builder.start());
+  }
+
+  void kill(String name) throws InterruptedException {
+    process(name).destroyForcibly().waitFor();
+  }
+
+  void freeze(String name) throws IOException, InterruptedException {
+    new ProcessBuilder("bash", "-c", "kill -STOP " + process(name).pid()).start().waitFor();
+  }
+
+  double cpuSeconds(String name) {
+    return process(name).info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  /** The most that any running host has had resident since this was last asked. */
+  long peakMegabytes() throws IOException {
+    long most = 0;
+    for (Process process : processes.values()) {
+      if (process.isAlive()) {
+        Path folder = Path.of("/proc", Long.toString(process.pid()));
+        for (String line : Files.readAllLines(folder.resolve("status"))) {
+          if (line.startsWith("VmHWM")) {
+            most = Math.max(most, Long.parseLong(line.replaceAll("\\D", "")) * 1024 / 1_000_000);
+          }
+        }
+        Files.writeString(folder.resolve("clear_refs"), "5");
+      }
+    }
+    return most;
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(Process::destroyForcibly);
+  }
+
+  private Process process(String name) {
+    return requireNonNull(processes.get(name));
+  }
+}

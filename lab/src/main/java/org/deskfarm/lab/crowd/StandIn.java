@@ -1,0 +1,164 @@
+package org.deskfarm.lab.crowd;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.node.Node;
+import org.deskfarm.core.node.Storage;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Reading;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.net.Credentials;
+import org.deskfarm.net.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A peer as the coordinator sees it. Its certificate, sockets and {@link Node} are the product's
+ * own. It listens on no port, moves no data, runs no code and takes no seat.
+ */
+final class StandIn implements Directory.Memory {
+  final PeerInfo info;
+  final Shelf shelf = new Shelf();
+  private final Crowd crowd;
+  private final Credentials credentials;
+  private final Loop sharedLoop;
+  private volatile Seating remembered = Seating.getDefaultInstance();
+  private @Nullable Stay stay;
+
+  StandIn(Crowd crowd, PeerInfo info, Credentials credentials, Loop sharedLoop) {
+    this.crowd = crowd;
+    this.info = info;
+    this.credentials = credentials;
+    this.sharedLoop = sharedLoop;
+  }
+
+  void start(List<Contact> seeds) throws IOException {
+    stay = new Stay(seeds);
+  }
+
+  boolean runs() {
+    return stay != null;
+  }
+
+  void crash() {
+    if (stay != null) {
+      stay.over = true;
+      stay.transport.close();
+      stay = null;
+    }
+  }
+
+  Copy write(ObjectRef object) {
+    shelf.write(object);
+    return Copy.newBuilder().setPeer(info.getContact().getName()).setDisk(info.getDisk()).build();
+  }
+
+  @Override
+  public Seating load() {
+    return remembered;
+  }
+
+  @Override
+  public void save(Seating seating) {
+    remembered = seating;
+  }
+
+  /** What would be one process. */
+  private final class Stay implements Loop, Storage {
+    private final Transport transport;
+    private final Node node;
+    private volatile boolean over;
+
+    Stay(List<Contact> seeds) throws IOException {
+      transport = new Transport(credentials, this);
+      var directory = new Directory(this, transport, StandIn.this, seeds);
+      var caller = new Caller(this, transport, directory);
+      var work = new PretendWork(crowd, StandIn.this, this, caller);
+      var none = new NoSeatFiles();
+      node =
+          new Node(
+              info, directory, caller, new Node.Ports(this, transport, none, none, this, work));
+      transport.receiveWith(node);
+      execute(node::start);
+    }
+
+    @Override
+    public DiskState state() {
+      return shelf.state();
+    }
+
+    @Override
+    public void execute(StoreOrder order) {
+      switch (order.getKindCase()) {
+        case LIST_INVENTORY -> {
+          crowd.inventories.increment();
+          node.tell(StoreEvent.newBuilder().setInventory(shelf.inventory()).build());
+        }
+        case DELETE -> order.getDelete().getObjectsList().forEach(shelf::erase);
+        case ACQUIRE -> {
+          ObjectRef object = order.getAcquire().getObject();
+          after(
+              1_000 * object.getSize() / order.getAcquire().getBytesPerSecond(),
+              () -> {
+                shelf.write(object);
+                node.tell(StoreEvent.newBuilder().setAcquired(object).build());
+              });
+        }
+        case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
+      }
+    }
+
+    @Override
+    public Reading takeReading() {
+      return Reading.getDefaultInstance();
+    }
+
+    @Override
+    public void avoid(String peer) {}
+
+    @Override
+    public void sessionEnded() {
+      crowd.brokenSessions.increment();
+    }
+
+    @Override
+    public void execute(Runnable action) {
+      after(0, action);
+    }
+
+    @Override
+    public void after(long millis, Runnable action) {
+      sharedLoop.after(
+          millis,
+          () -> {
+            if (!over) {
+              action.run();
+            }
+          });
+    }
+
+    @Override
+    public long now() {
+      return sharedLoop.now();
+    }
+
+    @Override
+    public long wallClock() {
+      return sharedLoop.wallClock();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return sharedLoop.random();
+    }
+  }
+}
