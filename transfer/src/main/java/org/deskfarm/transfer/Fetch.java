@@ -99,6 +99,7 @@ final class Fetch<T> {
     pending.removeIf(found::containsKey);
     // Locations in hand may be old, so a suspect among them isn't worth waiting for.
     use(known, pending, holders.suspects().names());
+    rebuild(known, pending);
     // The first question avoids nobody, since a failure so far may be due to an old address.
     failed.clear();
     Set<String> avoided = null;

@@ -50,6 +50,7 @@ final class Backlog {
   private long totalWeight;
   private long pendingWeight;
   private int cursor;
+  private @Nullable String homeFloor;
 
   Backlog(Job job, Whereabouts store) {
     this.job = job;
@@ -102,6 +103,16 @@ final class Backlog {
     return task.getSplitsList().stream().anyMatch(split -> claims[split] > 1);
   }
 
+  /** Names the one floor that the job keeps to, if any. */
+  void keepTo(@Nullable String floor) {
+    homeFloor = floor;
+  }
+
+  /** Whether the job's floor has no way to the split but through the trunk. */
+  boolean onlyElsewhere(int split) {
+    return !onFloor(split, homeFloor) && !rebuildableAtHome(split);
+  }
+
   /** Looks up where the next few pending splits are now. */
   void survey() {
     int step = 0;
@@ -117,10 +128,9 @@ final class Backlog {
     return pendingWeight > slots * mapWeight(slots);
   }
 
-  /** A split with no holder present. It must be rebuilt first, so it should start early. */
+  /** A split that must be rebuilt first, and so should start early. */
   @Nullable TaskName orphan() {
-    IntList found =
-        first(orphans.iterator(), split -> holders(split).isEmpty() && readable(split), 0);
+    IntList found = first(orphans.iterator(), split -> orphaned(split) && readable(split), 0);
     return found.isEmpty() ? null : TaskName.newBuilder().addSplits(found.getInt(0)).build();
   }
 
@@ -265,7 +275,19 @@ final class Backlog {
     }
     boolean readable = readable(split);
     mark(stranded, split, !readable);
-    mark(orphans, split, readable && holders.isEmpty() && job.splits.generators() == 0);
+    mark(orphans, split, readable && orphaned(split) && job.splits.generators() == 0);
+  }
+
+  private boolean orphaned(int split) {
+    return holders(split).isEmpty() || (!onFloor(split, homeFloor) && rebuildableAtHome(split));
+  }
+
+  private boolean rebuildableAtHome(int split) {
+    String floor = homeFloor;
+    List<Chunk> chunks = job.splits.chunks(split);
+    return floor != null
+        && !chunks.isEmpty()
+        && store.rebuildableOn(chunks.getFirst().getObject().getId(), floor);
   }
 
   private List<Session> holders(int split) {

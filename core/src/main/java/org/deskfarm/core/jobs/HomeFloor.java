@@ -89,11 +89,13 @@ final class HomeFloor {
       floor = null;
     }
     if (floor == null && slots.size() > 1 && worthMoving(homes, slots.keySet())) {
+      idle.computeIfPresent(office.lastHomeFloor, (_, count) -> count + count / 3 + 1);
       floor =
           slots.keySet().stream()
               .filter(each -> slots.getOrDefault(each, 0) > slotsToFillTrunk)
               .max(Comparator.comparingInt(homes::rangesOn).thenComparing(idle::get))
               .orElse(null);
+      office.lastHomeFloor = floor == null ? office.lastHomeFloor : floor;
     }
     onTrial &= floor != null;
   }

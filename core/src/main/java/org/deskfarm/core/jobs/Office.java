@@ -30,6 +30,9 @@ final class Office {
   /** Tells this leader's leases from those of the leaders before it. */
   final long mark;
 
+  /** The floor that a job last kept to. Its workers are warm, and it has the chunks it rebuilt. */
+  String lastHomeFloor = "";
+
   private final Replica.Log log;
   private final Map<Session, Hand> hands = new LinkedHashMap<>();
   private final Set<Hand> working = new LinkedHashSet<>();

@@ -56,6 +56,7 @@ final class Planner {
     backlog = new Backlog(job, office.store);
     homes = new Homes(job);
     floor = new HomeFloor(job, office, homes);
+    backlog.keepTo(floor.floor());
     smallInput = job.story.status().getInputBytes() < SMALL_INPUT_BYTES;
     progressedAt = office.now();
   }
@@ -82,10 +83,9 @@ final class Planner {
       return null;
     }
     if (!floor.includes(hand) && !stuck()) {
-      // Only what the job's own floor has no copy of: a map's output is smaller than its input.
+      // Only what the job's own floor can't get: a map's output is smaller than its input.
       return search == Search.LOCAL
-          ? backlog.local(
-              hand.session, office.slots(), split -> !backlog.onFloor(split, floor.floor()))
+          ? backlog.local(hand.session, office.slots(), backlog::onlyElsewhere)
           : null;
     }
     TaskName task = job.winners.mapsComplete() ? reduce(hand, search) : map(hand, search, now);
@@ -160,9 +160,10 @@ final class Planner {
   /** Looks again at where the input is, which outputs must be made again, and who is late. */
   void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
     long now = office.now();
-    backlog.survey();
     homes.review();
     floor.review(homes);
+    backlog.keepTo(floor.floor());
+    backlog.survey();
     boolean begun = job.winners.splitsWon() > 0 || job.winners.mapsComplete();
     if (begun && !job.shuffle.sampling() && !floor.onTrial()) {
       Set<Hand> fit = new LinkedHashSet<>(office.hands());

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
@@ -107,6 +108,14 @@ final class Run {
             .setName(task)
             .setOutputStaysOnFloor(planner.keptToOneFloor())
             .setPriority(job.spec.getPriority());
+    if (planner.keptToOneFloor()) {
+      List<Chunk> chunks =
+          task.getSplitsList().stream()
+              .flatMap(s -> job.splits.chunks(s).stream())
+              .distinct()
+              .toList();
+      start.setRecipes(office.store.recipesOn(Tasks.objects(chunks), hand.session.floor()));
+    }
     hand.order(JobOrder.newBuilder().setStart(start));
   }
 

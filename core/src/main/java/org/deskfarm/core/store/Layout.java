@@ -17,7 +17,7 @@ final class Layout {
   static final int FEWEST_PEERS_FOR_PARITY = 7;
 
   private static final int NARROW = 8;
-  private static final int MIDDLING = 12;
+  static final int MIDDLING = 12;
   private static final int WIDE = 32;
 
   /** From this width on, parity averages out bad luck well enough to do without a fourth copy. */

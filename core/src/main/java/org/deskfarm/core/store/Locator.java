@@ -59,6 +59,26 @@ final class Locator {
     return lacking == 0;
   }
 
+  /** A wide group doesn't count: reading it costs more than a trunk would. */
+  boolean rebuildableOn(long id, String floor) {
+    Group group = table.contains(id) ? table.group(id) : null;
+    return group != null
+        && group.width() <= Layout.MIDDLING
+        && group.all().filter(block -> block != id && onFloor(block, floor)).count()
+            >= group.width();
+  }
+
+  Locations recipesOn(List<Long> objects, String floor) {
+    var locations = Locations.newBuilder();
+    for (long id : objects) {
+      if (!onFloor(id, floor) && rebuildableOn(id, floor)) {
+        Recipe recipe = recipe(id, sources(id, new Reader("", floor, Set.of())));
+        locations.addLocationsBuilder().setObject(table.ref(id)).setRecipe(recipe);
+      }
+    }
+    return locations.build();
+  }
+
   /** Present holders, nearest first, and otherwise in an order that shares out the readers. */
   List<Member> nearest(long id, Reader reader) {
     var holders = new ArrayList<>(present(id));
@@ -131,6 +151,10 @@ final class Locator {
       locations.addLocations(location);
     }
     return locations.build();
+  }
+
+  private boolean onFloor(long id, String floor) {
+    return present(id).stream().anyMatch(holder -> holder.floor().equals(floor));
   }
 
   private boolean anyPresent(long id) {

@@ -234,6 +234,16 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   }
 
   @Override
+  public boolean rebuildableOn(long object, String floor) {
+    return locator.rebuildableOn(object, floor);
+  }
+
+  @Override
+  public Locations recipesOn(List<Long> objects, String floor) {
+    return locator.recipesOn(objects, floor);
+  }
+
+  @Override
   public boolean reconciled(Session peer) {
     Member member = members.named(peer.name());
     return member != null && member.reconciled && member.session.equals(peer);

@@ -18,6 +18,12 @@ public interface Whereabouts {
   /** Recipes are made of what is on the reader's floor, as far as they can be. */
   Locations locate(List<Long> objects, String readerFloor);
 
+  /** Whether a narrow group of parity can give the object from what is on this floor. */
+  boolean rebuildableOn(long object, String floor);
+
+  /** Recipes alone, for those of the objects that this floor lacks and can rebuild. */
+  Locations recipesOn(List<Long> objects, String floor);
+
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 

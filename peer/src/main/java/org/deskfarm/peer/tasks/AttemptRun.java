@@ -18,6 +18,7 @@ import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StartAttempt;
@@ -48,6 +49,7 @@ final class AttemptRun implements Runnable {
   private final Task task;
   private final TaskName name;
   private final Purpose outputPlacement;
+  private final Locations recipes;
   private final Agenda.Ticket ticket;
   private final JobSpace space;
   private final Tools tools;
@@ -60,6 +62,7 @@ final class AttemptRun implements Runnable {
     task = order.getTask();
     name = order.getName();
     outputPlacement = order.getOutputStaysOnFloor() ? Purpose.MAP_OUTPUT : Purpose.FILE;
+    recipes = order.getRecipes();
     this.ticket = ticket;
     this.space = space;
     this.tools = tools;
@@ -107,7 +110,7 @@ final class AttemptRun implements Runnable {
       return space.gathering().await(name.getRange(), this::tellFetched);
     }
     var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
-    return tools.chunks().fetch(chunks, scratch, this::count);
+    return tools.chunks().fetch(chunks, recipes, scratch, this::count);
   }
 
   private void count(long bytes) {

@@ -30,7 +30,7 @@ final class ChunkFetcher {
     this.transfers = transfers;
   }
 
-  List<Extent> fetch(Stream<Chunk> chunks, Path folder, LongConsumer progress)
+  List<Extent> fetch(Stream<Chunk> chunks, Locations recipes, Path folder, LongConsumer progress)
       throws IOException, InterruptedException, OutOfReach {
     List<Long> lacking = chunks.map(chunk -> chunk.getObject().getId()).distinct().toList();
     List<Extent> extents = new ArrayList<>();
@@ -44,7 +44,7 @@ final class ChunkFetcher {
         Fetched<Extent> fetched =
             transfers.fetchToFiles(
                 lacking.stream().map(Piece::ofChunk).toList(),
-                Locations.getDefaultInstance(),
+                tries == 0 ? recipes : Locations.getDefaultInstance(),
                 _ -> folder.resolve("chunks"),
                 progress);
         extents.addAll(fetched.found().values());

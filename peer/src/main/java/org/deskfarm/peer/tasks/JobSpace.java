@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,14 @@ final class JobSpace {
       if (extents == null) {
         var chunks =
             task.getShippedList().stream().flatMap(f -> f.getManifest().getChunksList().stream());
-        extents = tools.chunks().fetch(chunks, Files.createDirectories(codeFolder), _ -> {});
+        extents =
+            tools
+                .chunks()
+                .fetch(
+                    chunks,
+                    Locations.getDefaultInstance(),
+                    Files.createDirectories(codeFolder),
+                    _ -> {});
         code = extents;
       }
       return extents;

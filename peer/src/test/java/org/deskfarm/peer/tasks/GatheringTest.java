@@ -1,9 +1,12 @@
 package org.deskfarm.peer.tasks;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Reply;
@@ -19,6 +22,36 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(20)
 class GatheringTest {
   @TempDir Path folder;
+
+  @Test
+  void aRangesFileGoesOnceItIsNeitherOrderedNorBeingReduced() throws Exception {
+    Requests noMaps =
+        _ -> {
+          Thread.sleep(10);
+          Reply.Builder reply = Reply.newBuilder();
+          reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
+          return reply.build();
+        };
+    var credentials = Authority.create().issue(new Identity(Identity.Role.PEER, "pc"));
+    try (var loop = new EventLoop();
+        var transport = new Transport(credentials, loop);
+        var gathering =
+            new Gathering(1, noMaps, new Transfers(transport.streams(), noMaps, ""), folder)) {
+      gathering.order(List.of(0));
+      for (int range = 0; range < 3; range++) {
+        gathering.await(range, _ -> {});
+        Files.createFile(folder.resolve(Integer.toString(range)));
+      }
+
+      gathering.release(0);
+      gathering.release(2);
+
+      while (Files.exists(folder.resolve("2"))) {
+        Thread.sleep(5);
+      }
+      assertThat(folder.toFile().list()).containsExactlyInAnyOrder("0", "1");
+    }
+  }
 
   @Test
   void anUnforeseenFailureOfAFetchFailsTheReduceInsteadOfHangingIt() throws Exception {

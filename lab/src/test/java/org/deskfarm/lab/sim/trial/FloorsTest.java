@@ -19,6 +19,18 @@ class FloorsTest {
   }
 
   @EverySeed
+  void itsFloorTakesOnTheChunksThatItLacksButCanRebuild(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, SLOW_TRUNK), CHUNKS);
+    scene.office.runFor(120_000);
+    List.of(4, 5, 10, 11).forEach(pc -> scene.office.pcs.get(pc).crash());
+    scene.office.runFor(5_000);
+
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 20, 12).setMaps(CHUNKS)));
+
+    assertThat(floors(scene, _ -> true)).hasSize(1);
+  }
+
+  @EverySeed
   void aJobThatTurnsOutToLeaveRoomSpreadsWithItsReduces(long seed) {
     Scene scene = run(seed, SLOW_TRUNK, 2_000);
 
