@@ -33,8 +33,7 @@ of a second or so in a benchmark, and of minutes in an office, with no setting.
 At first the period began when a reducer asked for the output. In storms on 24 peers, the job that the exodus
 hit spent 8 to 10 s in its reduce phase against 2.5 s when calm, and up to 18 maps ran again. An output is often
 out of reach well before anyone asks, because the reducers of the moment have their pieces already. So the
-period now begins when the last copy goes. That should save about a second for each round of reruns; the gain
-has not been measured on its own.
+period now begins when the last copy goes. [storm.md](storm.md) has what a round of reruns still costs.
 
 ## Wrong guesses
 

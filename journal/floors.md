@@ -15,7 +15,7 @@ while the computing takes about 12 s on half the peers.
 | Both floors map everything, and each keeps its own partitions | Nothing. Not built: it costs what one floor alone does, and breaks for random maps |
 | One floor: nearly every chunk has a copy there, so the job runs on that floor alone | The first maps' output, and that of chunks with no copy there |
 
-The first and last are both in the product, because each wins somewhere. `HomeFloor` (`75544a3`) chooses from the
+The first and last are both in the product, because each wins somewhere. `HomeFloor` (`75544a3`) chose from the
 rate at which finished maps made output, and the trunk's stated speed. With 3 GB, at `f7e2b6c`:
 
 | Design | Cold, s | Warm, s | MB across, warm | Storm, seed 2 |
@@ -28,8 +28,51 @@ rate at which finished maps made output, and the trunk's stated speed. With 3 GB
 - **Safety of map output.** All of it lies on 12 peers. In one 16 GB storm 63 maps ran again, against at most 18
   on the bed with no caps. The answer was right, and the run took 1.74 times its calm time.
 - **The output's copy on the other floor comes after the commit.** Those bytes still cross, when no job runs.
-- **A wrong guess:** the first wave of maps was thought too small to matter. It runs on both floors, before anything
-  is known, and its output holds up the reduces for 5 to 8 s at 3 GB. In a cold job the slow first maps also hide
-  the need, which is probably why that job gained nothing. Running those maps again on the job's floor would be
-  quicker than fetching them, but the fourth promise forbids it. Starting on one floor, and spreading once the
-  trunk is seen to have room, has not been tried.
+- **A wrong guess:** the first wave of maps was thought too small to matter. It ran on both floors, before anything
+  was known, and its output held up the reduces for 5 to 8 s. In a cold job the slow first maps also hid the need.
+
+## Starting on one floor
+
+Running the first wave again on the job's floor would be quicker than fetching it, but the fourth promise forbids that.
+So a job now starts on one floor wherever the trunk could be the limit, and spreads once warm maps show room. Being wrong
+that way idles one floor for a wave or so. Being wrong the other way cost seconds of trunk.
+
+The trunk's speed had to be stated, and an office that didn't state it gained nothing. A probe would cost every job, and
+waiting reducers alone prove nothing, since overloaded PCs wait too. `Trunk` asks for both at once: reducers that wait for
+several holders on the other floor, and hardly at all for their own. It measured 113 and 115 Mb/s of 120, and 52 to 175 in
+storms on an overloaded machine. It never fired in runs with no caps, at load averages up to 578.
+
+2 GB on 24 peers, with stores in memory and cores not pinned. One run each, from submit to commit. The machine was shared,
+and far busier for the first and third rows (load average 148 to 592) than for the others (36 to 49), so trust the bytes most.
+
+| | Cold, s | Warm, s | MB across: cold; warm |
+|---|---|---|---|
+| Speed stated, before (`1d8024e`) | 21.9 | 11.1, 6.9, 9.3 | 181; 92, 54, 92 |
+| Speed stated, after | 3.8 | 1.9, 1.9, 1.9, 1.9 | 2; 1 or 2 |
+| Not stated, before | 10.6 | 7.8, 11.6, 7.3 | 202; 202, 239, 194 |
+| Not stated, after | 9.1 | 2.2, 2.5, 2.1, 2.2 | 186; 1 |
+
+The first job of an office that states nothing still pays, as its maps are over before the trunk has been measured.
+
+## Chunks that the floor has lost
+
+Once 5 of a floor's 12 peers had gone, it lacked about a sixth of the chunks. The other floor mapped those, 42 to 67 MB
+crossed, and reducers waited for them for up to 2.5 s of a 5.7 s job. The floor now rebuilds them from its half of the
+parity, and keeps them. A group of 32 would cost more to read than the trunk does, so only narrow groups count.
+
+Eight jobs in each of two storms, side by side on an overloaded machine (load average 140 to 450):
+
+| | Seed 1, s | MB across | Seed 4, s | MB across |
+|---|---|---|---|---|
+| The other floor maps them | 96.6 | 934 | 170.2 | 1,457 |
+| They are rebuilt | 75.4 | 342 | 126.2 | 583 |
+
+Most of what still crossed came from single jobs that had spread, because maps starved of CPU look slow enough to leave
+room. One of them had picked the floor whose workers were cold, so a job now prefers the floor that the last one used.
+That preference has not been timed.
+
+## What failed
+
+- A bed at an eighth of the size, with a trunk of 15 Mb/s, collapsed: up to 96 streams shared a queue of 350 KB,
+  heartbeats were lost with them, and a job took 65 s. At full speed, too, one reducer waited 4 s longer than the rest. A fetch
+  now opens four streams to other floors, not eight. Heartbeats still share the trunk's queue.
