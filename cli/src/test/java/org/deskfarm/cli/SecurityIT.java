@@ -317,6 +317,22 @@ class SecurityIT {
     assertThat(office.ok(ANN, "cat", "/ann/look").out().strip()).isEqualTo("done");
   }
 
+  /** A peer that restarts soon after a task starts a spare worker, and clears up what was left. */
+  @Test
+  void confinedTasksWorkAfterARestartInMidJob() throws Exception {
+    office.kill("laptop");
+    Path leftovers = Files.createDirectories(folder.resolve("laptop/scratch/attempt-1"));
+    for (int count = 0; count < 5000; count++) {
+      Files.createFile(leftovers.resolve("spill-" + count));
+    }
+    office.start("laptop");
+    office.awaitPresent(4);
+    Files.writeString(folder.resolve("lines"), "line\n".repeat(16));
+    office.ok(ANN, "put", "lines", "/ann/lines", "--chunk-size", 5);
+    String job = "stream --mapper cat --maps 16 --input /ann/lines --output /ann/copy --json ";
+    assertThat(office.ok((Object[]) (job + ANN).split(" ")).number("failed_attempts")).isZero();
+  }
+
   /** The records are random bytes, so that mere compression would leave them as they are. */
   @Test
   void aLaptopsDiskShowsNoRecordBeforeDuringOrAfterAJob() throws Exception {

@@ -22,10 +22,12 @@ public final class TaskHost implements Work {
   public TaskHost(Tools tools) {
     this.tools = tools;
     // Each attempt changes the folder. If the last was recent, its job is probably still running.
-    if (System.currentTimeMillis() - tools.scratch().toFile().lastModified() < RECENT.toMillis()) {
+    long idleMillis = System.currentTimeMillis() - tools.scratch().toFile().lastModified();
+    // Before any worker starts: a confined one is let into this very folder, not a later namesake.
+    Folders.delete(tools.scratch());
+    if (idleMillis < RECENT.toMillis()) {
       tools.workers().warm();
     }
-    Folders.delete(tools.scratch());
     tools.storage().onArrival(new JobForecast(System::nanoTime, tools.workers()::warm)::arrived);
   }
 
