@@ -12,4 +12,12 @@ Landlock binds a thread and its descendants, and a JVM has many threads before `
 
 It has only rules that allow. To close one folder we allow every sibling of each step of its path. The price is that a job can't make files directly in those steps. That is harmless for `/var/lib/deskfarm`, but would break jobs on a local cluster under `/tmp`, so local clusters don't confine.
 
-Windows has no counterpart here yet, and the threat model says so.
+## Where there is no Landlock
+
+At first such a peer logged a warning and ran jobs anyway, seat or not. Under Wine we saw a Windows PC do that, and then lead the cluster.
+
+| Option | Why not, or why |
+|---|---|
+| On Windows, a worker at low integrity, and a label on the key that forbids reading up | The right design, but we had no Windows on which to see it hold. Not built. |
+| No tasks, ever | Most office PCs would only store. |
+| **No tasks by default; `--unconfined` allows them, and bars the PC from a seat** | Chosen. A hostile job then gains a laptop's key, which [can't lead](who-signs.md#who-may-lead). |

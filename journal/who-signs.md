@@ -23,6 +23,18 @@ Sending the list with the leader's orders would miss clients, and peers with no 
 
 An entry bars a name's certificates up to a time, and not the name, because a re-imaged PC comes back under its old host name.
 
+## Who may lead
+
+Any peer's word on who leads was believed, so a laptop's key could claim a new epoch.
+
+| Option | Why not, or why |
+|---|---|
+| A signed chain of seat lists | A PC back from a month away must fetch and check every link, and a recovery breaks the chain. A desktop could still just wait for a seat. |
+| The issuer signs each term | Every former seat has had the issuer's key. |
+| **The certificate says that a peer may hold no seat** | Chosen. One filter where frames are decoded covers peers, clients and recovery, and no decision changes. |
+
+With the filter switched off, the test's one false message stopped the four-peer cluster. The price is that a laptop's memory of the newest commit no longer holds back seats that were restored from old disks. It still refuses such a leader itself.
+
 ## Founding
 
 A setting that says "found if your disk is empty" begins a second history when the data is wiped and the settings are restored. So `cluster init` runs the peer itself until the first commit, and `peer run` never founds.
