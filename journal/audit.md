@@ -19,7 +19,7 @@ system. The machine was a shared 32-core virtual machine at a load of 30 to 110,
 | A dark office returns in any order | audit, `SeatFaultsIT` | Kept |
 | Empty and cloned disks and changed addresses are safe | audit, both `FaultsIT`s | Kept |
 | An old disk is safe | audit | **Broken**, and fixed |
-| The coordinator outlives a minority of its disks | audit | **Broken** in one narrow window, and still open |
+| The coordinator outlives a minority of its disks | audit | **Broken** in one narrow window, and fixed |
 | `admin recover` works from a log, or from a sealed copy | `SeatFaultsIT` | Kept |
 | A power cut loses nothing acknowledged | audit, on nine machines | Kept |
 | Last copies are repaired first, within a budget, while the job moves | `bench/exodus` | Kept |
@@ -107,7 +107,7 @@ The first version of that fix stalled at least ten of 300 simulator seeds: Micro
 term of a refused pre-vote, so the best log, if it had drawn a lower term, never won. With that mended,
 all 300 pass. What remains: if the only intact holder of a commit isn't running, the others can't know.
 
-## Open: a disk lost while a seat rejoins
+## A disk lost while a seat rejoins
 
 Three seats again. Seat 1 restarted, and the leader, 0, removed it so that it could join as a new
 member. About 0.15 s after 1 returned, seat 2 was killed and given an old disk. The logs, read afterwards,
@@ -115,9 +115,7 @@ show the deadlock: 0's ends with the voters 0 and 2, and so it needs 2; 1's is s
 for it. Nothing is lost, but it takes `admin recover`, which was not tried on these disks.
 
 Adding the new member before removing the old is no better, since four voters with one lapsed can't
-lose another either. It needs a swap in one step (joint consensus, which MicroRaft lacks), or a restarted
-seat that keeps its identity when no standby exists. Clusters with a ready standby never drop below their
-number of seats in this way.
+lose another either. A restarted seat now [keeps its identity](readmission.md).
 
 ## Peers grew by 13 MB a minute
 

@@ -33,8 +33,37 @@ at the same index. With 150 MB on a shared disk, the worst sync during the write
 417 ms in line, and 44, 97 and 73 ms with a second thread that writes a new log and then takes over
 the entries added meanwhile.
 
-Snapshots are taken by entry count alone. By the source, two snapshots asked for close together can
-move the head of the library's log backwards, so a limit in bytes was left out.
+Two snapshots close together can move the head of the library's log backwards. So ours, which are spaced by
+bytes, keep 4,096 entries away from each other and from the library's own.
+
+## A second reading
+
+The 0.9 sources (node, log, state, handlers, snapshot collector) were read again against `core.seats`, and
+`peer.seat` against what the JDK's file calls promise. Nothing was run on Windows.
+
+| We assumed | In fact | Test |
+|---|---|---|
+| A stored log always fits the library's | It is a ring of 9,505 entries that loading fills without a check. A log whose compactions failed, as on a nearly full disk, is longer, and would have lost its head. The ring is now sized from the log | `ConsensusTest` |
+| A failure to take or restore a snapshot stops the peer | Every handler catches and logs it. After a failed restore, the log and commit index have already moved on, so the member would have voted with the wrong state | `ConsensusTest` |
+| `Files.exists` says whether the log is there | It is also false on any error, so an unreadable log passed for an empty disk | `SeatFilesTest` |
+| Only an `IOException` interrupts a write | After anything else, such as no memory for a direct buffer, the executor drops the batch and goes on. The next sync would have vouched for a log with a hole | `SeatFilesTest` |
+| A rename is durable on Windows without a sync | `ATOMIC_MOVE` doesn't promise to write through, and a received snapshot was acknowledged with no sync after it. The renamed file is now synced | None; by reading |
+| The seat's folder, and a rename by a process that then died, are on the disk | Nobody had synced them. Loading now does | None; by reading |
+
+Found sound:
+
+- Every success answer, also for entries that are already committed and for a snapshot, waits for our sync.
+  The flush task is the only thing that the library submits, and we drop it.
+- A follower prepares only the first uncommitted membership of a message. A leader never has two.
+- An even group needs a true majority while a membership is uncommitted, so the reign's first entry is the
+  only gap in its half quorum.
+- Standbys grant votes, which a promotion that they haven't yet heard of needs. Only voters are counted.
+- A snapshot's parts are dropped when the term changes, so parts from two leaders never mix.
+- A failed `force` is followed by writing the same bytes again, so it doesn't matter that Linux may have
+  marked the pages clean. `force(false)` covers the file's length.
+
+Left as it is: a read error in the log (a bad sector) stops the peer at each start, where a bad checksum
+only costs it its vote.
 
 ## Wrong guesses
 

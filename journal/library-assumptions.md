@@ -2,7 +2,7 @@
 
 Tests show that the code works when its libraries behave as its author believed. So the transport, the
 object codec, the disk and the running of scripts were read again, asking of each call what it really
-does. The Raft library and Windows are not covered here.
+does. The Raft library is [covered elsewhere](driving-microraft.md#a-second-reading), and Windows not here.
 
 Sources read: `hadoop-streaming` 3.4.2, zstd-jni's loader, and Netty's `ByteToMessageDecoder` and
 `SslHandler`. Netty's were other revisions than ours, since no source jar of ours could be had. Everything

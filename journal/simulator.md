@@ -73,7 +73,7 @@ Each was planted alone, and seeds 1 to 300 were run. "First" is the checks as fi
 | No digest check on reduces | 30 | | 5, at 45 s | The output's records are not the input's |
 | Unfenced delete: garbage under an open lease | 151 | | 1, at 43 s | A put is short of copies |
 | Unfenced delete: a trim before it is logged | 0 | 57 | 4, at 13 s | A copy that the log counts was deleted |
-| Unfenced delete: obeyed from an ended session | 0 | 0 | | Not caught |
+| Unfenced delete: obeyed from an ended session | 0 | 0; later 24 | 12, at 38 s | See below |
 | A repeated request is applied again | 78 | | 2, at 15 s | Two answers to one request |
 | A read doesn't confirm the leadership | 0 | 5 | 121, at 5 s | The name never held that during the read |
 | A snapshot forgets a job's failures | 118 | | 3, at 42 s | Seats give different answers |
@@ -88,7 +88,9 @@ a cut, and all were on one. So the fences are now checked where they act, client
 own, and one fault takes all of an object's holders but one.
 
 The delete from an ended session also survived 2,000 seeds. To do harm it must be a trim's, and be held
-up until the same copy has been logged again; our network holds a message for 5 s at most.
+up until the same copy has been logged again; our network holds a message for 5 s at most. So this
+fence too is now checked where it acts: the modelled disk notes which session each order came in, and which
+sessions have ended. Planted again at c5c2a7d, the bug failed 24 of 300 seeds. No seed shows the harm itself.
 
 ## Reach
 
