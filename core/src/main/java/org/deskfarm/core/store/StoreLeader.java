@@ -329,7 +329,8 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     var waiting = List.copyOf(held);
     held.clear();
     for (Held request : waiting) {
-      if (!request.tryToAnswer.test(members.complete() || loop.now() >= request.until)) {
+      if (!request.tryToAnswer.test(
+          members.complete() || (loop.now() >= request.until && !roster.crowdArriving()))) {
         held.add(request);
       }
     }

@@ -46,7 +46,7 @@ final class Operator {
   static final int CHUNKS_PER_PUT = 9_000;
 
   private static final long CHUNK_BYTES = 8_000_000;
-  private static final int CHUNKS_PER_REQUEST = 500;
+  private static final int CHUNKS_PER_REQUEST = 1_500;
   private static final Duration RENAME_PAUSE = Duration.ofMillis(20);
   private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
 
