@@ -9,6 +9,7 @@ The manual's commands worked as written. Living with the result showed more.
 | Seen | Cause | Change |
 |---|---|---|
 | After a restart, a job failed on all six PCs with "access denied" in its own folder | A peer that restarts soon after a task starts a spare worker, and then deleted its scratch folder. Landlock's rule held the deleted folder, not its name. Local clusters don't confine, so no fault test could see it. | Clear first. `SecurityIT` has the case, and failed before the change. |
+| At `--memory 32MB`, reducers ran out of memory in 3 jobs of 3, unless a large spare worker happened to take them | The heap had no room for a 22 MB chunk of output beside the merge | It has |
 | Five PCs joined, and `peer list` showed none of them | A PC reports only once its owner has gone | They are listed as `joined` |
 | A revoked peer restarted every 22 s, at 3 s of processor each time | The unit's growing pauses need systemd 254 | Exit status 4, which the unit doesn't restart |
 | With every owner at work, no PC could join | The seats had vanished with the rest | The error says so, and the manual says how to keep a leader by day |

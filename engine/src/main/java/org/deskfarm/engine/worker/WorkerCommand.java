@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.text.ChunkCutter;
 
 /** How a worker's JVM is started. journal/worker-processes.md has the measurements. */
 final class WorkerCommand {
@@ -27,7 +28,8 @@ final class WorkerCommand {
 
   /** The same for any task, so that a worker can be started before its task is known. */
   static List<String> of(Path folder, int tasks, long taskBytes) {
-    long heapBytes = tasks * taskBytes;
+    // A chunk of output is gathered whole, however small the task's cap is.
+    long heapBytes = tasks * (taskBytes + ChunkCutter.DEFAULT_CHUNK_SIZE);
     long nurseryBytes = tasks * Math.min(taskBytes / HEAP_TO_NURSERY, MAX_TASK_NURSERY_BYTES);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
