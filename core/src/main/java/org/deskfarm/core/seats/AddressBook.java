@@ -29,6 +29,8 @@ final class AddressBook {
   private final Set<String> failing = new HashSet<>();
   private @Nullable Contact self;
   private int cursor;
+  private List<Contact> configured = List.of();
+  private int configuredCursor;
   private Set<String> members = Set.of();
 
   /** However many peers come asking, the seats must still be able to call each other. */
@@ -37,6 +39,11 @@ final class AddressBook {
         Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
             .map(Contact::getName)
             .collect(Collectors.toSet());
+  }
+
+  void configure(List<Contact> seeds) {
+    configured = List.copyOf(seeds);
+    seeds.forEach(this::suggest);
   }
 
   /** Takes the word of the peer itself, or of a leader. */
@@ -103,13 +110,20 @@ final class AddressBook {
     return List.copyOf(contacts.values());
   }
 
-  /** A few peers. Successive calls go round all of them. */
+  /** A few peers. Successive calls go round all of them, and every configured address. */
   List<Contact> next(int count) {
     List<Contact> all = all();
     List<Contact> some = new ArrayList<>();
     while (some.size() < Math.min(count, all.size())) {
       cursor = (cursor + 1) % all.size();
       some.add(all.get(cursor));
+    }
+    // What has displaced a configured address may be a clone's, or be long out of date.
+    List<Contact> displaced =
+        configured.stream().filter(seed -> !seed.equals(find(seed.getName()))).toList();
+    if (!displaced.isEmpty()) {
+      configuredCursor = (configuredCursor + 1) % displaced.size();
+      some.add(displaced.get(configuredCursor));
     }
     return some;
   }

@@ -89,7 +89,7 @@ public final class Directory implements Network.Receiver {
     rumoured = seen;
     addresses.neverForget(seating);
     contactsIn(seating).forEach(addresses::put);
-    seeds.forEach(addresses::suggest);
+    addresses.configure(seeds);
     trusted = seating.hasLeader();
     heardAt = loop.now();
   }

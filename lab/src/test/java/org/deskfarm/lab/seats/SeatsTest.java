@@ -207,6 +207,26 @@ class SeatsTest {
   }
 
   @Test
+  void aClientGoesBackToAConfiguredAddressThatAnotherHadDisplaced() {
+    var office = new Office(1, 3);
+    Client client = office.client();
+    Pc wanderer = office.followers().getFirst();
+    String home = wanderer.info.getContact().getHost();
+    wanderer.crash();
+    wanderer.moveTo("elsewhere");
+    wanderer.start();
+    office.timeline.runFor(2_000);
+    client.change();
+
+    office.pcs.forEach(Pc::crash);
+    office.pcs.forEach(pc -> pc.moveTo("new" + pc.name()));
+    wanderer.moveTo(home);
+    office.pcs.forEach(Pc::start);
+
+    assertThat(client.change()).isEqualTo(2);
+  }
+
+  @Test
   void withoutAQuorumTheMissingSeatsAreNamed() {
     var office = new Office(1, 5);
     office.timeline.runFor(2_000);
