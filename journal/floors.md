@@ -73,6 +73,9 @@ That preference has not been timed.
 
 ## What failed
 
+- A new leader chose the floor afresh, and took the idle one: the job moved, and 134 MB crossed. It now resumes on the
+  floor that holds the map output. That was tested in the simulator only. With the machine overloaded, eight jobs in a
+  storm had taken 49.8 and 69.9 s, against 2.5 s for a calm job.
 - A bed at an eighth of the size, with a trunk of 15 Mb/s, collapsed: up to 96 streams shared a queue of 350 KB,
   heartbeats were lost with them, and a job took 65 s. At full speed, too, one reducer waited 4 s longer than the rest. A fetch
   now opens four streams to other floors, not eight. Heartbeats still share the trunk's queue.

@@ -1,9 +1,12 @@
 package org.deskfarm.core.jobs;
 
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.JobFigures;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ final class HomeFloor {
   private final long trialEndsAt;
   private @Nullable String floor;
   private boolean onTrial;
+  private boolean inherited;
 
   // Of the maps that were not their peer's first.
   private long warmMaps;
@@ -48,6 +52,7 @@ final class HomeFloor {
         job.spec.getReducers() > 0
             && job.winners.splitsWon() == 0
             && job.story.status().getInputBytes() > HARMLESS_SECONDS * shuffleRateLimit();
+    inherited = job.winners.splitsWon() > 0;
     review(homes);
   }
 
@@ -80,6 +85,10 @@ final class HomeFloor {
       slots.merge(hand.session.floor(), hand.slots(), Integer::sum);
       idle.merge(hand.session.floor(), hand.slots() - hand.load(now), Integer::sum);
     }
+    if (inherited && slots.size() > 1) {
+      inherited = false;
+      floor = floorOfOutputs();
+    }
     int homeSlots = floor == null ? 0 : slots.getOrDefault(floor, 0);
     // Once ranges have homes, moving them has a price.
     int reluctance = onTrial ? 1 : 2;
@@ -98,6 +107,21 @@ final class HomeFloor {
       office.lastHomeFloor = floor == null ? office.lastHomeFloor : floor;
     }
     onTrial &= floor != null;
+  }
+
+  /** The floor that an earlier leader kept the job to, if most map output lies on one. */
+  private @Nullable String floorOfOutputs() {
+    List<String> floors =
+        job.winners.maps().stream()
+            .flatMap(map -> Tasks.objects(map.getOutput()).stream())
+            .flatMap(object -> office.store.presentHolders(object).stream().limit(1))
+            .map(Session::floor)
+            .toList();
+    return floors.stream()
+        .distinct()
+        .filter(each -> 4L * Collections.frequency(floors, each) > 3L * floors.size())
+        .findFirst()
+        .orElse(null);
   }
 
   /** The most bytes a second that a job on both floors can shuffle. */

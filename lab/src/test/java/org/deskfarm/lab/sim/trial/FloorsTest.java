@@ -31,6 +31,18 @@ class FloorsTest {
   }
 
   @EverySeed
+  void aNewLeaderKeepsTheJobOnItsFloor(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, SLOW_TRUNK), CHUNKS);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(CHUNKS));
+    scene.awaitWinners(job, false, 6);
+
+    scene.office.leader().crash();
+    scene.awaitCommit(job);
+
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).isEqualTo(firstFloors(scene));
+  }
+
+  @EverySeed
   void aJobThatTurnsOutToLeaveRoomSpreadsWithItsReduces(long seed) {
     Scene scene = run(seed, SLOW_TRUNK, 2_000);
 
