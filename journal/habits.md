@@ -31,13 +31,32 @@ for 4,000 PCs, 60 TB, 16,000 modelled chunks and seed 1, in TB a day after the f
 - **Narrow groups for a large output.** Each parity object reads its whole group, so the nightly 1.1 TB
   of output cost more than all repair. By arithmetic, with 45% away, 6 for 4 leaves about 1 chunk in
   1,400 out of reach, before rescues, and 12 for 8 about 1 in 40,000. We accepted that for data that
-  can be computed again. The better cure is to build all of a group's parity from one reading of it.
-  That was not built, and it would also cut the first day's 700 TB.
+  can be computed again. The better cure, [one reading for all of a floor's parity](parity-sums.md), came
+  later and made this rule needless.
 - **Jobs are weighed by the bytes that they pin,** which the catalogue knows already. Habits needed no
   new record in the log.
 
 Without parity the same store met 7, 0 and 7 of 20 nights in `same`, `any` and `busy`, while copying
-23 to 34 TB a day. Policies like HDFS's and Carbonite's were not run in this model.
+23 to 34 TB a day.
+
+## Copies against traffic
+
+We hoped for 4.5 copies and 5 TB a day. These variants were run for 16 nights on `2fbacf8`, where claims
+compress 2.74 times. The figures are the means of nights 14 to 16. The variants were a few lines each,
+and were not committed.
+
+| Covered last copies | `same`: copies | TB a day | `any`: copies | TB a day |
+|---|---|---|---|---|
+| **Rescued from 16:00 until the job ends; a copy that returns is kept** | 5.08 | 11.4 | 5.55 | 22.3 |
+| Rescued from 16:00 to 18:00 only | 4.99 | 9.8 | 5.42 | 19.5 |
+| Rescued from 17:00 to 18:00 only | 4.93 | 9.5 | 5.39 | 19.2 |
+| From 16:00 to 18:00, and trimmed back to three afterwards | 4.36 | 15.9 | 4.83 | 30.8 |
+
+The two aims pull against each other. The fourth copy that is kept is what saves tomorrow's rescue, and
+trimming it buys 0.6 of a copy for 60% more traffic. The disks are a third full and the links are the
+scarce thing, so it is kept. Stopping rescues at the job's start saves an eighth, but only because this
+job starts after the exodus. One that runs through it would pay 32 reads for each chunk that it lost.
+No variant comes near 5 TB: parity for each night's output alone reads and sends over 3.
 
 ## Wrong guesses
 

@@ -14,7 +14,24 @@ In the last, a holder that has five terms sends one stream, and the request that
 
 Streaming has a cost. A term's checksum comes after its bytes have been added, and a half-added term can't be taken out. So a failure names the copy, travels up to whoever asked, and the whole sum starts again without it. A term that is longer than the sum is still read to its end: a new parity object has no checksum of its own that would show a rotten term.
 
-A sum of 32 terms of 8 MB over 12 peers in one JVM, with TLS and the final sync, took 0.12 to 0.18 s and 0.54 to 0.73 CPU-seconds once warm, on a busy shared machine. Each parity object is a sum of its own, so a group with 32 of them reads its data 32 times. Computing several in one pass is the next thing to try if parity lags.
+A sum of 32 terms of 8 MB over 12 peers in one JVM, with TLS and the final sync, took 0.12 to 0.18 s and 0.54 to 0.73 CPU-seconds once warm, on a busy shared machine. That is how a chunk is rebuilt, and a parity object that was lost.
+
+## New parity is not built that way
+
+At first every parity object was a sum of its own, so a group with 32 of them was read 32 times. In the office model the first day read 830 to 970 TB to protect 22 TB, and a night's output had to be given narrow groups to be affordable. On 12 real peers, parity for 8 GB took 57 s after a 10 s put. That was not arithmetic: 35 GB of reads, at repair's half share of twelve ports, is 47 s.
+
+| Design | Read and sent, over the data's size, at 32 for 32 | Built? |
+|---|---|---|
+| A sum for each object | 32, and up to 1 across floors | Until `b51ece1` |
+| One peer reads the group and keeps all the parity; moves then spread it | 2, but each object is written twice and the disks overshoot | No |
+| One peer reads the group and sends every object | 2, of which 0.5 crosses floors | No: the trunk is the scarce link |
+| **One peer on each floor does so for that floor's half** | 3; only chunks with no copy present on the floor cross | `b51ece1` |
+
+The builder streams: it holds one block for each object that it makes, and ends none of them until every term has passed its checksum. A target reports its own copy, so the leader takes nobody's word for another's disk. A target that fails is dropped and the rest go on.
+
+With the same model and sizes, the first day fell to 138 to 191 TB, with repair's uplink budget added in the same commit. We expected about 80. The rest is the first night's rescues and rebuilds, and targets that leave during a build, each of which costs a reading of the group. A modelled chunk is large, so its build takes minutes and that happens far more often than it would. A night's parity fell from 8.5 to 5.4 TB although outputs went back to wide groups, which also take 4 copies' worth and not 5.5.
+
+On 12 real peers and a loaded machine, 1.5 GB of claims was protected 4 s after its put, and read back the same with seven peers killed. Small clusters keep their fourth copy: [parity.md](parity.md) shows that it halves a storm's rebuilding, and it is now under a quarter of the traffic.
 
 ## The kernel
 

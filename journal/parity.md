@@ -107,6 +107,27 @@ draws with any chunk unreadable.
 - Fourth copies first went to whichever peer was idle, and shared one load count with parity. On 12
   real peers, disks then held from 249 to 329 MB. They now wait for the peer whose turn it is.
 
+## Keeping under six copies
+
+After nine storms on 12 peers, the disks once held more than six copies' worth. The limit was taken over
+everything stored, and map output has only three copies. So while a job ran, its shuffle lent rescues
+three times its own size, and the room vanished when the job ended. We found this by reading the code,
+and did not see the overshoot again to confirm it. A covered rescue now has to fit in its own group's
+5.8 as well, which no other object's coming or going can change. Third copies, last copies that parity
+can't cover, and chunks that a job rebuilt may still use the rest.
+
+## Data put while few are present
+
+A group's width follows the peers that are known, present or away, so a put at noon was never too
+narrow. Its parity was the trouble: with 5 of 24 peers present, all 18 objects went to those five, and
+stayed. Now a peer keeps only its share of a group's parity, and the rest moves when others come
+(`d0cbe61`). A test takes all five away a minute later and reads every chunk.
+
+In the office model's `busy` office, with the history put at noon and the job at 18:00, 24 and 40 PCs
+committed on time for each of ten seeds. Twelve did not: three seeds refused the put, with two PCs
+present, and two of the other seven missed the night. In both, all three PCs that had the data were gone
+by 17:10, minutes after the first others came. No placement can help there.
+
 ## On real processes
 
 Twelve peers, 640 MB of random bytes in 161 chunks: `fsck` showed nothing unprotected 16 s after the

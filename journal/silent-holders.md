@@ -10,6 +10,12 @@ So there are two limits. A write's first try, and a read that has another copy t
 
 The test in which a target pauses for 3 s and no other exists hung until its time limit. After a failed send the writer read the stream once more, since a holder that refused said why and closed. With the long limit the whole connection had failed by then, so that read returned at once. With the short one the stream was still open: the target woke and waited for the rest of the object, the writer waited for its answer, and pings kept both patient. Now the writer closes a stream on its first failure, and a holder that refuses reads the object to its end before it says why. That wastes bytes only when placement has chosen a full disk.
 
+## A peer that has heartbeats but takes no data
+
+Repair remembered a failure for one object only, so each new object tried the same peer again. It had been given least, so it was always the first choice. With protection checked beside such a PC, 7 of 600 seeds of the fault simulator failed; the three that we read still had 30 to 42 chunks unprotected two minutes after the faults ended.
+
+Failures now count against the peer (`b51ece1`), and none of those 600 seeds fails. Failures that come together count once, and none counts if a source left meanwhile, or every storm would blame the peers that stayed. The peer rests and is tried again, since the cause may be a firewall rule that someone mends. The same commit stopped `fsck` from waiting for a copy that only such a peer could take; we didn't measure the two changes apart. A peer that can fetch but can't be reached by others is not caught: each fetch clears its record.
+
 ## Who verifies a read
 
 The holder sends pieces straight from the file, and only the reader checks them, since it has to in any case. On damage the reader asks the holder to check its own copy. So no reader's word removes a copy, and `fsck` uses the same request.
