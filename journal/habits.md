@@ -53,7 +53,7 @@ and were not committed.
 | From 16:00 to 18:00, and trimmed back to three afterwards | 4.36 | 15.9 | 4.83 | 30.8 |
 
 The two aims pull against each other. The fourth copy that is kept is what saves tomorrow's rescue, and
-trimming it buys 0.6 of a copy for 60% more traffic. The disks are a third full and the links are the
+trimming it buys 0.6 of a copy for 60% more traffic. The disks are under a third full and the links are the
 scarce thing, so it is kept. Stopping rescues at the job's start saves an eighth, but only because this
 job starts after the exodus. One that runs through it would pay 32 reads for each chunk that it lost.
 No variant comes near 5 TB: parity for each night's output alone reads and sends over 3.

@@ -12,7 +12,7 @@ The test in which a target pauses for 3 s and no other exists hung until its tim
 
 ## A peer that has heartbeats but takes no data
 
-Repair remembered a failure for one object only, so each new object tried the same peer again. It had been given least, so it was always the first choice. With protection checked beside such a PC, 7 of 600 seeds of the fault simulator failed; the three that we read still had 30 to 42 chunks unprotected two minutes after the faults ended.
+Repair remembered a failure for one object only, so each new object tried the same peer again. With protection checked beside such a PC, 7 of 600 seeds of the fault simulator failed; the three that we read still had 30 to 42 chunks unprotected two minutes after the faults ended.
 
 Failures now count against the peer (`b51ece1`), and none of those 600 seeds fails. Failures that come together count once, and none counts if a source left meanwhile, or every storm would blame the peers that stayed. The peer rests and is tried again, since the cause may be a firewall rule that someone mends. The same commit stopped `fsck` from waiting for a copy that only such a peer could take; we didn't measure the two changes apart. A peer that can fetch but can't be reached by others is not caught: each fetch clears its record.
 
