@@ -78,6 +78,7 @@ class Bed:
     maps: int
     warm_runs: int
     cold_runs: int
+    parquet: bool
     keep: Path | None
 
     @functools.cached_property

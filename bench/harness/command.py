@@ -29,6 +29,7 @@ def parse(description: str | None, peers: int, gb: float, systems: str) -> argpa
     parser.add_argument("--spark-seeds", type=numbers, default="1,2,3", help="Spark's storms")
     parser.add_argument("--jobs", type=int, default=1, help="in Spark's storms, if deskfarm's aren't run")
     parser.add_argument("--span", type=float, default=SHORTEST_SPAN, help="of Spark's storms, likewise")
+    parser.add_argument("--parquet", action="store_true", help="also time DuckDB and Spark, calm, on Parquet")
     parser.add_argument("--untold", action="store_true", help="let deskfarm find out the trunk's speed")
     parser.add_argument("--crossings", action="store_true", help="also count what crosses the trunk after commits")
     parser.add_argument("--keep", type=Path, help="a folder that keeps deskfarm's store, for runs of the same size")
@@ -50,7 +51,7 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
     needed = {"hadoop", "spark"} if sparks else {"hadoop"} & set(options.systems)
     office = Office(isolate(lambda: install(needed)), options.peers, max(1, options.cores // options.peers), capped)
     maps = options.maps or round(MAPS_PER_GB * options.gb)
-    bed = Bed(office, options.gb, maps, options.warm_runs, options.cold_runs, options.keep)
+    bed = Bed(office, options.gb, maps, options.warm_runs, options.cold_runs, options.parquet, options.keep)
     jobs, span = options.jobs, options.span
 
     print("Times are from submit to commit, with the whole command's in brackets.")

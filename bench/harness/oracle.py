@@ -1,5 +1,6 @@
 """Checks answers with DuckDB, which shares no code with deskfarm."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -28,6 +29,13 @@ def fingerprint(lines_sql: str) -> str:
 
 def risk_sql(claims: Path) -> str:
     return (ROOT / "examples/src/test/resources/risk.sql").read_text().replace("?", f"'{claims}/*.csv'")
+
+
+def risk_sql_on_parquet(claims: Path, file: Path) -> str:
+    """Converts the claims first."""
+    before, source, after = re.split(r"(read_csv\(.*?}\))", risk_sql(claims), flags=re.DOTALL)
+    query(f"COPY (FROM {source}) TO '{file}'; SELECT 1")
+    return f"{before}'{file}'{after}"
 
 
 def expected_risk(claims: Path) -> str:

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from .bed import Bed, Cost, check, measure, print_row
 from .farm import Farm
 from .storm import SHORTEST_SPAN, Storm
-from .tools import ROOT
+from .tools import ROOT, cpu_seconds
 
 MOST_COPIES = 6
 LONGEST_WAIT_FOR_DELETING = 30
@@ -34,8 +34,9 @@ class Ours:
         self.warm: list[Cost] = []
         self.unchecked: list[Report] = []
         if "claims" not in farm("ls"):
-            put, parity = farm.put(bed.claims, "/claims")
-            print(f"put {put:.1f} s, protected {parity:.0f} s later")
+            claims, cpu = bed.claims, cpu_seconds()
+            put, parity = farm.put(claims, "/claims")
+            print(f"put {put:.1f} s, protected {parity:.0f} s later, {(cpu_seconds() - cpu) / bed.gb:.1f} CPU s/GB")
         self.one_copy = farm.one_copy_bytes()
         print(f"{farm.stored_bytes() / self.one_copy:.2f} copies of {self.one_copy / 1e6:.0f} MB on disk")
 

@@ -15,25 +15,34 @@ from .hadoop import Hdfs, MapReduce
 from .office import pinned
 from .spark import Spark
 from .storm import Storm
+from .tools import cpu_seconds
 
 
 def duckdb(bed: Bed) -> None:
+    _duckdb(bed, "duckdb", oracle.risk_sql(bed.claims))
+    if bed.parquet:
+        file = bed.office.local / "claims.parquet"
+        _duckdb(bed, "duckdb on parquet", oracle.risk_sql_on_parquet(bed.claims, file))
+        file.unlink()
+
+
+def _duckdb(bed: Bed, name: str, sql: str) -> None:
     costs = []
     answer = bed.office.local / "answer"
-    risk = partial(oracle.write, oracle.risk_sql(bed.claims), answer, pinned(bed.office.cores))
+    risk = partial(oracle.write, sql, answer, pinned(bed.office.cores))
     for _ in range(bed.warm_runs):
         costs.append(measure(bed.office, risk))
         check(oracle.of_files(answer / "part-*"), bed.expected, "DuckDB")
         shutil.rmtree(answer)
-    print_row("duckdb", costs, bed.gb)
+    print_row(name, costs, bed.gb)
 
 
 @contextlib.contextmanager
 def loaded_hdfs(bed: Bed) -> Iterator[Hdfs]:
     with contextlib.closing(Hdfs(bed.office)) as hdfs:
-        claims, start = bed.claims, time.monotonic()
+        claims, cpu, start = bed.claims, cpu_seconds(), time.monotonic()
         hdfs.put(claims, "/claims", MAPS_PER_GB * bed.gb / bed.maps)
-        print(f"hdfs put {time.monotonic() - start:.1f} s")
+        print(f"hdfs put {time.monotonic() - start:.1f} s, {(cpu_seconds() - cpu) / bed.gb:.1f} CPU s/GB")
         yield hdfs
 
 
@@ -80,6 +89,11 @@ def spark(bed: Bed, hdfs: Hdfs, name: str, storm: Storm | None, storm_jobs: int)
         print_row(f"{name} warm", warm, bed.gb)
         if storm:
             weather(bed, cluster, storm, storm_jobs, warm[-1].seconds)
+        elif bed.parquet:
+            print_row("converting", [measure(bed.office, partial(cluster.risk, "/claims.parquet"))], bed.gb)
+            bed.office.settle()
+            print_row(f"{name} warm on parquet", timed(bed, cluster, 1 + bed.warm_runs)[1:], bed.gb)
+            hdfs.shell("-rm", "-r", "/claims.parquet")
 
 
 def weather(bed: Bed, cluster: Spark, storm: Storm, jobs: int, calm_job: float) -> None:

@@ -6,8 +6,10 @@ import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.TextInputFormat;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
+import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.StructType;
 import scala.Tuple2;
@@ -15,6 +17,7 @@ import scala.Tuple2;
 /**
  * The risk job in Spark SQL, with one shuffle and hash aggregation. Given the input and a codec for
  * the output, it runs one job for each output folder named on standard input, and prints its time.
+ * A name that ends in .parquet gets the parsed columns instead, and later jobs read those.
  */
 public final class SparkRisk {
   private static final String COLUMNS =
@@ -38,21 +41,31 @@ public final class SparkRisk {
 
   public static void main(String[] args) throws IOException {
     SparkSession spark = SparkSession.builder().getOrCreate();
-    var context = new JavaSparkContext(spark.sparkContext());
     var outputs = new BufferedReader(new InputStreamReader(System.in));
+    String parquet = null;
     for (String output; (output = outputs.readLine()) != null; ) {
       long submitted = System.nanoTime();
-      var rows =
-          context
-              .hadoopFile(args[0], TextInputFormat.class, LongWritable.class, Text.class)
-              .mapPartitions(Rows::new);
-      spark
-          .internalCreateDataFrame(rows.rdd(), StructType.fromDDL(COLUMNS), false)
-          .createOrReplaceTempView("transactions");
-      spark.sql(QUERY).write().option("compression", args[1]).text(output);
+      var transactions = parquet == null ? parse(spark, args[0]) : spark.read().parquet(parquet);
+      if (output.endsWith(".parquet")) {
+        // Fewer and larger files than the input has blocks.
+        int files = 2 * spark.sparkContext().defaultParallelism();
+        transactions.coalesce(files).write().parquet(output);
+        parquet = output;
+      } else {
+        transactions.createOrReplaceTempView("transactions");
+        spark.sql(QUERY).write().option("compression", args[1]).text(output);
+      }
       System.out.println((System.nanoTime() - submitted) / 1e9);
     }
     spark.stop();
+  }
+
+  private static Dataset<Row> parse(SparkSession spark, String input) {
+    var rows =
+        new JavaSparkContext(spark.sparkContext())
+            .hadoopFile(input, TextInputFormat.class, LongWritable.class, Text.class)
+            .mapPartitions(Rows::new);
+    return spark.internalCreateDataFrame(rows.rdd(), StructType.fromDDL(COLUMNS), false);
   }
 
   /** Hands Spark one row in its own binary format, reused for every line. */
