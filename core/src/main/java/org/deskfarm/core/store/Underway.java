@@ -17,6 +17,11 @@ final class Underway {
   private static final long RETRY_MILLIS = 1_000;
   private static final long ANSWER_PATIENCE_MILLIS = 60_000;
 
+  /**
+   * Bytes, on a PC with little CPU to spare. Ordering its work again would only slow the others.
+   */
+  private static final long SLOWEST_MULTIPLIED_PER_MILLI = 5_000;
+
   /** A delivery's target reports before its builder does, but its report may take longer. */
   private static final long DELIVERY_PATIENCE_MILLIS = 2_000;
 
@@ -74,8 +79,10 @@ final class Underway {
   }
 
   void started(Errand errand, boolean repair, long expectedMillis) {
-    long deadline = loop.now() + ANSWER_PATIENCE_MILLIS + 4 * expectedMillis;
     long size = table.size(errand.id);
+    long multiplied = size * errand.terms.size() * (1 + errand.deliveries.size());
+    long patience = ANSWER_PATIENCE_MILLIS + multiplied / SLOWEST_MULTIPLIED_PER_MILLI;
+    long deadline = loop.now() + patience + 4 * expectedMillis;
     transfers.put(
         errand.id, new Transfer(errand.id, errand.target, errand, size, repair, deadline));
     errand.deliveries.forEach(

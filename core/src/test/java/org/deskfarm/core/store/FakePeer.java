@@ -36,6 +36,7 @@ final class FakePeer {
 
   boolean up;
   boolean failsAcquires;
+  long computingMillis;
 
   /** How long a message takes in each direction. */
   long delayMillis = 1;
@@ -112,7 +113,8 @@ final class FakePeer {
       case ACQUIRE -> {
         Acquire acquire = order.getAcquire();
         long millis = acquire.getObject().getSize() * 1000 / acquire.getBytesPerSecond();
-        office.loop.after(millis, () -> finish(acquire));
+        office.loop.after(
+            millis + (acquire.getParity() ? computingMillis : 0), () -> finish(acquire));
       }
       case KIND_NOT_SET -> throw new AssertionError("an empty order");
     }

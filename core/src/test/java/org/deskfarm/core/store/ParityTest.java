@@ -125,6 +125,15 @@ class ParityTest {
   }
 
   @Test
+  void aBuilderWithLittleCpuIsWaitedFor() {
+    var office = new FakeOffice(64, 9);
+    office.peers.forEach(peer -> peer.computingMillis = 150_000);
+    office.putProtected("/claims", 32);
+
+    assertThat(office.acquires()).hasSize(2);
+  }
+
+  @Test
   void aBuilderThatLeavesHasItsDeliveriesBuiltByAnother() {
     var office = new FakeOffice(12, 8);
     office.put("/claims", 8);
