@@ -212,21 +212,24 @@ final class CopyingStore implements Store {
         () -> {
           chunk.arriving--;
           suspects.add(chunk);
-          if (target.desk.present() && !chunk.deleted) {
+          if (takes(target, chunk) && !chunk.deleted) {
             target.add(chunk);
           }
         });
     return chunk.size;
   }
 
+  private boolean takes(Disk disk, Chunk chunk) {
+    return disk.desk.present()
+        && disk.usedBytes + chunk.size <= scenario.hardware().diskBytes()
+        && !disk.chunks.contains(chunk);
+  }
+
   /** A random PC that has room: on this floor, if one is soon found there. */
   private @Nullable Disk target(Chunk chunk, int floor) {
     for (int draw = 0; draw < DRAWS_FOR_A_TARGET; draw++) {
       Disk disk = disks.get(office.anyDesk().number);
-      if (disk.desk.present()
-          && (disk.desk.floor == floor || draw > DRAWS_FOR_A_TARGET / 2)
-          && disk.usedBytes + chunk.size <= scenario.hardware().diskBytes()
-          && !disk.chunks.contains(chunk)) {
+      if (takes(disk, chunk) && (disk.desk.floor == floor || draw > DRAWS_FOR_A_TARGET / 2)) {
         return disk;
       }
     }
