@@ -23,6 +23,12 @@ them, and they refuse any log that lacks it. So a forgotten vote elects nobody, 
 be lost. The seat wakes in the leader's term, as having voted for it. The membership never changes, so there
 is no moment at which the intact logs lack a quorum.
 
+## What we had missed
+
+That argument takes the membership as known. Seed 9821 of 10,000 restored a founder's disk from when it
+was the only seat. Once readmitted it elected itself, before the leader's entries reached it. A readmitted seat
+now neither stands nor votes for a log that ends before the fence.
+
 ## The price
 
 A new id also shut out a clone for good. Now a sleeper and its clone could both hold the old id. Two guards

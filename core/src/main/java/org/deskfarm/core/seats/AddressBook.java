@@ -29,8 +29,7 @@ final class AddressBook {
   private final Set<String> failing = new HashSet<>();
   private @Nullable Contact self;
   private int cursor;
-  private List<Contact> configured = List.of();
-  private int configuredCursor;
+  private final Map<String, Contact> configured = new HashMap<>();
   private Set<String> members = Set.of();
 
   /** However many peers come asking, the seats must still be able to call each other. */
@@ -42,7 +41,7 @@ final class AddressBook {
   }
 
   void configure(List<Contact> seeds) {
-    configured = List.copyOf(seeds);
+    seeds.forEach(seed -> configured.put(seed.getName(), seed));
     seeds.forEach(this::suggest);
   }
 
@@ -88,8 +87,9 @@ final class AddressBook {
     if (known == null) {
       return;
     }
-    Contact fallback = fallbacks.get(name);
-    if (fallback == null) {
+    // What has displaced a configured address may be a clone's, or be long out of date.
+    Contact fallback = fallbacks.getOrDefault(name, configured.get(name));
+    if (fallback == null || fallback.equals(known)) {
       failing.add(name);
     } else {
       failing.remove(name);
@@ -110,20 +110,13 @@ final class AddressBook {
     return List.copyOf(contacts.values());
   }
 
-  /** A few peers. Successive calls go round all of them, and every configured address. */
+  /** A few peers. Successive calls go round all of them. */
   List<Contact> next(int count) {
     List<Contact> all = all();
     List<Contact> some = new ArrayList<>();
     while (some.size() < Math.min(count, all.size())) {
       cursor = (cursor + 1) % all.size();
       some.add(all.get(cursor));
-    }
-    // What has displaced a configured address may be a clone's, or be long out of date.
-    List<Contact> displaced =
-        configured.stream().filter(seed -> !seed.equals(find(seed.getName()))).toList();
-    if (!displaced.isEmpty()) {
-      configuredCursor = (configuredCursor + 1) % displaced.size();
-      some.add(displaced.get(configuredCursor));
     }
     return some;
   }

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftAppended;
 import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.SeatCharter;
@@ -145,6 +146,10 @@ final class Consensus {
 
   long lastIndex() {
     return state.log().lastLogOrSnapshotIndex();
+  }
+
+  Position end() {
+    return Positions.of(charter.getEpoch(), state.log().lastLogOrSnapshotTerm(), lastIndex());
   }
 
   long commitIndex() {

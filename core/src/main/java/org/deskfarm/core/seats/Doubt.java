@@ -18,6 +18,7 @@ final class Doubt {
   private boolean doubting;
   private Position offer = Position.getDefaultInstance();
   private Position newest = Position.getDefaultInstance();
+  private Position fence = Position.getDefaultInstance();
   private long deferUntil = Long.MIN_VALUE;
 
   Doubt(Loop loop) {
@@ -49,7 +50,21 @@ final class Doubt {
    * have the only copy of a commit. It may also never stand, so it is not waited for long.
    */
   boolean passesOver(Position end) {
-    return doubting && loop.now() < deferUntil && Positions.before(end, newest);
+    return beforeFence(end)
+        || (doubting && loop.now() < deferUntil && Positions.before(end, newest));
+  }
+
+  void readmitted(Position committedWithout) {
+    end();
+    fence = committedWithout;
+  }
+
+  /**
+   * An old copy also has an old membership, in which it may be a quorum with nobody who holds the
+   * fence. So it neither stands nor votes for a log that ends before that commit.
+   */
+  boolean beforeFence(Position end) {
+    return Positions.before(end, fence);
   }
 
   void end() {

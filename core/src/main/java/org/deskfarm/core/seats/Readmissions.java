@@ -44,7 +44,10 @@ final class Readmissions {
       Waiting member = members.next();
       if (consensus.commitIndex() >= member.fence()) {
         members.remove();
-        var verdict = SeatVerdict.newBuilder().setReadmittedBoot(member.echo().getBoot());
+        var verdict =
+            SeatVerdict.newBuilder()
+                .setReadmittedBoot(member.echo().getBoot())
+                .setFence(member.fence());
         courier.answer(
             member.link(),
             member.echo(),

@@ -200,7 +200,10 @@ final class Seat {
   }
 
   private boolean mayStand() {
-    return !stopped && !retiring() && consensus.membership().getVotersList().contains(self);
+    return !stopped
+        && !retiring()
+        && !doubt.beforeFence(consensus.end())
+        && consensus.membership().getVotersList().contains(self);
   }
 
   /**

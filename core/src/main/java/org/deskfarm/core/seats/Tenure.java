@@ -191,7 +191,7 @@ final class Tenure {
       SeatVote own = requireNonNull(dormant).vote();
       // It may have forgotten a vote in this term, so it must not cast one for a rival now.
       var forLeader = SeatVote.newBuilder().setTerm(message.getTerm()).setCandidate(judge);
-      doubt.end();
+      doubt.readmitted(Positions.of(message.getEpoch(), message.getTerm(), verdict.getFence()));
       wake(own.getTerm() > message.getTerm() ? own : forLeader.build());
     }
   }

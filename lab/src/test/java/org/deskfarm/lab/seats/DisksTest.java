@@ -138,6 +138,24 @@ class DisksTest {
   }
 
   @Test
+  void aReadmittedDiskFromWhenItWasTheOnlySeatDoesNotElectItself() {
+    var office = new Office(1, 3);
+    Pc founder = office.leader();
+    VirtualSeatDisk backup = office.firstDisk;
+    office.client().change();
+    founder.crash();
+    office.timeline.runFor(1_000);
+    founder.disk = backup;
+    // Slow enough that it can't catch up before its turn to stand.
+    office.network.weather(new VirtualNetwork.Weather(40_000, 0, 0, 0, 0));
+    founder.start();
+    office.timeline.runFor(5_000);
+
+    assertThat(office.reigns).isEqualTo(2);
+    assertThat(office.client().change()).isEqualTo(2);
+  }
+
+  @Test
   void aSleeperWhoseCloneWasReadmittedStopsVoting() {
     var office = new Office(1, 3);
     Pc original = office.followers().getFirst();

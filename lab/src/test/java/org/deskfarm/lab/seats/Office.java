@@ -34,6 +34,9 @@ final class Office {
 
   int reigns;
 
+  /** The founder's disk, from when it was the only seat. */
+  final VirtualSeatDisk firstDisk;
+
   /** How many peers the leader says that there are. */
   int claimedSize;
 
@@ -64,6 +67,8 @@ final class Office {
     }
     pcs.stream().limit(3).forEach(pc -> seeds.add(pc.info.getContact()));
     pcs.forEach(Pc::start);
+    timeline.runUntil(() -> reigns > 0, 1_000);
+    firstDisk = pcs.getFirst().disk.image();
     awaitFullSeats();
   }
 
