@@ -25,6 +25,19 @@ to 80 from other work:
 
 Restoring still stops a new standby for about 2 s. It isn't leading then, but may lose its session.
 
+## Packed rows
+
+Every seat keeps a snapshot in memory, and most of the columns were zeros. Rows are now varints, and a
+restore sizes its arrays once and parses no manifest. In CPU time of the thread, under a load of about 150:
+
+| | 2 million objects | 5.5 million |
+|---|---|---|
+| Size | 53 MB | 146 MB |
+| Snapshot, ms | 226, 133, 142, 136, 135 | 410, 277, 284, 305, 220 |
+| Restore, ms | 787, 504, 484 | 2157, 2095, 2064 |
+
+The earlier times were by the wall clock, so the two tables compare only roughly.
+
 ## What else the benchmark found
 
 We expected 3,000 peers rejoining to be the hard minute. Their leaving was: 90% of a core, spent on
