@@ -63,7 +63,7 @@ In the partition run 22 finished maps ran again. The checker didn't know those f
 judge them; a floor that is cut off takes all three copies of its map outputs with it.
 
 As a control, the nine machines were run with `fsync` made to do nothing. One power cut then left them
-with no leader, still so when asked two minutes later, so the cuts did drop writes. The machines were released
+with no leader, still so when asked two minutes later, so the cuts did drop writes. The machines were shut down
 before the checker printed its verdict. These cuts can't show a missing sync of a folder, since any
 sync there saved all renames; `WritingTest` covers that order.
 

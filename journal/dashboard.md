@@ -8,7 +8,7 @@ rejected options below were reasoned about, and not built.
 |---|---|---|
 | Timeline | One ring of the last 20,000 attempts in the leader's memory. The page merges answers by attempt, so an open page survives a failover. | In the log: every seat and snapshot would carry what no answer depends on. A ring for each job: 1,000 jobs may run, so it isn't bounded. |
 | Data closest to loss | A walk over the object table, 5,000 rows for each request. The caller keeps the place, so it costs nothing when nobody looks. | The repair queue's lines: they leave out the worst case, a chunk that is out of reach, because nothing can be done for it. `fsck /`: one pause of the leader for millions of chunks. Counters: each departure would have to visit every parity group that it touches. |
-| Tonight's input | The catalogue check that `fsck --quick` makes | A forecast: the leader doesn't learn PCs' habits yet |
+| Tonight's input | The catalogue check that `fsck --quick` makes | A forecast: the leader did not then learn PCs' [habits](habits.md) |
 | Metrics | Summed by floor in the command, written by Prometheus's own library | A port on each peer: 4,000 targets that are mostly down, and a listener outside mutual TLS |
 
 The walk can't name files, because objects don't point back to them. It names PCs instead, which is

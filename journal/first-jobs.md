@@ -95,4 +95,4 @@ The fastest would save about 0.5 CPU-s a GB, for half as much again on every dis
 - A put holds 11 large chunks in flight, each charged for its plain bytes until its copies are synced.
   Charging less once it is sealed may speed up a put on a fast link. It was not tried.
 - Ten thousand files of 0.9 kB cost the peers 41 CPU-seconds to store, 18 of them in the kernel: each is
-  three synced files. Only packing small files into shared objects would change that.
+  three synced files. They were later [packed into shared objects](put-and-get.md#small-files-share-an-object).

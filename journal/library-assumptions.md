@@ -18,7 +18,7 @@ else was checked against the documented behaviour, or tried.
 | A mapper needs only its file's name | Others skip the header if `map_input_start` is 0, and it wasn't set. | `StreamingContractTest` |
 | A rename makes a `get` whole | Not through a power cut. Files and folders are now synced first. | By reading; no power was cut |
 | Scripts buffer their output | They inherited `PYTHONUNBUFFERED` from the shell that started the peers. | [Measured](streaming-contract.md#whose-time-it-is) |
-| Native code can be unpacked into `/tmp` | Not if it is mounted `noexec`: `put` died with a stack trace. The command now falls back on the home folder. Installed peers already had their own. | A `noexec` tmpfs, by hand |
+| Native code can be unpacked into `/tmp` | Not if it is mounted `noexec`: `put` died with a stack trace. The command now falls back on the home folder. Installed peers already had their own. | One run on a `noexec` tmpfs |
 
 ## Sound
 

@@ -80,8 +80,8 @@ chunk of the file; "across floors" is the part of that which one floor can't sup
 - **Short files use the same rule.** Two chunks stall 9% of storms with five copies, and 0.7% with
   4 + 3. One chunk can only have copies; five leave a 5% chance of a wait before any rescue.
 - **Up to six peers, five copies do as well as parity**, and cost no arithmetic.
-- **From 64 peers on, 3 + 32 per 32**, because an office pays for disk. This comes from the design's
-  rough office model and was not run here.
+- **From 64 peers on, 3 + 32 per 32**, because an office pays for disk. This came from an earlier,
+  rough model of the office. [habits.md](habits.md) has the runs that followed.
 
 ## The product's own placement
 

@@ -10,7 +10,7 @@ its source and defaults of October 2024. The papers' figures are from their abst
 |---|---|---|
 | HDFS | One copy near the writer, two together on another rack. | Three machines and three switches: two copies on one switch leave together. We keep the idea of crossing the scarce link once. |
 | DHash and other DHTs | A hash decides the holders, so a change of membership moves data. | A directory. It costs a replicated coordinator, and lets placement know floors, free space and absent copies. |
-| Farsite, TotalRecall | Place and size redundancy by each machine's measured availability. | We record each PC's absence and choose seats by it. Placement doesn't use it yet. |
+| Farsite, TotalRecall | Place and size redundancy by each machine's measured availability. | We record each PC's absence, and choose seats and [holders](habits.md) by it. |
 | Copysets | Few distinct replica sets make a loss rarer and larger. | Not taken. It is built for about 1% failing at once, and maps want chunks spread evenly. |
 | Glacier | Survives 60% correlated failure with erasure codes, at 11 times the storage. | Parity over copies at 4 to 5.5 times ([parity.md](parity.md)). Our absences end, so a rare wait is acceptable. |
 

@@ -55,5 +55,5 @@ Measured once, on a busy shared machine, with three copies each and stand-in ses
 | Calm | 2.1 ms, 23 ms |
 | After 30% left at once | 7.6 ms, 217 ms |
 
-The snapshot is the open problem: at that size it holds the loop for longer than a peer's patience.
-Copying the columns and encoding them on another thread would fix it.
+At that size the snapshot held the loop for longer than a peer's patience.
+[catalogue-snapshots.md](catalogue-snapshots.md) has the cure.

@@ -1,6 +1,6 @@
 # Rolling out under systemd and Wine
 
-The package had only been run by a test, as one account on one machine. We followed the manual on six Debian 12 containers, each with its own systemd 252, address and root folder and no Java. Virtual machines were asked for, and none could be had. The 32-core host was at a load of 30 to 120 from other work.
+The package had only been run by a test, as one account on one machine. We followed the manual on six Debian 12 containers, each with its own systemd 252, address and root folder and no Java.  The 32-core host was at a load of 30 to 120 from other work.
 
 ## Linux
 

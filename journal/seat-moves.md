@@ -17,11 +17,11 @@ The rows for five seats and for no standbys are that commit with one constant ch
 
 ## What the losses were
 
-I expected them to come from moves being too slow. Counting the running peers in each lost storm
+We expected them to come from moves being too slow. Counting the running peers in each lost storm
 showed otherwise. In 15 of the first 20, only three of the twelve peers were running, and no speed
 gets four votes from three peers.
 
-The other five were a bug. A restarted seat is removed and then joins again. The leader invited it
+The other five were a bug. A restarted seat was removed and then joined again ([now it isn't](readmission.md)). The leader invited it
 before the removal had committed, the peer still held its log and declined, and the next invitation
 came a second later. For that second the group was a vote short. The peer now accepts the moment that
 it erases its log, and is promoted on the acknowledgement that catches it up, not on the next beat.

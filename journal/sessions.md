@@ -21,9 +21,9 @@ These were weighed on paper. Only the third was built.
 Over TCP a gap means a broken connection, which ends the session anyway, so the price of the third is
 paid only in the simulator.
 
-## What it replaced in the design
+## What it replaced
 
-The design had holders delete only on an order that names the copy's generation. A session does that job.
+The first plan had holders delete only on an order that names the copy's generation. A session does that job.
 An order to delete is given after its record is committed, and is good only in the session that carried
 it. A later leader learns of the copy through a later session, whose inventory is taken after the earlier
 orders were done or dropped. No copy needs a generation, in the catalogue or on disk.

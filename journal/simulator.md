@@ -57,8 +57,8 @@ Three kinds of failure were the simulator's, which had asked the impossible:
   changed every PC's address, and all 29 went once one address was kept.
 - Six of 1,501 failed on `fsck`'s "unprotected". The four that we opened had a PC that passed no data, in
   an office of five or six where small files want five copies. That one check is waived beside such a PC.
-  In two of them repair was still creeping on, choosing the same bad target again and again; that is not
-  fixed.
+  In two of them repair was still creeping on, choosing the same bad target again and again; that was
+  [fixed later](silent-holders.md#a-peer-that-has-heartbeats-but-takes-no-data).
 - Seed 9838 wiped two holders of a chunk and left the third copy on such a PC.
 
 ## Planted bugs

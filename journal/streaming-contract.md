@@ -8,7 +8,7 @@ Twelve jobs were run on Hadoop Streaming 3.4.2 in local mode, and their part fil
 We use Hadoop's two partition hashes, so whole files can be compared and not only sorted lines. Five
 of the twelve differed at first, in three ways:
 
-- **An empty partition.** I had read that Hadoop runs the reducer there, and had a test that `wc -l`
+- **An empty partition.** We had read that Hadoop runs the reducer there, and had a test that `wc -l`
   prints 0. Hadoop's part file was empty. This matters: a reducer that ends by printing its last key
   prints `None` on empty input. We now run no reducer there.
 - **The order of one key's values** (three jobs). Hadoop does not keep the mapper's order, and promises
@@ -63,7 +63,7 @@ of 30 to 110 from other work. The word count read 315 MB and the risk job 500 MB
 | Risk, buffered | 23.9 | 9.3 | 3.6 |
 | Risk, as landed, at a higher load | 25.7 | 9.8 | 4.2 |
 
-I expected to find our parsing or sorting. It was `PYTHONUNBUFFERED=1` in the shell that had started the
+We expected to find our parsing or sorting. It was `PYTHONUNBUFFERED=1` in the shell that had started the
 peers: every line was a system call in the script and a wake-up in the worker. Scripts no longer inherit it,
 and a reader that gets only a trickle now waits a quarter of a millisecond for more. Python's own time is
 80% of what is left in the word count and 65% in the risk job, and no engine can save that.

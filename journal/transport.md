@@ -3,7 +3,7 @@
 ## The problem
 
 A job opens thousands of short transfers, and peers freeze with their sockets open. Handshakes are
-dear on cold JVMs: a trial before the design put Netty with BoringSSL at 6 and 9 ms of CPU for the two
+dear on cold JVMs: an early trial put Netty with BoringSSL at 6 and 9 ms of CPU for the two
 ends over the first 400, and a process's first connection at far more. A frozen peer must be noticed
 in seconds, but a holder in a long sync, or a link at 100 kB/s, must not be taken for one.
 

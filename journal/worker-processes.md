@@ -23,7 +23,7 @@ Medians of five runs, with their ranges. A JVM for each slot needed no code of i
 | A JVM for each slot | 14.8 (13.2 to 16.6) | 6.7 (5.2 to 7.9) | 420 |
 
 A second JVM compiles everything again, for 4 CPU seconds. A loader for each slot keeps a job's static
-fields from being shared by two threads, which could give a wrong answer silently. I expected it to
+fields from being shared by two threads, which could give a wrong answer silently. We expected it to
 cost a second compilation of the job, and could not measure one.
 
 A fresh loader for every task would be safer still. In an earlier series of three runs it took 11.8
@@ -36,7 +36,7 @@ instead run again at once, each in its own JVM, and the coordinator hears only t
 
 ## The nursery: a wrong guess
 
-I began with 32 MB, thinking that tasks hardly allocate. They allocate little for each record, but
+We began with 32 MB, thinking that tasks hardly allocate. They allocate little for each record, but
 each map grows buffers of tens of megabytes. These were promoted, and the serial collector grew the old
 generation to its limit before it collected. One run each, of three jobs:
 

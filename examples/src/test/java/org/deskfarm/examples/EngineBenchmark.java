@@ -31,7 +31,7 @@ import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 
 /**
- * Times the engine alone, as one peer of a cluster sees it. See docs/java-jobs.md.
+ * Times the engine alone, as one peer of a cluster sees it. See docs/workers.md.
  *
  * <pre>
  * prepare FOLDER JOB GIGABYTES REDUCERS   generates claims, and runs all of the job's maps once

@@ -22,8 +22,7 @@ public final class FolderSync {
       return;
     }
     // Java can't open a folder on Windows, and a rename there returns before it is on disk. NTFS
-    // has
-    // one journal for a volume, so syncing a later change brings the earlier ones with it.
+    // has one journal for a volume, so syncing a later change brings the earlier ones with it.
     Path marker = folder.resolve(".sync-" + UUID.randomUUID());
     try (FileChannel file = FileChannel.open(marker, CREATE_NEW, WRITE, DELETE_ON_CLOSE)) {
       file.write(ByteBuffer.allocate(1));

@@ -16,7 +16,7 @@ public final class CatCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "REMOTE",
-      description = "A file, or a folder for its files in name order.")
+      description = "A file, a pattern, or a folder for its files in name order.")
   private List<String> remotes = List.of();
 
   @Override

@@ -29,7 +29,7 @@ abstract class SubmitCommand extends Subcommand {
   @Option(
       names = "--input",
       paramLabel = "REMOTE",
-      description = "A file, a folder, or a pattern such as '/logs/*/*.csv'. May be repeated.")
+      description = "A file, a folder, or a pattern such as '/logs/2026-*'. May be repeated.")
   List<String> inputs = new ArrayList<>();
 
   @Option(

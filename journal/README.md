@@ -1,0 +1,71 @@
+# The journal
+
+Each entry is one decision: the problem, the options, their measured figures and the wrong guesses.
+Figures are those of their time, often from a loaded machine. [The manual](../README.md#manual) has today's.
+
+## Where we began
+
+- [What we take from Hadoop, volunteer computing and DHT stores](prior-art.md), and what we don't
+- [The first run](first-run.md), which later versions are measured against
+- [Generating claims](claims-generator.md) one file at a time
+
+## A right answer
+
+- [Exactly once](exactly-once.md), with maps that are made up as the job runs
+- [Where rows start](record-boundaries.md), when a put doesn't know the format
+- [Streaming](streaming-contract.md): being Hadoop where scripts can tell
+- [The fault simulator](simulator.md), and the real and planted bugs that it caught
+- [Testing the promises](audit.md) on real processes, through power cuts and old disks
+- [What the code assumes of its libraries](library-assumptions.md), and where it was wrong
+
+## The coordinator
+
+- [Driving MicroRaft](driving-microraft.md) from one loop
+- [Keeping a majority](seat-moves.md) through the storm
+- [Letting a restarted seat keep its log](readmission.md)
+- [Sessions](sessions.md): one rule for every late or repeated message
+- [Snapshots](catalogue-snapshots.md) that don't stop the leader
+
+## The store
+
+- [Parity](parity.md): how wide, how much, and on top of how many copies
+- [Computing parity](parity-sums.md) where the terms lie
+- [Habits](habits.md): what an office's store should and shouldn't copy
+- [Keeping the catalogue true to the disks](reconciling.md)
+- [Putting and getting](put-and-get.md) in bounded memory, and packing small files
+- [Does the office model predict a real run?](predicting-the-beds.md)
+
+## Moving bytes under churn
+
+- [The shuffle's layout](synced-shuffle.md), whole or striped, and what syncing it costs
+- [Crossing between floors](floors.md), or keeping a job to one
+- [Reducing big partitions in key ranges](key-ranges.md)
+- [Where a storm's seconds go](storm.md)
+- [One bulk connection](transport.md) for each pair of peers
+- [How long a transfer waits](silent-holders.md) for a silent peer
+
+## The engine
+
+- [Storing CSV by column](tables.md)
+- [Splitting CSV](csv-tokenizer.md): words, vectors and a cold JIT
+- [Shuffle encoding](shuffle-encoding.md): rows or packed columns
+- [Sorting and merging the shuffle](shuffle-sorting.md)
+- [Emitting in batches](emitting.md), and small things that didn't pay
+
+## Cold JVMs
+
+- [Starting JVMs quickly](start-up.md)
+- [Where a short command's second went](command-start-up.md)
+- [One worker for all slots](worker-processes.md), and what its flags are worth
+- [Cold tasks](cold-tasks.md), and warming a worker up
+- [Sealing frames](cold-aes-gcm.md) in a JVM that lives a few seconds
+- [What a cluster's first jobs pay for](first-jobs.md)
+- [Which processes get the optimising compiler](compilers.md)
+
+## Living in an office
+
+- [Giving a PC back](owners.md) within two seconds
+- [Who signs certificates](who-signs.md), and how a revocation travels
+- [Keeping jobs from the peer's key](confining-jobs.md)
+- [Rolling out](rollout.md) under systemd and Wine
+- [What the dashboard may cost the coordinator](dashboard.md)
