@@ -39,6 +39,9 @@ A seed number holds for the simulator as it was then; most later changes deal ea
 | 4761 of the third 10,000 | A clone took a seat and was scrapped. The leader kept calling the clone's address, so the seat stayed vacant with the original present, and one more wipe ended a cluster of three | d147a0d |
 | 5848 of a later 10,000 | A client had replaced a PC's configured address with its clone's. The clone was scrapped and the others moved, so it found nobody | A failed address now gives way to the configured one. Asking both at once (c35031f) was worse: 493 and 502 failed |
 
+At 6a67b6d, 2 of 10,000 failed: 5848, and 9821 (see [readmission](readmission.md)). Both pass when replayed with
+their fixes. The whole range has not been run since.
+
 The fourth run of 10,000, at d147a0d, was the first clean one. Each run had new dice, and the three before
 it failed 4, 3 and 1 seeds, so rarer bugs probably remain.
 
