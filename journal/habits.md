@@ -58,6 +58,13 @@ scarce thing, so it is kept. Stopping rescues at the job's start saves an eighth
 job starts after the exodus. One that runs through it would pay 32 reads for each chunk that it lost.
 No variant comes near 5 TB: parity for each night's output alone reads and sends over 3.
 
+## Other stores' rules
+
+[The model's table](../docs/office-model.md#other-policies) has policies like HDFS's and Carbonite's.
+Carbonite's looked better than we expected: 19 of 20 nights, and less traffic than ours in `same` and
+`any`. It pays with 11 to 13 copies, and coarse chunks flatter it. With eight times as many chunks it met
+4 of its first 8 nights in `any`.
+
 ## Wrong guesses
 
 - We expected the morning to be the expensive case. `busy` copied least at the start, because the

@@ -31,6 +31,10 @@ The builder streams: it holds one block for each object that it makes, and ends 
 
 With the same model and sizes, the first day fell to 138 to 191 TB, with repair's uplink budget added in the same commit. We expected about 80. The rest is the first night's rescues and rebuilds, and targets that leave during a build, each of which costs a reading of the group. A modelled chunk is large, so its build takes minutes and that happens far more often than it would. A night's parity fell from 8.5 to 5.4 TB although outputs went back to wide groups, which also take 4 copies' worth and not 5.5.
 
+With 512,000 modelled chunks and claims that compress 4.2 times, the first day's parity took 45 TB for 14.3 TB of claims and a night's output, which is the 3 of the table.
+
+**The arithmetic is no less than before, and now falls on one peer.** On the Fleet, where a peer has a fifth of a core, parity took minutes and sent far more than three times the data. The leader gave up on a builder after about a minute, as if only bytes took time, and we take it that the work was then ordered again. The deadline now allows for the arithmetic (`95971c0`). A test shows a slow builder being waited for; the Fleet was not measured again for it.
+
 On 12 real peers and a loaded machine, 1.5 GB of claims was protected 4 s after its put, and read back the same with seven peers killed. Small clusters keep their fourth copy: [parity.md](parity.md) shows that it halves a storm's rebuilding, and it is now under a quarter of the traffic.
 
 ## The kernel

@@ -123,7 +123,7 @@ narrow. Its parity was the trouble: with 5 of 24 peers present, all 18 objects w
 stayed. Now a peer keeps only its share of a group's parity, and the rest moves when others come
 (`d0cbe61`). A test takes all five away a minute later and reads every chunk.
 
-In the office model's `busy` office, with the history put at noon and the job at 18:00, 24 and 40 PCs
+In the office model's `busy` office, with the history put at noon and the job at 18:00, 24, 40, 64 and 100 PCs
 committed on time for each of ten seeds. Twelve did not: three seeds refused the put, with two PCs
 present, and two of the other seven missed the night. In both, all three PCs that had the data were gone
 by 17:10, minutes after the first others came. No placement can help there.

@@ -16,3 +16,43 @@ and a GB to 9 CPU seconds. The predictions were made again, still before seeing 
 |---|---|---|
 | Two floors | 15.2 | 12.1 |
 | Fleet | 27.6 | 14.6 |
+
+## What happened
+
+| Run | Predicted, s | Real, s | Within 25%? |
+|---|---|---|---|
+| Two floors, 16 GB, warm, before tables; known beforehand | 14.9 | 15.5 | Yes |
+| The same, cold | 17.4 | 26.1 | No |
+| Two floors, 8 GB, warm, at f8314b8, on an overloaded machine | 6.0 | 7.8, 7.6 | Yes, just |
+| The same, cold | 8.6 | 13.6 | No |
+| Fleet, 1,000 peers, cold | 27.6 | 278 | No |
+| Fleet of 100 peers, 20 GB, cold | 21.6 | 85.2 | No |
+| The same, warm | 9.3 | 47.5, 55.0 | No |
+
+The runs of 8 GB and of 100 peers were not sizes that we had predicted. Their predictions came afterwards
+from the same model, unchanged.
+
+## Why it misses
+
+- **CPU is most of the Fleet's gap.** The model took 9 CPU seconds a GB and 2.5 for each PC to warm up,
+  which is 21.5 a GB there. The Fleet spent 102: 30 in its workers and 72 in its peers, which ran on the
+  quick compiler alone. Given that one figure (`--warm --cpu-per-gb 102`), the model says 106 s.
+- **The peers didn't get their cores.** Tunnels took 10 to 45% of a machine, and its host 8 to 20%. With
+  `--cores 0.14` as well, the model says 152 s. Both of these are explanations after the fact.
+- **The rest is outside the model.** The leader was swamped and changed five times in that run. The
+  model's leader costs nothing and never leaves. We have not shown that this makes up the other 126 s.
+- **The 100 peers ran on one floor,** because of a fault in measuring the trunk, and spent 53 CPU seconds
+  a GB when cold. Told both, the model says 110 s against 85, so it doesn't fit that run either.
+- **A cold job on Two floors** is a third slower than predicted. On the Open bed a first job lost its time
+  in storing map output, on a disk still busy with the put. The model has no such thing. We didn't check
+  that the cause is the same here.
+
+Our wrong guess was that CPU for each GB is a property of the job. With 200 MB for each peer it is mostly
+a property of the peer: its connections, its requests and its cold code. We did not add such terms, since
+they could only have been fitted to the one run that they would then explain.
+
+## The job's time fell without the product getting faster
+
+The office's median went from 47 to about 20 minutes in `2fbacf8`. That was the model alone. It had 400
+reducers of one core each and made maps wait for the trunk. It now has the scheduler's 2,000 key ranges,
+and lets maps run ahead of the shuffle. Given the misses above, the older figure may be nearer the truth.
