@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -70,7 +71,8 @@ final class Locator {
 
   Locations recipesOn(List<Long> objects, String floor) {
     var locations = Locations.newBuilder();
-    for (long id : objects) {
+    // Small files share objects.
+    for (long id : new LinkedHashSet<>(objects)) {
       if (!onFloor(id, floor) && rebuildableOn(id, floor)) {
         Recipe recipe = recipe(id, sources(id, new Reader("", floor, Set.of())));
         locations.addLocationsBuilder().setObject(table.ref(id)).setRecipe(recipe);

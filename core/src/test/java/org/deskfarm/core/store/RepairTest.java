@@ -243,6 +243,16 @@ class RepairTest {
   }
 
   @Test
+  void anObjectThatAMapReadsManyFilesOfIsRebuiltOnce() {
+    var large = new FakeOffice(24, 6);
+    long id = large.putProtected("/claims", 48).getFirst();
+    large.holders(id).forEach(FakePeer::leave);
+    large.run(10);
+
+    assertThat(large.leader().recipesOn(List.of(id, id), "low").getLocationsList()).hasSize(1);
+  }
+
+  @Test
   void disksNeverHoldMoreThanSixCopiesWorth() {
     office.putProtected("/claims", 48);
     // Three copies of map output leave room that is gone when the job ends.
