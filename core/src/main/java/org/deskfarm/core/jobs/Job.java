@@ -181,7 +181,7 @@ final class Job {
     if (state != JobState.COMMITTED) {
       storage.unreserve(spec.getOutput());
     }
-    pinned().forEach(chunk -> storage.release(chunk.getObject().getId()));
+    pinned().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     Stream.concat(winners.maps().stream(), winners.reduces().stream())
         .forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);

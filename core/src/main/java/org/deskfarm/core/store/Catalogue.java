@@ -123,7 +123,12 @@ public final class Catalogue implements JobStorage {
 
   @Override
   public void pin(long object) {
-    holdings.hold(object);
+    holdings.pin(object);
+  }
+
+  @Override
+  public void unpin(long object) {
+    holdings.unpin(object);
   }
 
   @Override

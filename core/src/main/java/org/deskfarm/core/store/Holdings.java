@@ -79,11 +79,23 @@ final class Holdings {
     table.addHolds(id, 1);
   }
 
+  void pin(long id) {
+    table.addHolds(id, ObjectTable.PIN);
+  }
+
+  void unpin(long id) {
+    release(id, ObjectTable.PIN);
+  }
+
   void release(long id) {
-    if (table.holds(id) == 0) {
+    release(id, 1);
+  }
+
+  private void release(long id, int holds) {
+    if (table.holds(id) < holds) {
       throw new IllegalStateException("object " + ObjectIds.name(id) + " was released twice");
     }
-    table.addHolds(id, -1);
+    table.addHolds(id, -holds);
     if (table.holds(id) > 0) {
       return;
     }
@@ -283,7 +295,8 @@ final class Holdings {
   }
 
   private boolean atRest(long id) {
-    return table.holds(id) == 1
+    return table.holds(id) > 0
+        && !table.pinned(id)
         && table.holders(id).stream().filter(peer -> !peer.away).count() >= Layout.COPIES;
   }
 

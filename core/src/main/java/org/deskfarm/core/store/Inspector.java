@@ -80,7 +80,7 @@ final class Inspector {
 
   /** Whether a running job reads the object. */
   boolean awaited(long id) {
-    return table.holds(id) > 1 || table.kind(id) == Kind.MAP_OUTPUT;
+    return table.pinned(id) || table.kind(id) == Kind.MAP_OUTPUT;
   }
 
   RepairQueue.@Nullable Need need(long id) {

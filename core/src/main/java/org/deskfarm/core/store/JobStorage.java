@@ -22,10 +22,12 @@ public interface JobStorage {
   /** The manifest of a file of job code. */
   Manifest code(String path);
 
-  /** Keeps an existing object until a matching {@link #release}. */
+  /** Keeps an existing object for a job that reads it, until a matching {@link #unpin}. */
   void pin(long object);
 
-  /** Gives up one hold on an object. With the last one, the object is garbage. */
+  void unpin(long object);
+
+  /** Gives up the hold that {@link #add} took. An object that nothing keeps is garbage. */
   void release(long object);
 
   /** Keeps everyone else from creating this name, or any above or below it; returns it tidied. */

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.RowsFact;
 import org.deskfarm.format.wire.StoreFact;
@@ -27,6 +26,9 @@ final class ObjectTable {
 
   /** So that one fact always fits in a part of a snapshot. */
   private static final int ROWS_PER_FACT = 16_000;
+
+  /** A job's hold counts as this many, which tells it from those of files that share the object. */
+  static final int PIN = 1 << 10;
 
   private static final int MOST_BYTES_PER_ROW = 10 + 10 + 5 + 1 + 1 + 3 * MAX_HOLDERS;
 
@@ -73,7 +75,7 @@ final class ObjectTable {
     return storedBytes;
   }
 
-  /** The size of what running jobs read: whatever has a hold besides its file's. */
+  /** The size of what running jobs read. */
   long pinnedBytes() {
     return pinnedBytes;
   }
@@ -132,14 +134,18 @@ final class ObjectTable {
     kinds[row(id)] = kind.code();
   }
 
-  /** How many files, puts and jobs keep the object. */
+  /** One for each file or put that keeps the object, and {@link #PIN} for each reading job. */
   int holds(long id) {
     return holds[row(id)];
   }
 
-  /** A small object's holds say nothing of jobs, since many files may share it. */
+  /** Whether a running job reads the object. */
+  boolean pinned(long id) {
+    return holds(id) >= PIN;
+  }
+
   private long pinnedSize(int row) {
-    return holds[row] > 1 && sizes[row] > 2 * ObjectWriter.FRAME_BYTES ? sizes[row] : 0;
+    return holds[row] >= PIN ? sizes[row] : 0;
   }
 
   void addHolds(long id, int change) {

@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
 
 class HabitsTest {
@@ -108,6 +114,32 @@ class HabitsTest {
   }
 
   @Test
+  void objectsThatFilesShareAreWidenedLikeAnyOthers() {
+    var office = new FakeOffice(12, 7);
+    int lease = office.begin(BeginPut.newBuilder().setPath("/small")).getLease();
+    var add = AddChunks.newBuilder().setLease(lease);
+    var commit = CommitPut.newBuilder().setLease(lease);
+    long id = ObjectIds.first(lease);
+    for (List<FakePeer> targets : office.place(Place.newBuilder().setCount(64))) {
+      StoredObject shared = office.write(id++, targets);
+      for (int start = 0; start < 2; start++) {
+        int file = commit.getFilesCount();
+        var chunk = add.addChunksBuilder().setFile(file).addAllCopies(shared.getCopiesList());
+        chunk.getChunkBuilder().setObject(shared.getObject()).setLength(1).setBodyStart(start);
+        commit.addFilesBuilder().setName("f" + file).setSize(1);
+      }
+    }
+    office.ask(StoreRequest.newBuilder().setAddChunks(add));
+    office.ask(StoreRequest.newBuilder().setCommitPut(commit));
+    office.run(120_000);
+    assertThat(office.status().getObjects()).isEqualTo(64 + 96);
+
+    office.add(52);
+    office.run(90_000);
+    assertThat(office.status().getObjects()).isEqualTo(64 + 64);
+  }
+
+  @Test
   void groupsAreWidenedOnceWhenTheClusterHasGrownButNotWhileAJobReadsThem() {
     var office = new FakeOffice(12, 7);
     List<Long> ids = office.putProtected("/claims", 64);
@@ -118,7 +150,7 @@ class HabitsTest {
     assertThat(Catalogue.restore(office.catalogue.snapshot()).snapshot())
         .isEqualTo(office.catalogue.snapshot());
 
-    ids.forEach(office.catalogue::release);
+    ids.forEach(office.catalogue::unpin);
     office.run(60_000);
     assertThat(office.status().getObjects()).isEqualTo(64 + 64);
     assertThat(office.fsck().getUnprotected()).isZero();
@@ -133,7 +165,7 @@ class HabitsTest {
     office.run(StoreLeader.CLOCK_STEP_MILLIS);
     input.forEach(office.catalogue::pin);
     office.skip(HOUR);
-    input.forEach(office.catalogue::release);
+    input.forEach(office.catalogue::unpin);
     absent.forEach(FakePeer::join);
     office.skip(23 * HOUR);
   }

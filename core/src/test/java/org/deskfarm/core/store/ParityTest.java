@@ -168,7 +168,7 @@ class ParityTest {
     office.holders(ids.getFirst()).forEach(FakePeer::leave);
     office.run(10);
     assertThat(office.fetch(ids.getFirst(), "low")).isEqualTo(office.truth.get(ids.getFirst()));
-    ids.forEach(office.catalogue::release);
+    ids.forEach(office.catalogue::unpin);
     assertThat(office.status().getObjects()).isZero();
   }
 

@@ -87,7 +87,7 @@ final class ProductStore implements Store {
 
   @Override
   public void reading(List<ObjectRef> chunks, boolean begun) {
-    chunks.stream().map(ObjectRef::getId).forEach(begun ? catalogue::pin : catalogue::release);
+    chunks.stream().map(ObjectRef::getId).forEach(begun ? catalogue::pin : catalogue::unpin);
     office.coordinator.store.shuffling(begun);
   }
 
