@@ -38,4 +38,8 @@ public record Layout(List<Type> types, int partitionFields, int groupFields, int
   public boolean hasText() {
     return types.contains(Type.TEXT);
   }
+
+  boolean hasTextValue() {
+    return types.lastIndexOf(Type.TEXT) >= keyFields;
+  }
 }

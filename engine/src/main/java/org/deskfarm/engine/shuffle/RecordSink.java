@@ -83,7 +83,9 @@ public final class RecordSink {
     bytesPerRow =
         (long) rows.width * Long.BYTES + sortBytes + (fold == null ? 0 : KeyTable.BYTES_PER_ROW);
     pages = new Pages(rows, partitions, limitBytes / bytesPerRow);
-    hashes = new long[Math.clamp(limitBytes / bytesPerRow / WAITING_DIVISOR, 1, MAX_WAITING)];
+    // A fold may set a text of any length, so the memory must then be checked after each.
+    int mostWaiting = fold != null && layout.hasTextValue() ? 1 : MAX_WAITING;
+    hashes = new long[Math.clamp(limitBytes / bytesPerRow / WAITING_DIVISOR, 1, mostWaiting)];
     destinations = new int[hashes.length];
     textStarts = new int[hashes.length + 1];
     clear();

@@ -1,0 +1,52 @@
+package org.deskfarm.engine.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
+import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecordSinkTest {
+  private static final int MEMORY_BYTES = 12_000_000;
+
+  private RecordSink sink;
+  private long drainedBytes;
+
+  @Test
+  void aFoldThatJoinsTextsSpillsBeforeItOutgrowsTheMemory() {
+    var layout = new Layout(List.of(NUMBER, TEXT), 1, 1);
+    sink = new RecordSink(layout, 1, MEMORY_BYTES, RecordSinkTest::joining, this::drain);
+    byte[] value = new byte[10_000];
+    for (int record = 0; record < 600; record++) {
+      sink.setText(1, value, 0, value.length);
+      sink.emit();
+    }
+    drain();
+
+    assertThat(drainedBytes).isEqualTo(600L * value.length);
+  }
+
+  private static RecordSink.Fold joining(Rows rows) {
+    return (total, next) -> {
+      int length = Rows.length(rows.cell(total, 1)) + Rows.length(rows.cell(next, 1));
+      rows.setText(total, 1, new byte[length], 0, length);
+      assertThat(rows.textSize).isLessThan(MEMORY_BYTES);
+    };
+  }
+
+  private void drain() {
+    try {
+      sink.drain(
+          (rows, order, count) -> {
+            for (int i = 0; i < count; i++) {
+              drainedBytes += Rows.length(rows.cell(order[i], 1));
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
