@@ -90,7 +90,7 @@ final class AttemptRun implements Runnable {
       logTimes();
       tools.loop().execute(() -> ticket.close(done));
       if (task.hasReduce()) {
-        space.gathering().release(name.getRange());
+        space.gathering().release(task.getAttempt());
       }
       Folders.delete(scratch);
     }
@@ -107,7 +107,7 @@ final class AttemptRun implements Runnable {
 
   private List<Extent> input() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     if (task.hasReduce()) {
-      return space.gathering().await(name.getRange(), this::tellFetched);
+      return space.gathering().await(task.getAttempt(), name.getRange(), this::tellFetched);
     }
     var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
     return tools.chunks().fetch(chunks, recipes, scratch, this::count);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,10 @@ final class Gathering implements AutoCloseable {
   private final Condition changed = lock.newCondition();
   private final Pieces pieces = new Pieces();
   private final List<Integer> awaited = new ArrayList<>();
-  private final List<Integer> inUse = new ArrayList<>();
+
+  /** By attempt, the range that it reduces. */
+  private final Map<Long, Integer> inUse = new HashMap<>();
+
   private final Set<Integer> unreachable = new TreeSet<>();
   private List<Integer> ordered = List.of();
   private Locations locations = Locations.getDefaultInstance();
@@ -85,16 +89,17 @@ final class Gathering implements AutoCloseable {
 
   /**
    * Waits until a range's piece of every winning map is here. Whatever the outcome, the range is
-   * kept until it is {@linkplain #release released}.
+   * kept until the attempt {@linkplain #release releases} it.
    *
    * @param progress hears now and then of all the bytes that have been gathered
    * @throws IOException if this peer's own disk fails
    */
-  List<Extent> await(int range, LongConsumer progress) throws IOException, InterruptedException {
+  List<Extent> await(long attempt, int range, LongConsumer progress)
+      throws IOException, InterruptedException {
     lock.lock();
     try {
       failure = null;
-      inUse.add(range);
+      inUse.put(attempt, range);
       change(() -> awaited.add(range));
       while (!complete || !pieces.whole(range)) {
         if (failure != null) {
@@ -111,8 +116,9 @@ final class Gathering implements AutoCloseable {
     }
   }
 
-  void release(int range) {
-    change(() -> inUse.remove(Integer.valueOf(range)));
+  /** Does nothing for an attempt that ended before it awaited its range. */
+  void release(long attempt) {
+    change(() -> inUse.remove(attempt));
   }
 
   @Override
@@ -196,7 +202,7 @@ final class Gathering implements AutoCloseable {
       }
       fetchDue = false;
       SortedSet<Integer> ranges = new TreeSet<>(ordered);
-      ranges.addAll(inUse);
+      ranges.addAll(inUse.values());
       spent = new ArrayList<>(pieces.keepOnly(ranges).stream().map(this::fileOf).toList());
       spent.removeAll(ranges.stream().map(this::fileOf).collect(toSet()));
       lacking = pieces.lacking(ranges);

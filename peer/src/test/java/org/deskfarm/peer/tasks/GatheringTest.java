@@ -39,10 +39,14 @@ class GatheringTest {
             new Gathering(1, noMaps, new Transfers(transport.streams(), noMaps, ""), folder)) {
       gathering.order(List.of(0));
       for (int range = 0; range < 3; range++) {
-        gathering.await(range, _ -> {});
+        gathering.await(range, range, _ -> {});
         Files.createFile(folder.resolve(Integer.toString(range)));
       }
 
+      // A second attempt at range 1 ends, and an attempt that never came to await its range.
+      gathering.await(3, 1, _ -> {});
+      gathering.release(3);
+      gathering.release(4);
       gathering.release(0);
       gathering.release(2);
 
@@ -79,7 +83,7 @@ class GatheringTest {
                 oneMap,
                 new Transfers(transport.streams(), broken, ""),
                 folder.resolve("pieces"))) {
-      assertThatThrownBy(() -> gathering.await(0, _ -> {}))
+      assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
     }
