@@ -22,6 +22,7 @@ public final class TaskContext {
   private final AtomicBoolean showedLife = new AtomicBoolean();
   private volatile double progress;
   private volatile String status = "";
+  private volatile boolean started;
   private volatile boolean cancelled;
 
   public TaskContext(long memoryBytes) {
@@ -43,6 +44,16 @@ public final class TaskContext {
     if (cancelled) {
       throw new TaskException(Blame.NOBODY, "The task was cancelled.");
     }
+  }
+
+  /** Notes that the job's code is loaded, and is about to get its input. */
+  public void start() {
+    started = true;
+    showedLife.setRelease(true);
+  }
+
+  public boolean started() {
+    return started;
   }
 
   /** As {@link #alive}, with the share of the task that is done, from 0 to 1. */

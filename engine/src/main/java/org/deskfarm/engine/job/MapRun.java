@@ -69,6 +69,7 @@ final class MapRun {
 
   private void mapAll(Emitter out) {
     MapTask task = workload.getTask().getMap();
+    context.start();
     switch (loaded.job) {
       case LineJob job -> forEachSource(source -> mapLines(job, source, out));
       case CsvJob job -> forEachSource(source -> mapRows(job, source, out));

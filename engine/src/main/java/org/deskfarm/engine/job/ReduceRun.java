@@ -13,6 +13,7 @@ final class ReduceRun {
     PartOutput out = new PartOutput(workload, context);
     try (ShuffleReader shuffle = new ShuffleReader(loaded.layout(), workload, context)) {
       CursorGroup group = new CursorGroup(loaded, shuffle.open(), context);
+      context.start();
       while (group.nextGroup()) {
         try {
           loaded.job.reduce(group, out);

@@ -79,6 +79,7 @@ final class Scripts {
     var errors = new LineSplitter(new StandardError(context, log), LogTail.CAPACITY);
     try (InputPipe pipe = Platform.CURRENT.pipeInto(builder)) {
       ProcessFamily family = start(subject, builder);
+      context.start();
       long ignorable = settings.unreadInputFails ? feed.dummyLines() : Long.MAX_VALUE;
       var input = new ScriptInput(pipe, family.head(), ignorable, context);
       return new ScriptRun(subject, family, settings, memoryBytes, context)

@@ -94,6 +94,7 @@ final class RunningTask {
     return WorkerReport.newBuilder()
         .setAttempt(workload.getTask().getAttempt())
         .setAlive(context.takeSignOfLife())
+        .setStarting(!context.started())
         .setProgress(context.progress())
         .setStatus(context.status())
         .setLog(log.text());

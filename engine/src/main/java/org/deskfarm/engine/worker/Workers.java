@@ -40,10 +40,6 @@ public final class Workers implements AutoCloseable {
   }
 
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(2);
-  private static final long TICK_MILLIS = 250;
-
-  /** A JVM that is slow to start on a busy PC is not a silent task. */
-  private static final long START_MILLIS = 60_000;
 
   /** How long a cancelled task has to stop before its worker is given up. */
   private static final long STOP_MILLIS = 2000;
@@ -139,24 +135,22 @@ public final class Workers implements AutoCloseable {
   private @Nullable TaskResult runIn(Member worker, Workload workload, Listener listener)
       throws InterruptedException {
     Task task = workload.getTask();
-    long limitNanos = MILLISECONDS.toNanos(task.getProgram().getTimeoutMillis());
+    var silence = new Silence(task.getProgram().getTimeoutMillis());
     BlockingQueue<News> inbox = worker.process.run(workload);
     boolean ended = false;
     try {
       String log = "";
-      long silentNanos = -MILLISECONDS.toNanos(START_MILLIS);
-      while (limitNanos == 0 || silentNanos <= limitNanos + MILLISECONDS.toNanos(TICK_MILLIS)) {
+      while (!silence.isTooLong()) {
         long before = System.nanoTime();
-        News news = inbox.poll(TICK_MILLIS, MILLISECONDS);
-        // A wait that took far longer means that the whole PC stood still, and the task with it.
-        silentNanos += Math.min(System.nanoTime() - before, MILLISECONDS.toNanos(2 * TICK_MILLIS));
+        News news = inbox.poll(Silence.TICK_MILLIS, MILLISECONDS);
+        silence.waited(System.nanoTime() - before);
         ended = isLast(news);
         switch (news) {
           case Report(WorkerReport report) when report.hasResult() -> {
             return report.getResult();
           }
           case Report(WorkerReport report) -> {
-            silentNanos = report.getAlive() ? 0 : silentNanos;
+            silence.heard(report);
             log = report.getLog();
             listener.progress(report.getProgress(), report.getStatus());
           }

@@ -28,6 +28,11 @@ public final class Antics extends GeneratorJob {
   private static boolean halfDone;
 
   @Override
+  public void setUp() throws InterruptedException {
+    Thread.sleep(Long.parseLong(parameter("loadMillis", "0")));
+  }
+
+  @Override
   public void generate(int antic, int tasks, Emitter out) throws Exception {
     if (halfDone) {
       throw new IllegalStateException("an earlier task's state is still here");

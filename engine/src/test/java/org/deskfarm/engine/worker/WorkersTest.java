@@ -234,6 +234,24 @@ class WorkersTest {
   }
 
   @Test
+  void aSlowStartIsNotAHang() throws Exception {
+    program.setTimeoutMillis(2000).putParameters("loadMillis", "3500");
+
+    assertThat(output(run(antic(Antics.PLAIN)))).isNotEmpty();
+  }
+
+  @Test
+  void aWorkerThatGetsNoProcessorIsNotAHang() throws Exception {
+    program.setTimeoutMillis(2000);
+    Running starved = new Running(antic(Antics.WORK_FOR_A_SECOND));
+    signal("STOP", starved.processes.getFirst());
+    Thread.sleep(3000);
+    signal("CONT", starved.processes.getFirst());
+
+    assertThat(output(starved.result.get())).isNotEmpty();
+  }
+
+  @Test
   void aSilentScriptTimesOutAndTheWorkerStays() throws Exception {
     program.setTimeoutMillis(1500);
     Running silent = new Running(script("echo reporter:status:$PPID $$ >&2; sleep 600"), 2);
