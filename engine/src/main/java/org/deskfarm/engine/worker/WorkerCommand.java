@@ -1,11 +1,9 @@
 package org.deskfarm.engine.worker;
 
-import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.deskfarm.engine.process.ClassPath;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.text.ChunkCutter;
 
@@ -73,14 +71,7 @@ final class WorkerCommand {
               // The cache's profiles would have it compile what peers and commands run.
               "-XX:-AOTReplayTraining"));
     }
-    command.addAll(List.of("-cp", absoluteClassPath(), WorkerMain.class.getName()));
+    command.addAll(List.of("-cp", ClassPath.absolute(), WorkerMain.class.getName()));
     return Platform.CURRENT.atLowPriority(command);
-  }
-
-  private static String absoluteClassPath() {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getProperty("java.class.path"))
-        .map(entry -> new File(entry).getAbsolutePath())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }

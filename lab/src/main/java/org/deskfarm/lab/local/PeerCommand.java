@@ -1,12 +1,10 @@
 package org.deskfarm.lab.local;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.deskfarm.engine.process.ClassPath;
 
 /** How a local peer's JVM is started: from this process's own jars, and small when idle. */
 final class PeerCommand {
@@ -40,14 +38,11 @@ final class PeerCommand {
     }
     command.addAll(tuning.words(peer, "java_options"));
     command.addAll(
-        List.of("-cp", classPath(), CuttablePeer.class.getName(), layout.disk(peer).toString()));
+        List.of(
+            "-cp",
+            ClassPath.absolute(),
+            CuttablePeer.class.getName(),
+            layout.disk(peer).toString()));
     return command;
-  }
-
-  private static String classPath() {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getProperty("java.class.path"))
-        .map(entry -> new File(entry).getAbsolutePath())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }
