@@ -94,7 +94,7 @@ public final class Jobs {
     }
     String hex = HexFormat.of().formatHex(digest.digest());
     String remote = "/.code/" + user + "/" + hex;
-    file.setDigest(hex).setPath(remote).setExecutable(Files.isExecutable(local));
+    file.setDigest(hex).setPath(remote);
     try {
       store.put(source, remote, PutOptions.CODE, Progress.IGNORED);
     } catch (Refused refused) {

@@ -19,12 +19,10 @@ import org.deskfarm.format.wire.TextOptions;
  * A CSV file's header: its first row that is neither skipped nor blank.
  *
  * @param names empty if the file's head has no such row
- * @param text the row as it was written
  * @param padded a space follows each delimiter, so the spaces around values are layout too
  * @param bodyLine the first line after it, or after the head if there is no header
  */
-record Header(
-    List<String> names, Text text, byte delimiter, boolean padded, long line, long bodyLine) {
+record Header(List<String> names, byte delimiter, boolean padded, long line, long bodyLine) {
   private static final Pattern BLANK = Pattern.compile("[\\s,;|\"]*+");
 
   /** Excel reads such a line as naming the delimiter, and some programs write one for it. */
@@ -40,7 +38,7 @@ record Header(
       var window = new Window(bytes, Marker.forRows(delimiter), line, row.length());
       var splitter = new RowSplitter(window, delimiter);
       if (!splitter.next()) {
-        return new Header(List.of(), row, delimiter, false, line, line);
+        return new Header(List.of(), delimiter, false, line, line);
       }
       List<String> names = new ArrayList<>();
       boolean padded = splitter.fields() > 1;
@@ -49,8 +47,7 @@ record Header(
         names.add(new String(splitter.value(field, new Text()).toByteArray(), UTF_8).strip());
         padded &= field == 0 || window.bytes[splitter.start(field)] == ' ';
       }
-      Text written = new Text().wrap(window.bytes, window.start, window.end - window.start);
-      return new Header(List.copyOf(names), written, delimiter, padded, line, window.nextLine);
+      return new Header(List.copyOf(names), delimiter, padded, line, window.nextLine);
     }
   }
 

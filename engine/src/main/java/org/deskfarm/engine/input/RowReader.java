@@ -84,11 +84,6 @@ public final class RowReader extends RecordReader implements Row {
     }
   }
 
-  /** The header row as it was written; empty if the file has none. */
-  public Text headerText() {
-    return header.text();
-  }
-
   /** The same for every row of the file. */
   public int fieldCount() {
     return fieldCount;

@@ -12,10 +12,6 @@ final class Fields {
     this.separator = separator.getBytes(UTF_8);
   }
 
-  int separatorLength() {
-    return separator.length;
-  }
-
   /** Where the first {@code count} fields end: at a separator, or at {@code end} if too few. */
   int endOf(int count, byte[] line, int start, int end) {
     int found = next(line, start, end);

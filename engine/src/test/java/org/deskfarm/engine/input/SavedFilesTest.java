@@ -142,7 +142,7 @@ class SavedFilesTest {
     try (var row =
         new RowReader(Records.local("a,\"b\"\r\n1,\"x\"\"\ny\"\r\n").getFirst(), DEFAULTS)) {
       assertThat(row.next()).isTrue();
-      assertThat(row.headerText()).hasToString("a,\"b\"");
+      assertThat(row.columnNames()).containsExactly("a", "b");
       assertThat(row.field(1)).hasToString("x\"\ny");
       assertThat(row.text()).hasToString("1,\"x\"\"\ny\"");
       assertThat(row.has(Column.named("B"))).isTrue();
