@@ -3,7 +3,7 @@ package org.deskfarm.core.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,18 +32,9 @@ final class ObjectTable {
 
   private static final int MOST_BYTES_PER_ROW = 10 + 10 + 5 + 1 + 1 + 3 * MAX_HOLDERS;
 
-  /** What one peer holds. */
-  private static final class Shelf {
-    /** Every row that it holds, and perhaps repeats, and rows that it holds no longer. */
-    IntArrayList rows = new IntArrayList();
-
-    int count;
-    long digest;
-  }
-
   private final Peers peers;
   private final RowIndex index = new RowIndex();
-  private final List<Shelf> shelves = new ArrayList<>();
+  private final Shelves shelves = new Shelves((row, peer) -> place(row, peer) >= 0);
   private final BitSet damaged = new BitSet();
   private long[] sizes = {};
   private int[] holds = {};
@@ -199,42 +190,40 @@ final class ObjectTable {
   /** False too if there is no such object. */
   boolean heldBy(long id, Peer peer) {
     int row = index.find(id);
-    return row != RowIndex.NONE && place(row, peer) >= 0;
+    return row != RowIndex.NONE && place(row, peer.number) >= 0;
   }
 
   /** Does nothing if the peer holds it already, or if it has {@link #MAX_HOLDERS}. */
   void addCopy(long id, Peer peer) {
     int row = row(id);
     int copies = copiesIn(row);
-    if (copies < MAX_HOLDERS && place(row, peer) < 0) {
+    if (copies < MAX_HOLDERS && place(row, peer.number) < 0) {
       holders[row * MAX_HOLDERS + copies] = (char) (peer.number + 1);
-      shelve(row, peer);
+      storedBytes += sizes[row];
+      shelves.add(peer.number, row, id);
     }
   }
 
   void dropCopy(long id, Peer peer) {
     int row = row(id);
-    int place = place(row, peer);
+    int place = place(row, peer.number);
     if (place >= 0) {
       int last = (row + 1) * MAX_HOLDERS - 1;
       System.arraycopy(holders, place + 1, holders, place, last - place);
       holders[last] = 0;
       storedBytes -= sizes[row];
-      Shelf shelf = shelf(peer);
-      shelf.count--;
-      shelf.digest -= ObjectIds.hash(id);
+      shelves.remove(peer.number, id);
     }
   }
 
   /** What {@code DiskState.inventory_digest} would be if the peer held just what is listed here. */
   long digest(Peer peer) {
-    return shelf(peer).digest;
+    return shelves.digest(peer.number);
   }
 
   /** In ascending order. */
   long[] objectsOf(Peer peer) {
-    tidy(peer);
-    IntArrayList rows = shelf(peer).rows;
+    IntList rows = shelves.rows(peer.number);
     long[] ids = new long[rows.size()];
     Arrays.setAll(ids, i -> index.id(rows.getInt(i)));
     Arrays.sort(ids);
@@ -260,12 +249,10 @@ final class ObjectTable {
       unpack(fact.getRows().newCodedInput());
     }
     index.finishLoading(in);
-    for (Shelf shelf : shelves) {
-      shelf.rows = new IntArrayList(shelf.count);
-    }
+    shelves.makeRoom();
     for (int place = 0; place < rows() * MAX_HOLDERS; place++) {
       if (holders[place] != 0) {
-        shelves.get(holders[place] - 1).rows.add(place / MAX_HOLDERS);
+        shelves.list(holders[place] - 1, place / MAX_HOLDERS);
       }
     }
   }
@@ -308,7 +295,8 @@ final class ObjectTable {
         for (int i = 0, copies = in.readUInt32(); i < copies; i++) {
           int number = in.readUInt32();
           holders[row * MAX_HOLDERS + i] = (char) (number + 1);
-          count(row, shelf(number));
+          storedBytes += sizes[row];
+          shelves.count(number, id);
         }
       }
     } catch (IOException e) {
@@ -324,21 +312,6 @@ final class ObjectTable {
       kinds = Arrays.copyOf(kinds, capacity);
       groups = Arrays.copyOf(groups, capacity);
       holders = Arrays.copyOf(holders, capacity * MAX_HOLDERS);
-    }
-  }
-
-  private void count(int row, Shelf shelf) {
-    storedBytes += sizes[row];
-    shelf.count++;
-    shelf.digest += ObjectIds.hash(index.id(row));
-  }
-
-  private void shelve(int row, Peer peer) {
-    Shelf shelf = shelf(peer);
-    shelf.rows.add(row);
-    count(row, shelf);
-    if (shelf.rows.size() > 2 * shelf.count + 16) {
-      tidy(peer);
     }
   }
 
@@ -358,32 +331,12 @@ final class ObjectTable {
     return copies;
   }
 
-  private int place(int row, Peer peer) {
+  private int place(int row, int peer) {
     for (int place = row * MAX_HOLDERS; place < (row + 1) * MAX_HOLDERS; place++) {
-      if (holders[place] == peer.number + 1) {
+      if (holders[place] == peer + 1) {
         return place;
       }
     }
     return -1;
-  }
-
-  private Shelf shelf(Peer peer) {
-    return shelf(peer.number);
-  }
-
-  private Shelf shelf(int peer) {
-    while (shelves.size() <= peer) {
-      shelves.add(new Shelf());
-    }
-    return shelves.get(peer);
-  }
-
-  private void tidy(Peer peer) {
-    Shelf shelf = shelf(peer);
-    if (shelf.rows.size() != shelf.count) {
-      shelf.rows =
-          IntArrayList.toList(
-              shelf.rows.intStream().filter(row -> place(row, peer) >= 0).distinct());
-    }
   }
 }

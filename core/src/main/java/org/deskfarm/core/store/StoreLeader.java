@@ -2,14 +2,10 @@ package org.deskfarm.core.store;
 
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
-import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -19,17 +15,12 @@ import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.Fsck;
-import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Presence;
-import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreRecord;
-import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TimePassed;
 
@@ -38,17 +29,11 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   /** How often the passing of time is logged, and so how late anything expires. */
   static final long CLOCK_STEP_MILLIS = 10_000;
 
-  /** The longest that a request waits for peers that may be about to be counted. */
-  private static final long HOLD_MILLIS = 3_000;
-
   /** From this many peers on, leading is a PC's whole job. */
   private static final int LARGE_OFFICE = 64;
 
   /** Unless the leader's machine runs more than one peer in this many. */
   private static final int SPARED_AT_MOST_ONE_IN = 20;
-
-  /** A request that is tried until it is answered. Its last try has to answer. */
-  private record Held(Predicate<Boolean> tryToAnswer, long until) {}
 
   private final Loop loop;
   private final Catalogue catalogue;
@@ -58,9 +43,8 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   private final Members members;
   private final Locator locator;
   private final Placer placer;
-  private final Checker checker;
+  private final Inquiries inquiries;
   private final Custody custody;
-  private final List<Held> held = new ArrayList<>();
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
@@ -75,7 +59,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     locator = new Locator(loop, catalogue.objects, members);
     var depots = new Depots(members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
-    checker = new Checker(catalogue, members, locator);
+    inquiries = new Inquiries(loop, catalogue, roster, members, locator, placer);
     custody =
         new Custody(
             catalogue,
@@ -84,7 +68,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
             members,
             locator,
             placer,
-            () -> loop.execute(this::retryHeld));
+            () -> loop.execute(inquiries::retryHeld));
     catalogue.holdings.watch(custody);
     tickedAt = loop.now();
   }
@@ -92,7 +76,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   /** Ends this spell of leading. */
   public void close() {
     catalogue.holdings.watch(null);
-    held.clear();
+    inquiries.close();
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
@@ -110,21 +94,12 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
       case REMOVE -> change(call, record.setRemove(request.getRemove()));
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
-      case LIST ->
-          call.read(
-              () ->
-                  reply(
-                      StoreReply.newBuilder().setListing(catalogue.names.list(request.getList()))));
-      case OPEN ->
-          call.read(
-              () ->
-                  reply(
-                      StoreReply.newBuilder()
-                          .setOpened(catalogue.names.open(request.getOpen().getPath()))));
-      case PLACE -> hold(last -> place(request.getPlace(), call, last));
-      case LOCATE -> hold(last -> locate(request.getLocate(), call, last));
-      case FSCK -> hold(last -> fsck(request.getFsck(), call, last));
-      case CENSUS -> hold(last -> census(request.getCensus(), call, last));
+      case LIST -> inquiries.list(request.getList(), call);
+      case OPEN -> inquiries.open(request.getOpen().getPath(), call);
+      case PLACE -> inquiries.place(request.getPlace(), call);
+      case LOCATE -> inquiries.locate(request.getLocate(), call);
+      case FSCK -> inquiries.fsck(request.getFsck(), call);
+      case CENSUS -> inquiries.census(request.getCensus(), call);
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
@@ -134,7 +109,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     long now = loop.now();
     long passed = now - tickedAt;
     tickedAt = now;
-    retryHeld();
+    inquiries.retryHeld();
     custody.deleteDiscarded();
     if (!roster.settled()) {
       return;
@@ -268,74 +243,6 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     custody.repairer.shuffling(shuffling);
   }
 
-  private boolean place(Place request, Call call, boolean last) {
-    boolean moreToCome = !roster.settled() && !everyoneCounts();
-    if (moreToCome && !last && call.caller().role() != Identity.Role.PEER) {
-      // A put would pile up on the first few peers to have found this leader.
-      return false;
-    }
-    try {
-      call.answer(
-          reply(StoreReply.newBuilder().setPlacements(placer.place(request, floorOf(call)))));
-    } catch (Refused refused) {
-      if (!last && refused.reason() == UNAVAILABLE) {
-        return false;
-      }
-      call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
-    }
-    return true;
-  }
-
-  private boolean locate(Locate request, Call call, boolean last) {
-    if (!last
-        && request.getObjectsList().stream()
-            .anyMatch(id -> catalogue.objects.contains(id) && !readable(id))) {
-      return false;
-    }
-    String name = call.caller().role() == Identity.Role.PEER ? call.caller().name() : "";
-    var reader = new Locator.Reader(name, floorOf(call), new HashSet<>(request.getAvoidList()));
-    call.answer(
-        reply(
-            StoreReply.newBuilder()
-                .setLocations(locator.locate(request.getObjectsList(), reader))));
-    return true;
-  }
-
-  private boolean fsck(Fsck request, Call call, boolean last) {
-    boolean informed = last || everyoneCounts();
-    if (informed) {
-      call.read(() -> reply(StoreReply.newBuilder().setFsck(checker.check(request.getPath()))));
-    }
-    return informed;
-  }
-
-  private boolean census(int from, Call call, boolean last) {
-    // Under a new leader, chunks would seem lost whose holders have yet to find it.
-    boolean informed = last || roster.settled();
-    if (informed) {
-      call.answer(
-          reply(StoreReply.newBuilder().setCensus(Census.page(from, catalogue.objects, locator))));
-    }
-    return informed;
-  }
-
-  private void hold(Predicate<Boolean> tryToAnswer) {
-    if (!tryToAnswer.test(members.complete())) {
-      held.add(new Held(tryToAnswer, loop.now() + HOLD_MILLIS));
-    }
-  }
-
-  private void retryHeld() {
-    var waiting = List.copyOf(held);
-    held.clear();
-    for (Held request : waiting) {
-      if (!request.tryToAnswer.test(
-          members.complete() || (loop.now() >= request.until && !roster.crowdArriving()))) {
-        held.add(request);
-      }
-    }
-  }
-
   private void logTime() {
     var unsure = catalogue.peers.all().stream().filter(peer -> !peer.away && !members.here(peer));
     var away = absent(unsure).map(Peer::name).toList();
@@ -350,27 +257,12 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     return peers.filter(peer -> roster.session(peer.name()) == null);
   }
 
-  private boolean everyoneCounts() {
-    return members.reconciledCount()
-        >= Math.max(catalogue.peers.members(), roster.present().size());
-  }
-
   private double absence(Session session) {
     Peer peer = catalogue.peers.named(session.name());
     return peer == null ? 0 : peer.absence(catalogue.clock.elapsed);
   }
 
-  private String floorOf(Call call) {
-    Session session =
-        call.caller().role() == Identity.Role.PEER ? roster.session(call.caller().name()) : null;
-    return session == null ? "" : session.floor();
-  }
-
   private static void change(Call call, StoreRecord.Builder record) {
     call.change(LogRecord.newBuilder().setStore(record));
-  }
-
-  private static Reply.Builder reply(StoreReply.Builder reply) {
-    return Reply.newBuilder().setStore(reply);
   }
 }
