@@ -1,5 +1,7 @@
 package org.deskfarm.transfer;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,8 +22,6 @@ import org.deskfarm.format.wire.WriteOutcome;
 
 /** Gets an object onto three disks, replacing the targets that fail. */
 final class Replicator {
-  private static final int COPIES = 3;
-
   /** An object that this many peers fail to take is unlikely to be their fault. */
   private static final int MOST_FAILURES = 16;
 

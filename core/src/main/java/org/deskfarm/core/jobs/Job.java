@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,9 +27,6 @@ import org.deskfarm.format.wire.Winner;
 
 /** What the log knows of a running job, and how each of its records changes that. */
 final class Job {
-
-  private static final int COPIES = 3;
-
   final SubmitJob spec;
   final JobInput splits;
   final Shuffle shuffle;

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import com.google.protobuf.ByteString;
@@ -161,7 +162,7 @@ public final class Catalogue implements JobStorage {
     long id = object.getObject().getId();
     return leases.isOpen(ObjectIds.lease(id))
         && !objects.contains(id)
-        && holdings.holders(object.getCopiesList()).size() >= Layout.COPIES;
+        && holdings.holders(object.getCopiesList()).size() >= COPIES;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +44,7 @@ final class Checker {
                 if (unprotected(id, parityBuilt, takers)) {
                   report.setUnprotected(report.getUnprotected() + 1);
                 }
-                if (table.copies(id) < Layout.COPIES) {
+                if (table.copies(id) < COPIES) {
                   report.setUnderReplicated(report.getUnderReplicated() + 1);
                   if (lesserProblems.size() < PROBLEMS_SHOWN) {
                     lesserProblems.add(

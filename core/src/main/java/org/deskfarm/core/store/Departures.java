@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
@@ -32,7 +33,7 @@ public final class Departures {
       throw new Refused(NOT_FOUND, "no peer named " + name + " has ever been present");
     }
     Stream<Peer> others = catalogue.peers.all().stream().filter(other -> !other.equals(peer));
-    if (others.filter(other -> other.stays() && !other.lost).count() < Layout.COPIES) {
+    if (others.filter(other -> other.stays() && !other.lost).count() < COPIES) {
       throw new Refused(UNAVAILABLE, "three copies need three other peers; join more first");
     }
     peer.info = peer.info.toBuilder().setDraining(true).build();
@@ -46,7 +47,7 @@ public final class Departures {
     for (long id : peer == null ? new long[0] : table.objectsOf(peer)) {
       if (table.kind(id) != Kind.PARITY && table.holds(id) > 0) {
         List<Peer> holders = table.holders(id);
-        if (holders.stream().filter(Peer::stays).count() < Layout.COPIES) {
+        if (holders.stream().filter(Peer::stays).count() < COPIES) {
           reliance.setShortOfCopies(reliance.getShortOfCopies() + 1);
         }
         if (holders.size() == 1) {

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -204,7 +206,7 @@ final class Holdings {
 
   /** With fewer copies than this, an object is under-replicated. */
   int fewestCopies(long id) {
-    return table.kind(id) == Kind.PARITY ? 1 : Layout.COPIES;
+    return table.kind(id) == Kind.PARITY ? 1 : COPIES;
   }
 
   /** With this many copies, an object is fully protected. */
@@ -297,7 +299,7 @@ final class Holdings {
   private boolean atRest(long id) {
     return table.holds(id) > 0
         && !table.pinned(id)
-        && table.holders(id).stream().filter(peer -> !peer.away).count() >= Layout.COPIES;
+        && table.holders(id).stream().filter(peer -> !peer.away).count() >= COPIES;
   }
 
   private boolean newestParityIsBuilt() {
@@ -323,8 +325,7 @@ final class Holdings {
   }
 
   private boolean safeWithoutParity(long id) {
-    return table.copies(id) >= Layout.COPIES
-        && table.holders(id).stream().anyMatch(peer -> !peer.away);
+    return table.copies(id) >= COPIES && table.holders(id).stream().anyMatch(peer -> !peer.away);
   }
 
   private void gain(long id, Peer peer) {

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -110,7 +111,7 @@ final class Inspector {
           Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
     }
     boolean committed = kind == Kind.PUT || kind == Kind.OUTPUT;
-    boolean coverMatters = present == 1 || (present == 0 && holders.size() < Layout.COPIES);
+    boolean coverMatters = present == 1 || (present == 0 && holders.size() < COPIES);
     looks += coverMatters ? LOOKS_PER_GROUP : 0;
     boolean rebuildable = coverMatters && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);

@@ -1,10 +1,9 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 /** How many copies and how much parity data gets. The odds behind it are in journal/parity.md. */
 final class Layout {
-  /** What an acknowledged write has, and what repair restores before anything else. */
-  static final int COPIES = 3;
-
   /** The most that the disks hold, over one copy of the data. */
   static final int DISK_LIMIT = 6;
 

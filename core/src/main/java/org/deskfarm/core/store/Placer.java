@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
@@ -87,7 +88,7 @@ final class Placer {
     Set<String> avoid = Set.copyOf(request.getAvoidList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
-    while (holders.size() + targets.size() < Layout.COPIES) {
+    while (holders.size() + targets.size() < COPIES) {
       // A file's second copy goes to another floor. Every other copy stays where one is already.
       boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
       Predicate<Member> eligible =

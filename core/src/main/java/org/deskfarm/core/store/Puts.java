@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
@@ -77,7 +78,7 @@ final class Puts {
     put.heard = clock.elapsed;
     byLease.put(put.lease, put);
     for (PutChunk chunk : List.copyOf(put.chunks)) {
-      if (table.copies(Put.id(chunk)) < Layout.COPIES) {
+      if (table.copies(Put.id(chunk)) < COPIES) {
         drop(put, chunk);
       }
     }
@@ -123,7 +124,7 @@ final class Puts {
       throw new Refused(INVALID, "job code must be one file");
     }
     var ids = LongArrayList.toList(put.chunks.stream().mapToLong(Put::id));
-    long lacking = ids.longStream().filter(id -> table.copies(id) < Layout.COPIES).count();
+    long lacking = ids.longStream().filter(id -> table.copies(id) < COPIES).count();
     if (lacking > 0) {
       throw new Refused(
           UNAVAILABLE,

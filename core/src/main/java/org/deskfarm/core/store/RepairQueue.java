@@ -1,5 +1,7 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.EnumMap;
 import java.util.Map;
@@ -46,12 +48,12 @@ final class RepairQueue {
     /** Null if it needs nothing, or if nothing can be done until a holder returns. */
     @Nullable Need need() {
       if (present == 0) {
-        return rebuildable && copies < Layout.COPIES ? Need.LAST_COPY : null;
+        return rebuildable && copies < COPIES ? Need.LAST_COPY : null;
       }
       if (present == 1 && (!rebuildable || copies == 1)) {
         return kind == Kind.MAP_OUTPUT ? Need.LAST_MAP_OUTPUT : Need.LAST_COPY;
       }
-      if (copies < Layout.COPIES) {
+      if (copies < COPIES) {
         return Need.LOST_COPY;
       }
       if (present == 1) {
@@ -61,7 +63,7 @@ final class RepairQueue {
         return protectionOf(kind);
       }
       // One copy that came back is kept, so that the same absence needs no repair a second time.
-      return present > Math.max(wanted, Layout.COPIES + 1) ? Need.SURPLUS : null;
+      return present > Math.max(wanted, COPIES + 1) ? Need.SURPLUS : null;
     }
   }
 

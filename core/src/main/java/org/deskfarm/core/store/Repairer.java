@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -154,8 +155,7 @@ final class Repairer {
 
   private Outcome acquire(long id, RepairQueue.Need need) {
     boolean parity = table.kind(id) == Kind.PARITY;
-    boolean required =
-        !parity && table.holders(id).stream().filter(Peer::stays).count() < Layout.COPIES;
+    boolean required = !parity && table.holders(id).stream().filter(Peer::stays).count() < COPIES;
     boolean rescue = !required && need.repair();
     boolean rationed = rescue && mostlyAway() && !inspector.awaited(id);
     if ((!required && !hasRoom(id, need))
