@@ -28,8 +28,6 @@ final class Planner {
   /** Bounds the attempts that wait for input or for their copies on one peer. */
   private static final int ATTEMPTS_PER_SLOT = 5;
 
-  private static final long SHORT_TASK_MILLIS = 1_000;
-
   /** For tasks this slow, moving their input costs little beside waiting for a slot near it. */
   private static final long SLOW_TASK_MILLIS = 3_000;
 
@@ -42,8 +40,7 @@ final class Planner {
   private final Office office;
   private final HomeFloor floor;
   private final Suspects suspects = new Suspects();
-  private final Pace mapPace = new Pace();
-  private final Pace reducePace = new Pace();
+  private final Stopwatch stopwatch;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final List<Attempt> stragglers = new ArrayList<>();
@@ -54,6 +51,7 @@ final class Planner {
     this.job = job;
     this.office = office;
     backlog = new Backlog(job, office.store);
+    stopwatch = new Stopwatch(job, backlog);
     homes = new Homes(job);
     floor = new HomeFloor(job, office, homes);
     backlog.keepTo(floor.floor());
@@ -131,7 +129,7 @@ final class Planner {
     }
     suspects.succeeded(attempt.hand.name());
     backlog.warmedUp(attempt.hand.session);
-    pace(attempt.task).finished(bytes(attempt.task), runMillis);
+    stopwatch.finished(attempt.task, runMillis);
     progressedAt = office.now();
   }
 
@@ -183,11 +181,7 @@ final class Planner {
     for (Attempt attempt : attempts) {
       reruns.remove(attempt.task);
       boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
-      boolean late =
-          attempt.hand.session.quiet(now)
-              || (onOnePeer && pace(attempt.task).deservesComparison(attempt, now))
-              || (!excused && startingCold(attempt, now))
-              || (!excused && pace(attempt.task).straggles(attempt, bytes(attempt.task), now));
+      boolean late = stopwatch.late(attempt, onOnePeer, excused, now);
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
       if (late && wanted && !attempt.reported && !contested(attempt.task)) {
         stragglers.add(attempt);
@@ -252,7 +246,7 @@ final class Planner {
     boolean crossFloors =
         !keptToOneFloor()
             && (smallInput
-                || Math.max(mapPace.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS);
+                || Math.max(stopwatch.maps.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS);
     return switch (search) {
       case LOCAL -> {
         TaskName orphan = office.roster.settled() ? backlog.orphan() : null;
@@ -260,7 +254,7 @@ final class Planner {
       }
       case ANYWHERE -> backlog.remote(hand.session, slots, crossFloors);
       case AHEAD ->
-          mapPace.known() && mapPace.meanMillis() < SHORT_TASK_MILLIS && backlog.plentiful(slots)
+          stopwatch.mapsAreShort() && backlog.plentiful(slots)
               ? backlog.local(hand.session, slots, _ -> true)
               : null;
     };
@@ -268,7 +262,7 @@ final class Planner {
 
   private @Nullable TaskName reduce(Hand hand, Search search) {
     boolean slow =
-        Math.max(reducePace.meanMillis(), office.now() - progressedAt) > SLOW_TASK_MILLIS;
+        Math.max(stopwatch.reduces.meanMillis(), office.now() - progressedAt) > SLOW_TASK_MILLIS;
     Integer range =
         switch (search) {
           case LOCAL -> homes.own(hand);
@@ -291,25 +285,5 @@ final class Planner {
       }
     }
     return null;
-  }
-
-  /** A peer that has just joined spends longer starting its worker than a short task takes. */
-  private boolean startingCold(Attempt attempt, long now) {
-    Pace pace = pace(attempt.task);
-    return attempt.stage == Stage.COMPUTING
-        && !backlog.warm(attempt.hand.session)
-        && pace.known()
-        && pace.meanMillis() < SHORT_TASK_MILLIS / 2
-        && now - attempt.stageSince > pace.meanMillis();
-  }
-
-  private Pace pace(TaskName task) {
-    return task.hasRange() ? reducePace : mapPace;
-  }
-
-  private long bytes(TaskName task) {
-    return task.hasRange()
-        ? job.shuffle.bytes(task.getRange())
-        : backlog.weight(task.getSplitsList());
   }
 }

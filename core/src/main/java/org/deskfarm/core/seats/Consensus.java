@@ -10,16 +10,13 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderBackoffResetTask;
-import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -67,8 +64,8 @@ final class Consensus {
   private final Runnable changed;
   private final RaftNodeImpl node;
   private final RaftState state;
+  private final FirstCommit firstCommit;
   private final List<Outgoing> outbox = new ArrayList<>();
-  private final Map<Member, SeatMessage> firstAcknowledgements = new LinkedHashMap<>();
 
   /** The library's clock. It moves only when we have given up on a leader. */
   private long clockMillis;
@@ -105,6 +102,7 @@ final class Consensus {
                 .setClock(clock.withZone(ZoneOffset.UTC))
                 .build();
     state = node.state();
+    firstCommit = new FirstCommit(state, this::handle);
     node.start().join();
     forgetLeader();
     // It starts with a pre-vote of its own accord.
@@ -253,9 +251,7 @@ final class Consensus {
         handle(from, skipBack(from, message));
         return;
       }
-      if (opensReign(from, message.getAppended())) {
-        firstAcknowledgements.put(from, message);
-        releaseFirstAcknowledgements();
+      if (!machine.reigning() && firstCommit.holdsBack(from, message)) {
         return;
       }
     }
@@ -284,31 +280,6 @@ final class Consensus {
     }
     follower.nextIndex(next);
     return message.toBuilder().setAppended(refusal.toBuilder().setRefusedIndex(next)).build();
-  }
-
-  /**
-   * With an even number of voters the library commits on half of them. That is unsafe for a reign's
-   * first commit: a rival with an uncommitted membership of odd size may be elected by the other
-   * half. Once a true majority holds an entry of this term, no such rival can win.
-   */
-  private boolean opensReign(Member from, RaftAppended answer) {
-    LogEntry entry =
-        answer.getLastIndex() == 0 ? null : state.log().getLogEntry(answer.getLastIndex());
-    return !machine.reigning()
-        && state.votingMemberCount() % 2 == 0
-        && state.isVotingMember(RaftModels.endpoint(from))
-        && entry != null
-        && entry.getTerm() == term();
-  }
-
-  private void releaseFirstAcknowledgements() {
-    firstAcknowledgements.values().removeIf(message -> message.getTerm() != term());
-    int own = state.leaderState().flushedLogIndex() == lastIndex() ? 1 : 0;
-    if (firstAcknowledgements.size() + own > state.votingMemberCount() / 2) {
-      Map<Member, SeatMessage> released = new LinkedHashMap<>(firstAcknowledgements);
-      firstAcknowledgements.clear();
-      released.forEach(this::handle);
-    }
   }
 
   private void winAlone(int term) {
@@ -377,7 +348,7 @@ final class Consensus {
   private void countOwnCopy(int term, long index) {
     if (leading() && term() == term) {
       state.leaderState().flushedLogIndex(index);
-      releaseFirstAcknowledgements();
+      firstCommit.releaseIfSafe();
     }
     if (leading() && term() == term) {
       step(node::tryAdvanceCommitIndex);

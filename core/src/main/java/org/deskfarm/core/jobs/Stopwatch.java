@@ -1,0 +1,62 @@
+package org.deskfarm.core.jobs;
+
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+
+/** Times one job's tasks, and says which attempts are late enough to deserve a backup. */
+final class Stopwatch {
+  private static final long SHORT_TASK_MILLIS = 1_000;
+
+  final Pace maps = new Pace();
+  final Pace reduces = new Pace();
+
+  private final Job job;
+  private final Backlog backlog;
+
+  Stopwatch(Job job, Backlog backlog) {
+    this.job = job;
+    this.backlog = backlog;
+  }
+
+  void finished(TaskName task, long runMillis) {
+    pace(task).finished(bytes(task), runMillis);
+  }
+
+  boolean mapsAreShort() {
+    return maps.known() && maps.meanMillis() < SHORT_TASK_MILLIS;
+  }
+
+  /**
+   * Whether another peer might finish the task sooner.
+   *
+   * @param onOnePeer all of the job's attempts are on one peer, so a slow one would not stand out
+   * @param excused it waits for input that no other attempt could get either
+   */
+  boolean late(Attempt attempt, boolean onOnePeer, boolean excused, long now) {
+    Pace pace = pace(attempt.task);
+    return attempt.hand.session.quiet(now)
+        || (onOnePeer && pace.deservesComparison(attempt, now))
+        || (!excused && startingCold(attempt, now))
+        || (!excused && pace.straggles(attempt, bytes(attempt.task), now));
+  }
+
+  /** A peer that has just joined spends longer starting its worker than a short task takes. */
+  private boolean startingCold(Attempt attempt, long now) {
+    Pace pace = pace(attempt.task);
+    return attempt.stage == Stage.COMPUTING
+        && !backlog.warm(attempt.hand.session)
+        && pace.known()
+        && pace.meanMillis() < SHORT_TASK_MILLIS / 2
+        && now - attempt.stageSince > pace.meanMillis();
+  }
+
+  private Pace pace(TaskName task) {
+    return task.hasRange() ? reduces : maps;
+  }
+
+  private long bytes(TaskName task) {
+    return task.hasRange()
+        ? job.shuffle.bytes(task.getRange())
+        : backlog.weight(task.getSplitsList());
+  }
+}
