@@ -1,0 +1,116 @@
+"""Faults that are aimed at one thing: an object's holders, a copy's bytes, or the disk that a get wrote to."""
+import random
+import signal
+import time
+
+from copies import holders, sections
+from faults import await_recovery, await_repair, cut_power, empty_disk
+from office import Office, wait_until
+from samples import echoed, expect, fetch, lines, read, table, tiny_files, write
+from storm import MAPPER, REDUCER
+
+
+def parity(office: Office, draw: random.Random) -> None:
+    """Needs nine peers or more."""
+    promise = "parity stands in for every holder of a chunk"
+    tree = tiny_files(draw, 600, "p")
+    tree["big"] = b"".join(b"%d.%d\n" % (number, draw.getrandbits(60)) for number in range(400_000))
+    earlier = holders(office).keys()
+    office.must("put", write(office.folder / "local" / "parity", tree), "/parity", "--chunk-size", "300KB")
+    chunks = sorted(holders(office).keys() - earlier)
+    for round_number, wipe in enumerate((False, True, True, False)):
+        if round_number == 2:
+            office.must("rm", "-r", "--purge", "/parity/d1")
+            tree = {name: text for name, text in tree.items() if not name.startswith("d1")}
+            time.sleep(12)
+        office.check("1: protection is restored", wait_until(120, office.protected), "not after 120 s")
+        seats, held = {int(seat) for seat in office.status()["seats"]}, holders(office)
+        choices = [held[name] for name in chunks if name in held and 2 * len(held[name] & seats) < len(seats)
+                   and len(held[name]) <= 4 and sections(office.copy(min(held[name]), name)) == 2]
+        if not choices:
+            office.note("no chunk's holders could go without the quorum")
+            continue
+        victims = sorted(draw.choice(choices))
+        office.note("fault all holders " + ("wiped" if wipe else "away"), victims)
+        for peer in victims:
+            office.send(peer, signal.SIGKILL)
+        if round_number:
+            expect(office, promise, "/parity", tree)
+        office.must("stream", "--mapper", "cat", "--combine-files", "--reducers", 0, "--input", "/parity",
+                    "--output", "/rebuilt", "--replace")
+        office.check(promise, echoed(office, "/rebuilt") == lines(tree), "a job's output")
+        for peer in victims if wipe else []:
+            empty_disk(office, peer)
+        office.start(victims)
+        if await_recovery(office) and await_repair(office):
+            few = {name: peers for name, peers in holders(office).items() if name in chunks and len(peers) < 3
+                   and sections(office.copy(min(peers), name)) == 2}
+            office.check("1: repair leaves three copies on the disks", not few, few)
+    expect(office, promise, "/parity", tree)
+    office.must("fsck")
+
+
+def syncs(office: Office, draw: random.Random) -> None:
+    for number in range(3):
+        tree = {**tiny_files(draw, 50, "s"), "noise": draw.randbytes(3_000_000)}
+        office.must("put", write(office.folder / "local" / "synced", tree), f"/synced{number}")
+        office.note("fault blackout", "straight after a put")
+        cut_power(office, office.peers)
+        office.start(office.peers)
+        await_recovery(office)
+        got, control = office.disk(0) / f"got{number}", office.disk(0) / f"control{number}"
+        office.must("get", f"/synced{number}", got)
+        write(control, tree)
+        office.note("fault power", "straight after a get")
+        cut_power(office, [0])
+        office.check("the audit's power cut drops unsynced writes", read(control) != tree, control)
+        office.check("1: a put, and then a get, outlast a power cut", read(got) == tree, f"{len(read(got))} files")
+        office.start([0])
+        await_recovery(office)
+
+
+def reruns(office: Office, draw: random.Random) -> None:
+    """Two holders of a random map's output go, or all three, when some reducers have already finished."""
+    numbers = {"numbers": b"".join(b"%d\n" % number for number in range(200_000))}
+    office.must("put", write(office.folder / "local" / "numbers", numbers), "/numbers", "--chunk-size", "50KB")
+    code = write(office.folder / "local" / "code", {"map.py": MAPPER.encode(), "reduce.py": REDUCER.encode()})
+    for gone in (2, 3, 2, 3):
+        wait_until(120, office.protected)
+        seats, earlier = {int(seat) for seat in office.status()["seats"]}, holders(office)
+        job = office.must("stream", "--files", f"{code}/map.py,{code}/reduce.py", "--mapper", "map.py", "--reducer",
+                          "reduce.py 0", "--cmdenv", "pace=1.2", "--maps", 24, "--reducers", 16, "--input", "/numbers",
+                          "--output", "/shuffled", "--replace", "--detach").out.decode().strip()
+        wait_until(120, lambda: office.call("job", "status", job, "--json").json()["reducers_done"] > 1)
+        outputs = [peers for name, peers in sorted(holders(office).items()) if name not in earlier and len(peers) == 3
+                   and sections(office.copy(min(peers), name)) == 16 and 2 * len(peers & seats) < len(seats)]
+        victims = draw.sample(sorted(draw.choice(outputs)), gone)
+        office.note(f"fault {gone} holders of a map's output killed", victims)
+        for peer in victims:
+            office.send(peer, signal.SIGKILL)
+        report = office.must("job", "wait", job, "--json").json()
+        office.counts.update({"finished maps run again": report["finished_maps_rerun"],
+                              "finished reduces run again": report["finished_reduces_rerun"]})
+        office.check("4: one holder is enough", gone == 3 or not report["finished_maps_rerun"], report)
+        office.start(victims)
+        await_recovery(office)
+        records = sorted(line.split()[0] for line in lines(fetch(office, "/shuffled")[1]))
+        office.check("2: each record is in the output once", records == lines(numbers), f"job {job}: {len(records)}")
+
+
+def damage(office: Office, draw: random.Random) -> None:
+    """All but one copy of each chunk has a bit flipped, or is cut short."""
+    tree, earlier = {**tiny_files(draw, 200, "d"), "table.csv": table(draw, 60000)}, holders(office)
+    office.must("put", write(office.folder / "local" / "damage", tree), "/damage", "--chunk-size", "700KB")
+    chunks = holders(office).keys() - earlier.keys()
+    wait_until(120, office.protected)
+    held = holders(office)
+    for name in sorted(chunks):
+        for peer in draw.sample(sorted(held[name]), len(held[name]) - 1):
+            content = bytearray(office.copy(peer, name).read_bytes())
+            content[draw.randrange(len(content))] ^= 1
+            office.copy(peer, name).write_bytes(content[:draw.choice([len(content), len(content) // 2])])
+            office.note("fault damaged copy", f"{name} on {peer}")
+    expect(office, "1: damage is never served", "/damage", tree)
+    office.check("1: damaged copies are replaced", wait_until(120, lambda: office.call("fsck").status == 0)
+                 and wait_until(120, office.protected), "not after 120 s")
+    expect(office, "1: damage is never served", "/damage", tree)
