@@ -26,6 +26,8 @@ and a GB to 9 CPU seconds. The predictions were made again, still before seeing 
 | Two floors, 8 GB, warm, at f8314b8, on an overloaded machine | 6.0 | 7.8, 7.6 | Yes, just |
 | The same, cold | 8.6 | 13.6 | No |
 | Fleet, 1,000 peers, cold | 27.6 | 278 | No |
+| A later run, which kept to one floor | 27.6 | 217.5 | No |
+| The same bed, warm | 14.6 | 192.1 | No |
 | Fleet of 100 peers, 20 GB, cold | 21.6 | 85.2 | No |
 | The same, warm | 9.3 | 47.5, 55.0 | No |
 
@@ -34,7 +36,7 @@ from the same model, unchanged.
 
 ## Why it misses
 
-- **CPU is most of the Fleet's gap.** The model took 9 CPU seconds a GB and 2.5 for each PC to warm up,
+- **CPU is the largest part of the first Fleet run's gap that we can name.** The model took 9 CPU seconds a GB and 2.5 for each PC to warm up,
   which is 21.5 a GB there. The Fleet spent 102: 30 in its workers and 72 in its peers, which ran on the
   quick compiler alone. Given that one figure (`--warm --cpu-per-gb 102`), the model says 106 s.
 - **The peers didn't get their cores.** Tunnels took 10 to 45% of a machine, and its host 8 to 20%. With
