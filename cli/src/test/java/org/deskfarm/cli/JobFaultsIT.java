@@ -151,12 +151,43 @@ final class JobFaultsIT {
   }
 
   @Test
+  void aJobAndAGetRebuildAChunkWhoseHoldersHaveAllStopped() throws Exception {
+    try (Farm farm = Farm.start(folder, 16);
+        Cluster cluster = farm.connect()) {
+      farm.ok("gen", "claims", "claims", "--size", "8MB");
+      farm.ok("put", "claims", "/claims", "--chunk-size", "300kB");
+      farm.awaitProtection();
+      long chunk = firstChunk(cluster, "/claims");
+      List<Integer> holders = farm.holders(chunk);
+      // The last two go together, or the last copy would be rescued.
+      for (int holder : holders.subList(2, holders.size())) {
+        farm.awaitQuorumWithout(Set.of(holder));
+        farm.peer(holder).crash();
+      }
+      farm.awaitQuorumWithout(Set.copyOf(holders));
+      farm.peer(holders.get(0)).crash();
+      farm.peer(holders.get(1)).crash();
+      assertThat(farm.holders(chunk)).as("copies on any disk").isEqualTo(holders);
+
+      Deskfarm job = farm.begin("run", "risk", "--input=/claims", "--output=/risk");
+      farm.ok("get", "/claims", "back");
+      job.await().expect(0);
+
+      assertThat(farm.lines("/risk")).isEqualTo(RiskOracle.answer(folder.resolve("claims")));
+      for (String name : folder.resolve("claims").toFile().list()) {
+        assertThat(folder.resolve("back").resolve(name))
+            .hasSameBinaryContentAs(folder.resolve("claims").resolve(name));
+      }
+    }
+  }
+
+  @Test
   void aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn() throws Exception {
     try (Farm farm = Farm.start(folder, 9);
         Cluster cluster = farm.connect()) {
       farm.ok("put", Samples.text(folder.resolve("rare"), "a\tb\n"), "/rare");
       farm.awaitProtection();
-      List<Integer> holders = farm.holders(onlyChunk(cluster, "/rare"));
+      List<Integer> holders = farm.holders(firstChunk(cluster, "/rare"));
       // The last two go together, or the last copy would be rescued.
       for (int holder : holders.subList(2, holders.size())) {
         farm.awaitQuorumWithout(Set.of(holder));
@@ -266,7 +297,7 @@ final class JobFaultsIT {
     }
   }
 
-  private static long onlyChunk(Cluster cluster, String path) throws Exception {
+  private static long firstChunk(Cluster cluster, String path) throws Exception {
     var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(path));
     var opened = cluster.requests().ask(Request.newBuilder().setStore(open)).getStore().getOpened();
     return opened.getFiles(0).getManifest().getChunks(0).getObject().getId();
