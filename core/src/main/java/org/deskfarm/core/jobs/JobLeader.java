@@ -86,7 +86,7 @@ public final class JobLeader implements Roster.Listener {
   }
 
   public void tick() {
-    office.trunk.tick(office.now());
+    office.trunk.tick(office.now(), office.hands().size());
     scheduler.tick();
     answerHeld();
   }

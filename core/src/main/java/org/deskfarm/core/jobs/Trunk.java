@@ -22,6 +22,9 @@ final class Trunk {
 
   private static final int FEWEST_READERS = 3;
 
+  /** In a large office, a few readers can't fill the link, however long they wait. */
+  private static final int PEERS_PER_READER = 10;
+
   /** In a window. With less, the other floor is cut off rather than slow. */
   private static final long FEWEST_BYTES = 250_000;
 
@@ -34,12 +37,12 @@ final class Trunk {
     long fullMillis;
     long fullBytes;
 
-    void endWindow(long millis) {
+    void endWindow(long millis, int fewestReaders, long longestNearMillis) {
       boolean full =
-          readers.size() >= FEWEST_READERS
+          readers.size() >= fewestReaders
               && farBytes >= FEWEST_BYTES
               && 2 * farMillis >= readers.size() * millis
-              && 4 * nearMillis <= farMillis;
+              && 4 * longestNearMillis <= farMillis;
       fullMillis = full ? fullMillis + millis : 0;
       fullBytes = full ? fullBytes + farBytes : 0;
       readers.clear();
@@ -73,17 +76,19 @@ final class Trunk {
     }
   }
 
-  void tick(long now) {
+  void tick(long now, int peers) {
     long millis = now - windowStart;
     if (millis < WINDOW_MILLIS) {
       return;
     }
     windowStart = now;
+    // Of any floor: if all the data is on busy PCs, only their own floor's readers can show it.
+    long longestNear = floors.values().stream().mapToLong(each -> each.nearMillis).max().orElse(0);
     for (Inflow inflow : floors.values()) {
       if (inflow.farBytes * 1000 / millis / 2 > measured) {
         measuredUntil = Long.MIN_VALUE;
       }
-      inflow.endWindow(millis);
+      inflow.endWindow(millis, Math.max(FEWEST_READERS, peers / PEERS_PER_READER), longestNear);
       if (inflow.fullMillis > millis) {
         measured = inflow.fullBytes * 1000 / inflow.fullMillis;
         if (now >= measuredUntil) {

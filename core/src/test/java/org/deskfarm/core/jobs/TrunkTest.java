@@ -31,6 +31,19 @@ class TrunkTest {
     assertThat(trunk.bytesPerSecond(now)).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void aBusyFloorThatHoldsAllTheDataIsNotTakenForAFullTrunk() {
+    for (int i = 0; i < 5; i++) {
+      for (int reader = 0; reader < 10; reader++) {
+        trunk.reported(
+            "busy" + reader, "downstairs", Reading.newBuilder().setNearMillis(450).build());
+      }
+      window(10, 0, 500, 750_000);
+    }
+
+    assertThat(trunk.bytesPerSecond(now)).isEqualTo(Long.MAX_VALUE);
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "busy PCs, 10, 400, 500, 750000",
@@ -57,6 +70,6 @@ class TrunkTest {
       trunk.reported("pc" + reader, "upstairs", reading.build());
     }
     now += Trunk.WINDOW_MILLIS;
-    trunk.tick(now);
+    trunk.tick(now, 24);
   }
 }
