@@ -1,15 +1,14 @@
 package org.deskfarm.format.parity;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 
 /** Arithmetic in GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. Elements are 0 to 255; + is XOR. */
 public final class Galois {
   private static final int POLYNOMIAL = 0x11d;
   private static final long LOW_BITS = 0x0101010101010101L;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final int BLOCK_WORDS = 512;
 
   /** Powers of x, twice over so that a sum of two logarithms needs no reducing. */
   private static final int[] POWERS = new int[510];
@@ -51,6 +50,25 @@ public final class Galois {
       }
       return;
     }
+    // Copied in blocks: a peer's quick compiler would make a call of each word read from bytes.
+    LongBuffer terms = words(term);
+    LongBuffer sums = words(sum);
+    long[] termBlock = new long[BLOCK_WORDS];
+    long[] sumBlock = new long[BLOCK_WORDS];
+    int wholeWords = length / Long.BYTES;
+    for (int at = 0; at < wholeWords; at += BLOCK_WORDS) {
+      int count = Math.min(BLOCK_WORDS, wholeWords - at);
+      terms.get(at, termBlock, 0, count);
+      sums.get(at, sumBlock, 0, count);
+      multiplyAndAdd(coefficient, termBlock, sumBlock, count);
+      sums.put(at, sumBlock, 0, count);
+    }
+    for (int at = wholeWords * Long.BYTES; at < length; at++) {
+      sum[at] ^= (byte) multiply(coefficient, term[at] & 0xff);
+    }
+  }
+
+  private static void multiplyAndAdd(int coefficient, long[] term, long[] sum, int count) {
     long times1 = coefficient;
     long times2 = multiply(coefficient, 2);
     long times4 = multiply(coefficient, 4);
@@ -59,10 +77,9 @@ public final class Galois {
     long times32 = multiply(coefficient, 32);
     long times64 = multiply(coefficient, 64);
     long times128 = multiply(coefficient, 128);
-    int wholeWords = length & -Long.BYTES;
-    for (int at = 0; at < wholeWords; at += Long.BYTES) {
-      long word = (long) WORDS.get(term, at);
-      long product =
+    for (int at = 0; at < count; at++) {
+      long word = term[at];
+      sum[at] ^=
           ((word & LOW_BITS) * times1)
               ^ (((word >>> 1) & LOW_BITS) * times2)
               ^ (((word >>> 2) & LOW_BITS) * times4)
@@ -71,10 +88,10 @@ public final class Galois {
               ^ (((word >>> 5) & LOW_BITS) * times32)
               ^ (((word >>> 6) & LOW_BITS) * times64)
               ^ (((word >>> 7) & LOW_BITS) * times128);
-      WORDS.set(sum, at, (long) WORDS.get(sum, at) ^ product);
     }
-    for (int at = wholeWords; at < length; at++) {
-      sum[at] ^= (byte) multiply(coefficient, term[at] & 0xff);
-    }
+  }
+
+  private static LongBuffer words(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asLongBuffer();
   }
 }
