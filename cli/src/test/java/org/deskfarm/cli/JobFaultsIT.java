@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.core.jobs.Feed;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
@@ -291,9 +292,7 @@ final class JobFaultsIT {
     var list = JobRequest.newBuilder().setMapOutputs(ListMapOutputs.newBuilder().setJob(job.id()));
     try (Cluster cluster = Cluster.connect(asPeer, Duration.ofSeconds(60))) {
       var reply = cluster.requests().ask(Request.newBuilder().setJob(list));
-      return reply.getJob().getMapOutputs().getMapsList().stream()
-          .map(WinningMap::getObject)
-          .toList();
+      return Feed.read(reply).getMapsList().stream().map(WinningMap::getObject).toList();
     }
   }
 

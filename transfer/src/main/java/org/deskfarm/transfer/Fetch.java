@@ -122,15 +122,7 @@ final class Fetch<T> {
       List<Long> some = all.subList(from, Math.min(all.size(), from + MOST_PER_LOCATE));
       var locate = Locate.newBuilder().addAllObjects(some).addAllAvoid(avoid);
       var request = Request.newBuilder().setStore(StoreRequest.newBuilder().setLocate(locate));
-      Locations answer = requests.ask(request).getStore().getLocations();
-      int shift = merged.getPeersCount();
-      merged.addAllPeers(answer.getPeersList());
-      for (Location location : answer.getLocationsList()) {
-        Location.Builder shifted = location.toBuilder().clearPresent().clearAway();
-        location.getPresentList().forEach(peer -> shifted.addPresent(peer + shift));
-        location.getAwayList().forEach(peer -> shifted.addAway(peer + shift));
-        merged.addLocations(shifted);
-      }
+      Transfers.append(merged, requests.ask(request).getStore().getLocations());
     }
     return merged.build();
   }

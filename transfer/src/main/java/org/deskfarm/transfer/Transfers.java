@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
@@ -88,6 +89,18 @@ public final class Transfers {
       Collection<Piece> pieces, Locations known, LongConsumer progress)
       throws IOException, InterruptedException {
     return fetch(pieces, known, new MemoryDestination(), progress);
+  }
+
+  /** Adds one answer about locations to others. */
+  public static void append(Locations.Builder merged, Locations answer) {
+    int shift = merged.getPeersCount();
+    merged.addAllPeers(answer.getPeersList());
+    for (Location location : answer.getLocationsList()) {
+      Location.Builder shifted = location.toBuilder().clearPresent().clearAway();
+      location.getPresentList().forEach(peer -> shifted.addPresent(peer + shift));
+      location.getAwayList().forEach(peer -> shifted.addAway(peer + shift));
+      merged.addLocations(shifted);
+    }
   }
 
   /** Asks where objects are, so that many small fetches can share one request. */

@@ -59,7 +59,10 @@ final class Admission {
     long bytes = inputs.stream().mapToLong(file -> file.getManifest().getSize()).sum();
     int slots = Math.max(1, submission.getSlots());
     long mapBytes = spec.getMaps() > 0 ? bytes / spec.getMaps() : Backlog.usualMapBytes(bytes);
-    int mostReduces = Math.clamp(mapBytes / LEAST_INPUT_PER_PIECE, FEW_REDUCES, MAX_REDUCES);
+    int mostReduces =
+        spec.getInputsCount() == 0
+            ? MAX_REDUCES
+            : Math.clamp(mapBytes / LEAST_INPUT_PER_PIECE, FEW_REDUCES, MAX_REDUCES);
     int reduces = Math.min(REDUCES_PER_SLOT * slots, mostReduces);
     if (!spec.hasReducers()) {
       spec.setReducers(Math.clamp(bytes / LEAST_INPUT_PER_REDUCER, 1, reduces));

@@ -1,25 +1,28 @@
 package org.deskfarm.core.jobs;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.WinningMap;
 
 /**
  * Tells the gathering peers of a job's winning maps, in editions. The larger the office, the rarer
  * they are: all readers then share one answer, and each fetches many pieces from a holder at once.
  */
-final class Feed {
+public final class Feed {
   private static final long EDITION_MILLIS_PER_PEER = 2;
 
   private final Job job;
   private final Office office;
 
   /** This edition's answers, by where the reader had got to. */
-  private final Map<Integer, MapOutputs> answers = new HashMap<>();
+  private final Map<Integer, ByteString> answers = new HashMap<>();
 
   private int published;
   private boolean complete;
@@ -30,13 +33,22 @@ final class Feed {
     this.office = office;
   }
 
+  /** The reader's end. */
+  public static MapOutputs read(Reply reply) {
+    try {
+      return MapOutputs.parseFrom(reply.getJob().getMapOutputs());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("the leader's news of map outputs can't be read", e);
+    }
+  }
+
   boolean hasNews(ListMapOutputs request) {
     publishIfDue();
     return published > request.getFrom() || complete != request.getComplete();
   }
 
   /** {@code wanted} are objects that the reader could not fetch, which are located again. */
-  MapOutputs answer(ListMapOutputs request, List<Long> wanted) {
+  ByteString answer(ListMapOutputs request, List<Long> wanted) {
     publishIfDue();
     int from = Math.clamp(request.getFrom(), 0, published);
     return wanted.isEmpty()
@@ -58,7 +70,7 @@ final class Feed {
     }
   }
 
-  private MapOutputs news(int from, List<Long> wanted) {
+  private ByteString news(int from, List<Long> wanted) {
     List<WinningMap> maps = job.shuffle.feed().subList(from, published);
     List<Long> objects = new ArrayList<>(wanted);
     maps.forEach(map -> objects.add(map.getObject()));
@@ -66,6 +78,7 @@ final class Feed {
         .addAllMaps(maps)
         .setComplete(complete)
         .setLocations(office.store.locate(objects, ""))
-        .build();
+        .build()
+        .toByteString();
   }
 }

@@ -52,6 +52,7 @@ public final class Roster {
   private final long openedAt;
   private long attentiveSince;
   private long tickedAt;
+  long leniency = 1;
 
   public Roster(Loop loop, Replica.Log log, Listener listener) {
     this.loop = loop;
@@ -144,9 +145,10 @@ public final class Roster {
       attentiveSince = now;
     }
     tickedAt = now;
+    leniency = Timing.leniency(log.seating().getSize());
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
-      if (silence > session.beatMillis + Timing.PATIENCE_MILLIS) {
+      if (silence > session.beatMillis + leniency * Timing.PATIENCE_MILLIS) {
         evict(session, "it was silent for " + silence + " ms");
       } else if (!session.calledSilent && session.quiet(now) && settled()) {
         callSilent(session);

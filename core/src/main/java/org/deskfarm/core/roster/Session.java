@@ -66,7 +66,7 @@ public final class Session {
 
   /** Whether it has missed two heartbeats: it may be asleep, though it still counts as present. */
   public boolean quiet(long now) {
-    return now - heardAt > beatMillis + 2 * Timing.BUSY_BEAT_MILLIS;
+    return now - heardAt > beatMillis + roster.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
   }
 
   public void order(StoreOrder order) {

@@ -37,6 +37,14 @@ public final class Timing {
     return Math.min(arrivalMillis(peers), 1_000);
   }
 
+  /**
+   * How many times longer a peer may be silent in a crowd. Some of so many are always pausing, and
+   * each false alarm breaks its connections to everyone.
+   */
+  public static int leniency(int peers) {
+    return peers >= CROWD ? 4 : 1;
+  }
+
   /** When one peer makes its call. */
   public static long turnMillis(int peers, RandomGenerator random) {
     return peers >= CROWD ? random.nextLong(arrivalMillis(peers)) : 0;

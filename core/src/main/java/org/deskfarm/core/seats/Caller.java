@@ -9,6 +9,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Reply;
@@ -56,7 +57,7 @@ public final class Caller implements Network.Receiver {
     this.network = network;
     this.directory = directory;
     id = loop.random().nextLong();
-    directory.onLeader(_ -> pending.values().forEach(this::send));
+    directory.onLeader(_ -> pending.values().forEach(this::sendToNewLeader));
   }
 
   /**
@@ -119,12 +120,22 @@ public final class Caller implements Network.Receiver {
     }
   }
 
+  /** If a crowd repeated itself whenever a slow leader was heard again, it would never catch up. */
+  private void sendToNewLeader(Pending call) {
+    Contact leader = directory.leader();
+    if (directory.size() < Timing.CROWD
+        || leader == null
+        || !network.to(leader).equals(call.sentOn)) {
+      send(call);
+    }
+  }
+
   private void send(Pending call) {
     Contact leader = directory.leader();
     if (leader != null) {
       Link link = network.to(leader);
       call.sentOn = link;
-      call.repeatAt = loop.now() + REPEAT_MILLIS;
+      call.repeatAt = loop.now() + REPEAT_MILLIS * Timing.leniency(directory.size());
       var request = call.request.toBuilder().setSeen(directory.seen());
       link.send(Message.newBuilder().setRequest(request).build());
     }

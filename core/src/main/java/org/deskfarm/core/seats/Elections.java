@@ -16,6 +16,9 @@ final class Elections {
   static final long LEAST_PATIENCE_MILLIS = 600;
   private static final long MOST_PATIENCE_MILLIS = 2_000;
 
+  /** Replacing a crowd's leader costs far more than waiting for it. */
+  private static final int CROWD_PATIENCE_IN_GAPS = 8;
+
   /** How much of a long gap between beats is remembered at the next: half is left after 7 s. */
   private static final double GAP_DECAY = 0.99;
 
@@ -110,10 +113,14 @@ final class Elections {
 
   void tick(long allowanceMillis) {
     // A leader that has lately been slow but alive, as under a heavy job, is given longer.
-    long patience =
-        Math.clamp((long) (2 * longestGap), LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
+    long patience = Math.min((long) (2 * longestGap), MOST_PATIENCE_MILLIS);
+    if (allowanceMillis > 0) {
+      patience = (long) (CROWD_PATIENCE_IN_GAPS * longestGap);
+    }
     if (hasLeader()
         && loop.now() - heardAt > Math.max(patience, LEAST_PATIENCE_MILLIS + allowanceMillis)) {
+      // Whatever swamped this leader awaits the next, with a crowd's handshakes on top.
+      longestGap = allowanceMillis > 0 ? MOST_PATIENCE_MILLIS : longestGap;
       giveUp();
     } else if (consensus.candidate() && consensus.diskLagMillis() > 0) {
       // Its ballots have not even left yet.

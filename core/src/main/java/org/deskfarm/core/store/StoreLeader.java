@@ -33,7 +33,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   private static final int LARGE_OFFICE = 64;
 
   /** Unless the leader's machine runs more than one peer in this many. */
-  private static final int SPARED_AT_MOST_ONE_IN = 20;
+  private static final int SPARED_AT_MOST_ONE_IN = 10;
 
   private final Loop loop;
   private final Catalogue catalogue;

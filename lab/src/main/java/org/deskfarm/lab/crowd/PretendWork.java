@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.jobs.Feed;
 import org.deskfarm.core.node.Agenda;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.core.seats.Caller;
@@ -155,7 +156,7 @@ final class PretendWork implements Work {
       ask(
           Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
           reply -> {
-            MapOutputs news = reply.getJob().getMapOutputs();
+            MapOutputs news = Feed.read(reply);
             question.setFrom(question.getFrom() + news.getMapsCount());
             question.setComplete(news.getComplete());
             loop.after(PAUSE_MILLIS, () -> askForNews(job));

@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.jobs.Feed;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.JobRequest;
@@ -63,7 +64,10 @@ final class Gathering implements AutoCloseable {
 
   private final Set<Integer> unreachable = new TreeSet<>();
   private List<Integer> ordered = List.of();
-  private Locations locations = Locations.getDefaultInstance();
+
+  /** All that was told since the last fetch began, or the leader would be asked for it again. */
+  private final Locations.Builder locations = Locations.newBuilder();
+
   private boolean complete;
   private boolean fetchDue;
   private @Nullable IOException failure;
@@ -132,8 +136,7 @@ final class Gathering implements AutoCloseable {
       while (true) {
         try {
           var request = JobRequest.newBuilder().setMapOutputs(question);
-          MapOutputs news =
-              requests.ask(Request.newBuilder().setJob(request)).getJob().getMapOutputs();
+          MapOutputs news = Feed.read(requests.ask(Request.newBuilder().setJob(request)));
           question
               .setFrom(question.getFrom() + news.getMapsCount())
               .setComplete(news.getComplete());
@@ -153,7 +156,7 @@ final class Gathering implements AutoCloseable {
     change(
         () -> {
           news.getMapsList().forEach(pieces::won);
-          locations = news.getLocations();
+          Transfers.append(locations, news.getLocations());
           complete = news.getComplete();
         });
   }
@@ -206,7 +209,10 @@ final class Gathering implements AutoCloseable {
       spent = new ArrayList<>(pieces.keepOnly(ranges).stream().map(this::fileOf).toList());
       spent.removeAll(ranges.stream().map(this::fileOf).collect(toSet()));
       lacking = pieces.lacking(ranges);
-      known = locations;
+      known = locations.build();
+      if (!ranges.isEmpty()) {
+        locations.clear();
+      }
     } finally {
       lock.unlock();
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.WinningMap;
 import org.deskfarm.net.Authority;
@@ -29,7 +30,9 @@ class GatheringTest {
         _ -> {
           Thread.sleep(10);
           Reply.Builder reply = Reply.newBuilder();
-          reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
+          reply
+              .getJobBuilder()
+              .setMapOutputs(MapOutputs.newBuilder().setComplete(true).build().toByteString());
           return reply.build();
         };
     var credentials = Authority.create().issue(new Identity(Identity.Role.PEER, "pc"));
@@ -65,9 +68,12 @@ class GatheringTest {
           Reply.Builder reply = Reply.newBuilder();
           reply
               .getJobBuilder()
-              .getMapOutputsBuilder()
-              .setComplete(true)
-              .addMaps(WinningMap.newBuilder().setObject(1));
+              .setMapOutputs(
+                  MapOutputs.newBuilder()
+                      .setComplete(true)
+                      .addMaps(WinningMap.newBuilder().setObject(1))
+                      .build()
+                      .toByteString());
           return reply.build();
         };
     Requests broken =

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.deskfarm.core.jobs.Feed;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.Locations;
@@ -73,7 +74,7 @@ final class ModelGathering {
       question.clearWanted().addAllWanted(unreachable);
       station.ask(
           Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
-          reply -> learn(reply.getJob().getMapOutputs()),
+          reply -> learn(Feed.read(reply)),
           () -> station.loop.after(BATCH_MILLIS, this::follow));
     }
   }
