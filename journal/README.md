@@ -25,6 +25,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Letting a restarted seat keep its log](readmission.md)
 - [Sessions](sessions.md): one rule for every late or repeated message
 - [Snapshots](catalogue-snapshots.md) that don't stop the leader
+- [A leader with 4,000 peers](crowds.md), and a peer with nothing to do
 
 ## The store
 
@@ -37,7 +38,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 
 ## Moving bytes under churn
 
-- [The shuffle's layout](synced-shuffle.md), whole or striped, and what syncing it costs
+- [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Crossing between floors](floors.md), or keeping a job to one
 - [From 24 peers to 1,000](fleet.md): connections, false alarms and a swamped leader
 - [Reducing big partitions in key ranges](key-ranges.md)
