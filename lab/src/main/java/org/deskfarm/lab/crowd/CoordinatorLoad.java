@@ -11,9 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.net.Authority;
 
@@ -28,10 +29,6 @@ public final class CoordinatorLoad {
     void run() throws IOException, InterruptedException;
   }
 
-  private interface Visit {
-    void run(StandIn peer) throws IOException;
-  }
-
   private final SeatHosts hosts;
   private final Crowd crowd;
   private final Operator operator;
@@ -41,7 +38,7 @@ public final class CoordinatorLoad {
     var authority = Authority.create();
     hosts = new SeatHosts(launcher, folder, authority);
     Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
-    crowd = new Crowd(authority, peers);
+    crowd = new Crowd(authority, folder, peers);
     operator = new Operator(authority, hosts.contacts);
   }
 
@@ -64,22 +61,20 @@ public final class CoordinatorLoad {
     }
     if (peers > 0) {
       load.loseSeats();
-      load.measure(
-          Operator.CHUNKS_PER_PUT + " maps", () -> load.operator.runJob("/claims/0", REDUCERS));
     }
   }
 
   private void office(long objects) throws IOException, InterruptedException {
-    List<StandIn> everyone = crowd.everyone;
-    List<StandIn> most = everyone.subList(0, everyone.size() * 3 / 4);
-    measure(everyone.size() + " join", () -> arrive(everyone, MINUTE.dividedBy(2)));
+    int most = crowd.size * 3 / 4;
+    measure(crowd.size + " join", () -> arrive(crowd.size, MINUTE.dividedBy(2)));
     measure("puts", () -> fill(objects));
     System.out.println(operator.status().getObjects() + " objects");
     measure("the half minute after", () -> Thread.sleep(MINUTE.dividedBy(2)));
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(2)));
-    measure(most.size() + " leave", () -> spread(most, MINUTE, StandIn::crash));
-    most.forEach(peer -> peer.shelf.loseOne());
-    measure(most.size() + " rejoin", () -> arrive(most, MINUTE));
+    measure(Operator.CHUNKS_PER_PUT + " maps", () -> operator.runJob("/claims/0", REDUCERS));
+    measure(most + " leave", () -> spread(most, MINUTE, crowd::crash));
+    IntStream.range(0, most).forEach(peer -> crowd.tell(new Note(Note.Kind.LOSE_AN_OBJECT, peer)));
+    measure(most + " rejoin", () -> arrive(most, MINUTE));
   }
 
   private void fill(long objects) throws IOException, InterruptedException {
@@ -89,9 +84,8 @@ public final class CoordinatorLoad {
     }
   }
 
-  private void arrive(List<StandIn> peers, Duration span) throws IOException, InterruptedException {
-    List<Contact> seed = List.of(hosts.contacts.getFirst());
-    spread(peers, span, peer -> peer.start(seed));
+  private void arrive(int peers, Duration span) throws IOException, InterruptedException {
+    spread(peers, span, crowd::start);
     awaitPresent(0);
   }
 
@@ -111,7 +105,7 @@ public final class CoordinatorLoad {
     hosts.kill(leader);
     hosts.start(leader);
     awaitPresent(0);
-    Thread.sleep(crowd.everyone.isEmpty() ? Duration.ofSeconds(3) : Duration.ofSeconds(15));
+    Thread.sleep(crowd.size == 0 ? Duration.ofSeconds(3) : Duration.ofSeconds(15));
   }
 
   /** One more than there are standbys, so a newcomer has to load the whole catalogue. */
@@ -136,7 +130,7 @@ public final class CoordinatorLoad {
   }
 
   private void awaitPresent(int missing) throws IOException, InterruptedException {
-    long expected = SeatHosts.COUNT + crowd.everyone.stream().filter(StandIn::runs).count();
+    int expected = SeatHosts.COUNT + crowd.running();
     await(
         status ->
             status.getSeatsCount() == SEATS
@@ -152,16 +146,17 @@ public final class CoordinatorLoad {
       if (System.nanoTime() - start > PATIENCE.toNanos()) {
         throw new IOException("the cluster did not settle in " + PATIENCE.toSeconds() + " s");
       }
-      Thread.sleep(Duration.ofMillis(250));
+      // The status lists every peer, so asking for it is itself a load.
+      Thread.sleep(250 + crowd.size / 4);
     }
   }
 
-  private static void spread(List<StandIn> peers, Duration span, Visit visit)
-      throws IOException, InterruptedException {
+  private static void spread(int peers, Duration span, IntConsumer visit)
+      throws InterruptedException {
     long start = System.nanoTime();
-    for (int number = 0; number < peers.size(); number++) {
-      NANOSECONDS.sleep(start + span.toNanos() * number / peers.size() - System.nanoTime());
-      visit.run(peers.get(number));
+    for (int number = 0; number < peers; number++) {
+      NANOSECONDS.sleep(start + span.toNanos() * number / peers - System.nanoTime());
+      visit.accept(number);
     }
   }
 

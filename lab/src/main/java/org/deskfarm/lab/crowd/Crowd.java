@@ -1,66 +1,92 @@
 package org.deskfarm.lab.crowd;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
-import org.deskfarm.core.env.Identity;
-import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.Copy;
-import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Placement;
 import org.deskfarm.net.Authority;
-import org.deskfarm.net.Credentials;
-import org.deskfarm.net.EventLoop;
 
-/** Thousands of {@link StandIn}s in this process, each on a loopback address of its own. */
+/** Thousands of {@link StandIn}s, known by their numbers, in as many {@link Room}s as they need. */
 final class Crowd {
-  private static final int LOOPS = 4;
-  private static final int PORTS_PER_SWITCH = 48;
-
+  final int size;
   final LongAdder brokenSessions = new LongAdder();
   final LongAdder inventories = new LongAdder();
-  final List<StandIn> everyone = new ArrayList<>();
-  private final Map<String, StandIn> byName = new HashMap<>();
+  private final List<PrintWriter> rooms = new ArrayList<>();
+  private final BitSet running = new BitSet();
 
-  Crowd(Authority authority, int size) {
-    List<EventLoop> loops = Stream.generate(EventLoop::new).limit(LOOPS).toList();
-    for (int number = 0; number < size; number++) {
-      String name = "pc" + number;
-      var info =
-          PeerInfo.newBuilder()
-              .setContact(contact(name, SeatHosts.COUNT + number))
-              .setDisk(number + 1)
-              .setMachine(name)
-              .setSwitchName(number % 2 + "-" + number / 2 / PORTS_PER_SWITCH)
-              .setSlots(2)
-              .setPortBitsPerSecond(SeatHosts.PORT_BITS_PER_SECOND)
-              .setTrunkBitsPerSecond(SeatHosts.TRUNK_BITS_PER_SECOND);
-      Credentials credentials = authority.issue(new Identity(Identity.Role.PEER, name));
-      everyone.add(new StandIn(this, info.build(), credentials, loops.get(number % LOOPS)));
-      byName.put(name, everyone.getLast());
+  Crowd(Authority authority, Path folder, int size) throws IOException {
+    this.size = size;
+    Path file = folder.resolve(Authority.FILE);
+    authority.write(file);
+    List<BufferedReader> answers = new ArrayList<>();
+    for (int first = 0; first < size; first += Room.SIZE) {
+      Process room =
+          new ProcessBuilder(
+                  "setsid",
+                  ProcessHandle.current().info().command().orElseThrow(),
+                  "--enable-native-access=ALL-UNNAMED",
+                  "--sun-misc-unsafe-memory-access=allow",
+                  "-XX:ActiveProcessorCount=4",
+                  "-Xmx2g",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Room.class.getName(),
+                  file.toString(),
+                  Integer.toString(first))
+              .redirectError(Redirect.INHERIT)
+              .start();
+      rooms.add(new PrintWriter(room.outputWriter(UTF_8)));
+      answers.add(room.inputReader(UTF_8));
+    }
+    for (BufferedReader pipe : answers) {
+      if (pipe.readLine() == null) {
+        throw new IOException("a process of stand-ins did not start");
+      }
+      Thread.ofPlatform().daemon().start(() -> listen(pipe));
     }
   }
 
-  /** Runs at the same time get different addresses, so that none calls another's peers. */
-  static Contact contact(String name, int number) {
-    long run = 1 + ProcessHandle.current().pid() % 250;
-    return Contact.newBuilder()
-        .setName(name)
-        .setHost("127." + run + "." + number / 250 + "." + (1 + number % 250))
-        .setPort(9_900)
-        .setFloor(Integer.toString(number % 2))
-        .build();
+  void start(int peer) {
+    running.set(peer);
+    tell(new Note(Note.Kind.START, peer));
   }
 
-  List<Copy> write(ObjectRef object, Placement placement) {
-    return placement.getTargetsList().stream()
-        .map(target -> requireNonNull(byName.get(target.getName())).write(object))
-        .toList();
+  void crash(int peer) {
+    running.clear(peer);
+    tell(new Note(Note.Kind.CRASH, peer));
+  }
+
+  int running() {
+    return running.cardinality();
+  }
+
+  void tell(Note note) {
+    PrintWriter room = rooms.get(note.peer() / Room.SIZE);
+    room.println(note.line());
+    room.flush();
+  }
+
+  private void listen(BufferedReader pipe) {
+    try {
+      Note.readAll(
+          pipe,
+          note -> {
+            switch (note.kind()) {
+              case SESSION_BROKE -> brokenSessions.increment();
+              case INVENTORY_LISTED -> inventories.increment();
+              default -> tell(note);
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

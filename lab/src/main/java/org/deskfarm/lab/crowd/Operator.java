@@ -94,7 +94,7 @@ final class Operator {
         long number = (long) from + add.getChunksCount();
         ObjectRef object = object(lease, number);
         add.addChunksBuilder()
-            .addAllCopies(crowd.write(object, placement))
+            .addAllCopies(StandIn.write(object, placement, crowd::tell))
             .getChunkBuilder()
             .setObject(object)
             .setOffset(number * DEFAULT_CHUNK_SIZE)
@@ -108,8 +108,8 @@ final class Operator {
         StoreRequest.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)));
     for (int number = 0; number < CHUNKS_PER_PUT; number++) {
-      StandIn holder = crowd.everyone.get(random.nextInt(crowd.everyone.size()));
-      holder.shelf.write(object(lease + 1, number));
+      long parity = object(lease + 1, number).getId();
+      crowd.tell(new Note(Note.Kind.WRITE, random.nextInt(crowd.size), parity, CHUNK_BYTES));
     }
   }
 

@@ -33,7 +33,6 @@ final class PretendWork implements Work {
   private static final long PATIENCE_MILLIS = 30_000;
   private static final int OUTPUT_BYTES = 3_000_000;
 
-  private final Crowd crowd;
   private final StandIn self;
   private final Loop loop;
   private final Caller caller;
@@ -42,8 +41,7 @@ final class PretendWork implements Work {
   /** By job: the next question about its maps' outputs. */
   private final Map<Long, ListMapOutputs.Builder> followed = new HashMap<>();
 
-  PretendWork(Crowd crowd, StandIn self, Loop loop, Caller caller) {
-    this.crowd = crowd;
+  PretendWork(StandIn self, Loop loop, Caller caller) {
     this.self = self;
     this.loop = loop;
     this.caller = caller;
@@ -113,7 +111,9 @@ final class PretendWork implements Work {
           done.addStoredBuilder()
               .setObject(object)
               .addCopies(self.write(object))
-              .addAllCopies(crowd.write(object, reply.getStore().getPlacements().getPlacements(0)));
+              .addAllCopies(
+                  StandIn.write(
+                      object, reply.getStore().getPlacements().getPlacements(0), Room::tell));
           close(task.getAttempt(), done);
         },
         () -> store(task, runMillis));

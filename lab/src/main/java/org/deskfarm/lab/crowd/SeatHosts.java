@@ -25,7 +25,9 @@ final class SeatHosts implements AutoCloseable {
   static final long TRUNK_BITS_PER_SECOND = 20_000_000_000L;
 
   final List<Contact> contacts =
-      IntStream.range(0, COUNT).mapToObj(number -> Crowd.contact("host" + number, number)).toList();
+      IntStream.range(0, COUNT)
+          .mapToObj(number -> contact(ProcessHandle.current(), "host" + number, number))
+          .toList();
   private final Path launcher;
   private final Path root;
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
@@ -48,6 +50,16 @@ final class SeatHosts implements AutoCloseable {
       configure(contact, false);
       start(contact.getName());
     }
+  }
+
+  /** Runs at the same time get different addresses, so that none calls another's peers. */
+  static Contact contact(ProcessHandle run, String name, int number) {
+    return Contact.newBuilder()
+        .setName(name)
+        .setHost("127." + (1 + run.pid() % 250) + "." + number / 250 + "." + (1 + number % 250))
+        .setPort(9_900)
+        .setFloor(Integer.toString(number % 2))
+        .build();
   }
 
   private void configure(Contact contact, boolean founder) throws IOException {

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
-import org.deskfarm.format.wire.ObjectRef;
 
 /** A stand-in's disk: the objects' ids and sizes, without their bytes. Any thread may write. */
 final class Shelf {
@@ -15,11 +14,11 @@ final class Shelf {
   private long usedBytes;
   private long digest;
 
-  synchronized void write(ObjectRef object) {
-    if (!sizes.containsKey(object.getId())) {
-      sizes.put(object.getId(), object.getSize());
-      usedBytes += object.getSize();
-      digest += ObjectIds.hash(object.getId());
+  synchronized void write(long object, long size) {
+    if (!sizes.containsKey(object)) {
+      sizes.put(object, size);
+      usedBytes += size;
+      digest += ObjectIds.hash(object);
     }
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.lab.crowd;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.Node;
@@ -13,6 +14,7 @@ import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreEvent;
@@ -26,16 +28,16 @@ import org.jspecify.annotations.Nullable;
  * own. It listens on no port, moves no data, runs no code and takes no seat.
  */
 final class StandIn implements Directory.Memory {
+  static final String PREFIX = "pc";
+
   final PeerInfo info;
   final Shelf shelf = new Shelf();
-  private final Crowd crowd;
   private final Credentials credentials;
   private final Loop sharedLoop;
   private volatile Seating remembered = Seating.getDefaultInstance();
   private @Nullable Stay stay;
 
-  StandIn(Crowd crowd, PeerInfo info, Credentials credentials, Loop sharedLoop) {
-    this.crowd = crowd;
+  StandIn(PeerInfo info, Credentials credentials, Loop sharedLoop) {
     this.info = info;
     this.credentials = credentials;
     this.sharedLoop = sharedLoop;
@@ -43,10 +45,6 @@ final class StandIn implements Directory.Memory {
 
   void start(List<Contact> seeds) throws IOException {
     stay = new Stay(seeds);
-  }
-
-  boolean runs() {
-    return stay != null;
   }
 
   void crash() {
@@ -58,8 +56,24 @@ final class StandIn implements Directory.Memory {
   }
 
   Copy write(ObjectRef object) {
-    shelf.write(object);
-    return Copy.newBuilder().setPeer(info.getContact().getName()).setDisk(info.getDisk()).build();
+    shelf.write(object.getId(), object.getSize());
+    return copyAt(numberOf(info.getContact()));
+  }
+
+  /** Writes to other stand-ins, by way of {@code post}. */
+  static List<Copy> write(ObjectRef object, Placement placement, Consumer<Note> post) {
+    List<Integer> peers = placement.getTargetsList().stream().map(StandIn::numberOf).toList();
+    peers.forEach(
+        peer -> post.accept(new Note(Note.Kind.WRITE, peer, object.getId(), object.getSize())));
+    return peers.stream().map(StandIn::copyAt).toList();
+  }
+
+  static Copy copyAt(int number) {
+    return Copy.newBuilder().setPeer(PREFIX + number).setDisk(number + 1).build();
+  }
+
+  private static int numberOf(Contact peer) {
+    return Integer.parseInt(peer.getName().substring(PREFIX.length()));
   }
 
   @Override
@@ -82,7 +96,7 @@ final class StandIn implements Directory.Memory {
       transport = new Transport(credentials, this);
       var directory = new Directory(this, transport, StandIn.this, seeds);
       var caller = new Caller(this, transport, directory);
-      var work = new PretendWork(crowd, StandIn.this, this, caller);
+      var work = new PretendWork(StandIn.this, this, caller);
       var none = new NoSeatFiles();
       node =
           new Node(
@@ -100,7 +114,7 @@ final class StandIn implements Directory.Memory {
     public void execute(StoreOrder order) {
       switch (order.getKindCase()) {
         case LIST_INVENTORY -> {
-          crowd.inventories.increment();
+          Room.tell(new Note(Note.Kind.INVENTORY_LISTED, numberOf(info.getContact())));
           node.tell(StoreEvent.newBuilder().setInventory(shelf.inventory()).build());
         }
         case DELETE -> order.getDelete().getObjectsList().forEach(shelf::erase);
@@ -109,7 +123,7 @@ final class StandIn implements Directory.Memory {
           after(
               1_000 * object.getSize() / order.getAcquire().getBytesPerSecond(),
               () -> {
-                shelf.write(object);
+                shelf.write(object.getId(), object.getSize());
                 node.tell(StoreEvent.newBuilder().setAcquired(object).build());
               });
         }
@@ -127,7 +141,7 @@ final class StandIn implements Directory.Memory {
 
     @Override
     public void sessionEnded() {
-      crowd.brokenSessions.increment();
+      Room.tell(new Note(Note.Kind.SESSION_BROKE, numberOf(info.getContact())));
     }
 
     @Override
