@@ -217,7 +217,10 @@ final class Connector implements AutoCloseable {
           .config()
           .setRecvByteBufAllocator(
               new AdaptiveRecvByteBufAllocator(256, 2048, 256 * 1024).maxMessagesPerRead(2));
-      SslHandler handler = tls.newHandler(context.alloc());
+      SslHandler handler =
+          tls.isServer()
+              ? tls.newHandler(context.alloc(), IoThreads.HANDSHAKES)
+              : tls.newHandler(context.alloc());
       handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
       handler.setCloseNotifyFlushTimeoutMillis(500);
       // Frames are already the right size, so TLS needn't copy them into 16 KB pieces.

@@ -7,14 +7,24 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** The few threads that move all of this process's bytes. They start when first needed. */
 public final class IoThreads {
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   static final EventLoopGroup GROUP =
       new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          new DefaultThreadFactory("io", true),
-          NioIoHandler.newFactory());
+          THREADS, new DefaultThreadFactory("io", true), NioIoHandler.newFactory());
+
+  /**
+   * Checks callers' certificates, which takes milliseconds each. When thousands call on a new
+   * leader, its beats to the other seats must not wait behind them.
+   */
+  static final Executor HANDSHAKES =
+      Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory("handshake", true));
 
   private IoThreads() {}
 
