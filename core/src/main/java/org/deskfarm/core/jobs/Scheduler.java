@@ -34,6 +34,11 @@ final class Scheduler {
    */
   private static final int VAIN_SEARCHES = 16;
 
+  /** A review looks at every peer and attempt, so above 1,000 peers not every tick has one. */
+  private static final int PEERS_PER_REVIEW_MILLI = 10;
+
+  private static final long LONGEST_REVIEW_GAP_MILLIS = 300;
+
   private static final Comparator<Run> FAIR =
       Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
           .thenComparingInt(Run::demand)
@@ -48,6 +53,7 @@ final class Scheduler {
   private final Set<Hand> stirred = new LinkedHashSet<>();
 
   private final long startedAt;
+  private long reviewedAt = Long.MIN_VALUE / 2;
   private boolean passDue;
   private int vainSearches;
 
@@ -126,7 +132,9 @@ final class Scheduler {
 
   void tick() {
     vainSearches = 0;
-    if (!runs.isEmpty() && adopted()) {
+    long gap = Math.min(office.hands().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
+    if (!runs.isEmpty() && adopted() && office.now() - reviewedAt >= gap) {
+      reviewedAt = office.now();
       runs.values().forEach(Run::tick);
       stirAll();
     }

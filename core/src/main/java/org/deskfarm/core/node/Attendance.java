@@ -153,7 +153,7 @@ public final class Attendance implements Network.Receiver {
 
   private void tick() {
     long now = loop.now();
-    long beat = agenda.busy() ? busyBeatMillis() : Timing.IDLE_BEAT_MILLIS;
+    long beat = agenda.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
     if (link == null) {
       open();
     } else if (now - heardAt > (nextOrders == 0 ? WELCOME_MILLIS : beat + Timing.PATIENCE_MILLIS)) {

@@ -41,6 +41,9 @@ public final class Roster {
   /** With fewer peers, a transfer has nowhere else to go and does better to wait. */
   private static final int ENOUGH_TO_SPARE_ONE = 5;
 
+  /** Each name goes to every busy peer, so a lull in a whole crowd would swamp its leader. */
+  private static final int SILENT_CALLS_PER_TICK = 32;
+
   private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
   private final Loop loop;
@@ -146,11 +149,15 @@ public final class Roster {
     }
     tickedAt = now;
     leniency = Timing.leniency(log.seating().getSize());
+    int silentCalls = 0;
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + leniency * Timing.PATIENCE_MILLIS) {
         evict(session, "it was silent for " + silence + " ms");
-      } else if (!session.calledSilent && session.quiet(now) && settled()) {
+      } else if (!session.calledSilent
+          && session.quiet(now)
+          && settled()
+          && silentCalls++ < SILENT_CALLS_PER_TICK) {
         callSilent(session);
       } else if (now - session.sentAt >= session.beatMillis) {
         flushSoon(session);
@@ -187,17 +194,23 @@ public final class Roster {
     session.heardAt = loop.now();
     session.disk = report.getDisk();
     session.busy = report.getBusyBeatMillis() > 0;
-    session.beatMillis = session.busy ? report.getBusyBeatMillis() : Timing.IDLE_BEAT_MILLIS;
+    session.beatMillis =
+        session.busy ? report.getBusyBeatMillis() : Timing.idleBeatMillis(log.seating().getSize());
     listener.reported(session, report);
   }
 
-  /** Spares the peers that run tasks the several seconds that a transfer waits by itself. */
+  /**
+   * Spares the peers that run tasks the several seconds that a transfer waits by itself. A crowd
+   * hears of it with its next beat.
+   */
   private void callSilent(Session silent) {
     silent.calledSilent = true;
     for (Session other : present.values()) {
       if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.equals(silent)) {
         other.silentPeers.add(silent.name());
-        flushSoon(other);
+        if (present.size() < Timing.CROWD) {
+          flushSoon(other);
+        }
       }
     }
   }

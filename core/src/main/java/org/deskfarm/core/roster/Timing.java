@@ -22,6 +22,11 @@ public final class Timing {
     return Math.clamp(peers / 1_000 * BUSY_BEAT_MILLIS, BUSY_BEAT_MILLIS, IDLE_BEAT_MILLIS);
   }
 
+  /** Idle beats are most of a calm leader's work, so from 2,000 peers on they are rarer. */
+  public static long idleBeatMillis(int peers) {
+    return Math.clamp(peers / 2, IDLE_BEAT_MILLIS, 2 * IDLE_BEAT_MILLIS);
+  }
+
   /**
    * A crowd calls on a new leader over this long, since each TLS handshake costs it a millisecond.
    */
