@@ -13,7 +13,7 @@ final class HeapSweeper {
   private static final long SLACK_BYTES = 32 << 20;
 
   /** A large office's catalogue would not fit twice in a gigabyte. */
-  private static final long MOST_GROWTH_BYTES = 160 << 20;
+  private static final long MOST_GROWTH_BYTES = 96 << 20;
 
   private static final long QUIET_BYTES = 1 << 20;
   private static final int PERIODS_UNTIL_REST = 6;
