@@ -51,3 +51,14 @@ the 10 lost outputs were made again during the map phase, with no slot idle.
 A rerun needs the leader to see no holder present, both when the loss is noted and on the tick that orders it. But a PC
 that is starved of CPU for 1.75 s counts as away: at a load average of 384, seed 8 took 115 s, changed leader six times
 and re-ran 59 maps. Its answer was right.
+
+## What the quick rescue broke
+
+Seed 7170 of 10,000 broke the fourth promise. Three of five seats crashed, and with them a map's last two holders.
+Between the crashes its last copy had been rescued onto a peer that stayed, but the record of that copy had no quorum,
+and committed only 21 s later. The leader went by its catalogue, saw no holder, and ran the map again.
+
+A grace period now counts as over only when a record that was appended after its end has been applied. Records are
+applied in order, so by then every copy that was reported in time is known. It costs one commit before a re-run.
+Counting reported copies before they are logged was the other way; it was not built, because it would give the leader
+a second list of holders.

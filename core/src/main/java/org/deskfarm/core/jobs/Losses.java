@@ -75,11 +75,11 @@ final class Losses {
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
   }
 
-  /** The tasks to run again now. */
-  List<TaskName> due(long now) {
+  /** The tasks whose output is needed now, and whose grace had ended by {@code asOf}. */
+  List<TaskName> due(long now, long asOf) {
     return losses.values().stream()
         .filter(loss -> now < loss.neededUntil)
-        .filter(loss -> now - loss.since >= Math.max(LEAST_GRACE_MILLIS, loss.winner.getMillis()))
+        .filter(loss -> asOf - loss.since >= Math.max(LEAST_GRACE_MILLIS, loss.winner.getMillis()))
         .map(loss -> loss.winner.getTask())
         .toList();
   }

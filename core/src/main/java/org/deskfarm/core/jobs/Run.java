@@ -47,6 +47,10 @@ final class Run {
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
   private long loggedAt;
+
+  /** Whatever this leader had been told by then is in the catalogue, such as a rescued copy. */
+  private long appliedAsOf;
+
   private String taskStatus = "";
 
   /** {@code changed} is called whenever one of the job's records has been applied. */
@@ -59,6 +63,7 @@ final class Run {
     feed = new Feed(job, office);
     tickedAt = office.now();
     loggedAt = tickedAt;
+    appliedAsOf = tickedAt;
     nextAttempt = ObjectIds.first(job.leaseOf(office.mark));
   }
 
@@ -181,7 +186,8 @@ final class Run {
     }
     losses.review(now);
     // Holders may still be on their way to a leader that is new.
-    List<TaskName> lost = office.roster.settled() ? losses.due(now) : List.of();
+    List<TaskName> lost = office.roster.settled() ? losses.due(now, appliedAsOf) : List.of();
+    boolean lossAwaitsLog = losses.due(now, now).size() > losses.due(now, appliedAsOf).size();
     planner.review(attempts.values(), lost, losses.anyNeeded(now));
     if (attempts.isEmpty() && !planner.stranded().isEmpty()) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
@@ -198,7 +204,9 @@ final class Run {
             awaitingLog = false;
             nextAttempt = ObjectIds.first(job.leaseOf(office.mark));
           });
-    } else if (job.ready() || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
+    } else if (job.ready()
+        || lossAwaitsLog
+        || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
       awaitingLog = true;
       append(JobRecord.newBuilder(), () -> awaitingLog = false);
     }
@@ -277,10 +285,12 @@ final class Run {
   private void append(JobRecord.Builder record, Runnable applied) {
     record.setJob(job.id()).setTally(tally.build());
     tally.clear();
-    loggedAt = office.now();
+    long appendedAt = office.now();
+    loggedAt = appendedAt;
     office.append(
         record,
         _ -> {
+          appliedAsOf = appendedAt;
           applied.run();
           changed.run();
         });
