@@ -53,11 +53,10 @@ class GatheringTest {
       gathering.release(0);
       gathering.release(2);
 
-      while (Files.exists(folder.resolve("2"))) {
-        Thread.sleep(5);
-      }
+      awaitRemoval(folder.resolve("2"));
       assertThat(folder.toFile().list()).containsExactlyInAnyOrder("0", "1");
     }
+    awaitRemoval(folder);
   }
 
   @Test
@@ -92,6 +91,14 @@ class GatheringTest {
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
+    }
+    awaitRemoval(folder.resolve("pieces"));
+  }
+
+  /** A gathering deletes on its own thread, also once it is closed. */
+  private static void awaitRemoval(Path path) throws InterruptedException {
+    while (Files.exists(path)) {
+      Thread.sleep(5);
     }
   }
 }
