@@ -64,7 +64,7 @@ class Office:
         return 2 * pc // len(self.pcs)
 
     def address(self, pc: int) -> str:
-        return f"10.77.{self.floor(pc)}.{10 + pc}"
+        return f"10.42.{self.floor(pc)}.{10 + pc}"
 
     def on(self, pc: int) -> list[str]:
         """The words that run a command on a PC."""
@@ -108,7 +108,7 @@ class Office:
 
     def _wire(self) -> None:
         hosts = "".join(f"{self.address(pc)} pc{pc}\n" for pc in self.pcs)
-        (self.local / "hosts").write_text(f"127.0.0.1 localhost\n10.77.0.1 master\n{hosts}")
+        (self.local / "hosts").write_text(f"127.0.0.1 localhost\n10.42.0.1 master\n{hosts}")
         run(f"mount --bind {self.local}/hosts /etc/hosts")
         run("hostname master")
         run("ip link set dev lo up")
@@ -120,7 +120,7 @@ class Office:
         Path("/proc/sys/net/ipv4/conf/all/arp_ignore").write_text("1")
         run("ip link add name eth0 up type veth peer name port")
         run("ip link set dev port master floor0 up")
-        run("ip address add 10.77.0.1/16 dev eth0")
+        run("ip address add 10.42.0.1/16 dev eth0")
         for pc in self.pcs:
             net, uts = self.local / f"net{pc}", self.local / f"uts{pc}"
             net.touch()
