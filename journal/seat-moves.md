@@ -39,3 +39,20 @@ four of seven. It stops at five for that reason.
 Standbys look nearly useless here, because a simulated peer loads a toy state in no time. They are
 kept for what the simulation leaves out: class loading in a cold process, and a snapshot of up to
 150 MB, which takes over a second on a 1 Gb/s port. That case was not measured.
+
+## Vacate first, or promote first
+
+Moves first promoted the standby and then removed the old seat, so that there were never fewer voters. The outside audit
+killed three of seven seats and a standby within milliseconds. The leader noticed one seat, and promoted the standby that
+had died with it. A membership counts once it is proposed, so five of eight were now needed. Four seats ran, and no leader
+was elected until a PC came back. It happened in 1 of 7 such kills on real processes.
+
+| Order | Quorum during the move | It is stuck if |
+|---|---|---|
+| Promote first | 5 of 8 | Three seats and the standby go together |
+| Promote a standby only after a fresh answer (not built) | 5 of 8 | The same, in a shorter window |
+| Vacate first | 4 of 6 | Three more seats go within one commit, even if the first returns |
+
+Vacating first needs four seats to go, so it is now the order for five and seven seats. Three seats still promote first,
+since two voters would keep a commit on two disks with neither to spare. So with three seats, one seat and the standby
+going together can still stop the cluster until either returns.

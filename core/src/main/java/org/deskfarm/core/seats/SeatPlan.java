@@ -73,6 +73,8 @@ final class SeatPlan {
     Member promoted = null;
     if (voters.size() > wanted && (!vacant.isEmpty() || working.size() > wanted)) {
       nextVoters.remove(vacant.isEmpty() ? mostCrowded(working) : leastHopeful(vacant));
+    } else if (!vacant.isEmpty() && !ready.isEmpty() && vacatesFirst()) {
+      nextVoters.remove(leastHopeful(vacant));
     } else if (working.size() < wanted && !ready.isEmpty()) {
       promoted =
           Collections.min(
@@ -132,6 +134,14 @@ final class SeatPlan {
       invitees.add(requireNonNull(candidates().get(best)).getContact());
     }
     return invitees;
+  }
+
+  /**
+   * An eighth voter would raise the quorum to five, and the standby may have gone with the seat,
+   * unnoticed as yet. Six voters need four, as seven do. Two voters would be too few disks.
+   */
+  private boolean vacatesFirst() {
+    return voters.size() % 2 == 1 && voters.size() >= FEWEST_IN_A_SHORTAGE;
   }
 
   /** A seat normally stays vacant until a standby is ready. These are the two exceptions. */

@@ -68,6 +68,21 @@ class SeatsTest {
     assertThat(sleeper.disk.holdsLog()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"12,0", "12,1", "8,0", "8,1"})
+  void aMajorityCarriesOnWhenAStandbyHasGoneUnnoticedWithTheOtherSeats(int peers, int standby) {
+    var office = new Office(1, peers);
+    Client client = office.client();
+    List<Pc> seats = office.seats();
+    List<Pc> going = office.followers().subList(0, seats.size() / 2);
+    List<Pc> standbys = office.members().stream().filter(pc -> !seats.contains(pc)).toList();
+
+    standbys.get(standby).freezeFor(600_000);
+    going.forEach(Pc::crash);
+
+    assertThat(client.await(true, 5_000)).isPresent();
+  }
+
   @Test
   void aSeatStaysVacantWhileNoStandbyCanTakeIt() {
     var office = new Office(1, 5);
