@@ -114,3 +114,20 @@ def damage(office: Office, draw: random.Random) -> None:
     office.check("1: damaged copies are replaced", wait_until(120, lambda: office.call("fsck").status == 0)
                  and wait_until(120, office.protected), "not after 120 s")
     expect(office, "1: damage is never served", "/damage", tree)
+
+
+def minority(office: Office, draw: random.Random) -> None:
+    """As many seats as may go are killed together with a standby. The others must carry on."""
+    for _ in range(12):
+        wait_until(60, lambda: len(office.status().get("standbys", [])) == 2)
+        status = office.status()
+        followers = [int(seat) for seat in status["seats"] if seat != status["leader"]]
+        victims = [*draw.sample(followers, len(followers) // 2), int(draw.choice(status["standbys"]))]
+        office.note("fault a minority of seats and a standby killed", f"{victims} of {status['seats']}")
+        for peer in victims:
+            office.send(peer, signal.SIGKILL)
+        time.sleep(3)
+        office.check("a majority of the seats is enough", office.call("ls", "/", "--timeout", "10s").status == 0,
+                     f"killed {victims}; {office.call('status').out.decode()}")
+        office.start(victims)
+        await_recovery(office)
