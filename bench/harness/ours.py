@@ -1,5 +1,6 @@
 """deskfarm on a bed, calm and in storms. Every answer is checked before its time is printed."""
 
+import itertools
 import json
 import math
 import statistics
@@ -31,6 +32,7 @@ class Ours:
         self.office = bed.office
         self.farm = farm
         self.expected = bed.expected
+        self.numbers = itertools.count()
         self.warm: list[Cost] = []
         self.unchecked: list[Report] = []
         if "claims" not in farm("ls"):
@@ -86,7 +88,7 @@ class Ours:
         return statistics.median(cost.command_seconds for cost in self.warm)
 
     def _risk(self, patience: float = 900) -> float:
-        job = ("run", "risk", "--input=/claims", f"--output=/out/{len(self.unchecked)}", f"--maps={self.bed.maps}")
+        job = ("run", "risk", "--input=/claims", f"--output=/out/{next(self.numbers)}", f"--maps={self.bed.maps}")
         done = subprocess.run(self.farm.command(*job, "--json"), capture_output=True, text=True, timeout=patience)
         if done.returncode != 0:
             raise ChildProcessError(done.stderr[-300:])
@@ -118,26 +120,27 @@ class Ours:
             try:
                 for _ in range(jobs):
                     self._risk(start + storm.morning - time.monotonic())
-            except subprocess.TimeoutExpired:
-                outcome = "STALLED"
+            except subprocess.TimeoutExpired as stall:
+                outcome = f"STALLED {(stall.stderr or b'').decode()[-300:]}"
             except ChildProcessError as failure:
                 outcome = f"FAILED {failure}"
             seconds, trunk = time.monotonic() - start, self.office.trunk_bytes() - trunk
             churn.kill()
             churn.wait()
         reports = list(self.unchecked)
+        if outcome:
+            print(f"{storm.name}: {outcome}")
         self.farm.up()
         for job in json.loads(self.farm("job", "list", "--json")) if outcome else []:
             if job["state"] == "running":
-                self.farm("job", "cancel", job["id"])
+                self.farm("job", "wait", job["id"])
         # Peers that have just come back are warmed by one more job, as they were in the calm run.
         self._check_and_remove(warm_up=True)
         present = storm.share_present(seconds)
         print(
             f"{storm.name}: {seconds:.1f} s, present {present:.2f}, {trunk / 1e6:.0f} MB, "
             f"{sum(each['finished_maps_rerun'] for each in reports)} reruns, {self._copies_kept()} | "
-            + " ".join(f"{each['maps_done_seconds']:.1f}/{each['seconds']:.1f}" for each in reports),
-            outcome,
+            + " ".join(f"{each['maps_done_seconds']:.1f}/{each['seconds']:.1f}" for each in reports)
         )
         return Weathered(seconds, present)
 
