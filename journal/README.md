@@ -7,6 +7,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 
 - [What we take from Hadoop, volunteer computing and DHT stores](prior-art.md), and what we don't
 - [The first run](first-run.md), which later versions are measured against
+- [Measuring fairly](measuring.md) beside Spark and Hadoop
 - [Generating claims](claims-generator.md) one file at a time
 
 ## A right answer
