@@ -1,6 +1,6 @@
 # Measuring fairly
 
-Our first comparison with Spark and Hadoop had four faults. Two flattered us and two didn't.
+Our first comparison with Spark and Hadoop had four faults. All but the second flattered us.
 
 | Fault | How we knew | Now |
 |---|---|---|
@@ -10,8 +10,8 @@ Our first comparison with Spark and Hadoop had four faults. Two flattered us and
 | Bytes between floors were counted only up to the commit | At 8 GB, 3 MB cross before it and 137 MB after | Both are counted |
 
 One reading of the disks, taken just after nine storms and a deletion, was over six copies. The benchmark now reads them after
-every storm, waiting for the deleted outputs to go. In 19 storms the first reading was always under six: 5.50 on 24 peers, and
-5.50 to 5.89 on 12.
+every storm, waiting for the deleted outputs to go. In 25 storms it was under six within about a second: 5.5 on 24 peers, and
+5.5 to 5.9 on 12.
 
 ## What the figures led to
 
@@ -26,4 +26,4 @@ well. It takes Spark from 10.1 s to 7.5, which leaves us at 2.05x. DuckDB on loc
 - **That Spark should use both floors.** It took 136 to 191 s there and sent 2.8 GB across, against 54 s on one floor.
 - **That a small storm on two floors predicts a large one.** With 2 GB, seeds 1 and 2 took 1.6 and 1.9 times the calm run. With
   16 GB seed 1 took 2.6 times, and seed 2 stalled. The benchmark then reused the stalled job's output name and died before
-  printing what the job had waited for. It now prints that first, and carries on.
+  printing what the job had waited for. It now prints that first, and carries on. Six storms at 6 GB didn't bring the stall back.
