@@ -15,8 +15,8 @@ jobs of 2 GB; each peer's share is that of the 8 GB job on twelve:
 | Both | 4.4 | 3.3 | 2.9 | 3.6 | 2.9 | 2.8 | 2.4 | 2.5 |
 
 The optimiser had not drawn level after eight jobs, and a desktop's peer starts afresh each time its owner
-leaves. So installed peers now use the quick compiler too (`581b240`). **Not measured:** what the optimiser
-would give the leader of thousands of PCs, whose work is all in Java.
+leaves. So installed peers now use the quick compiler too (`581b240`). The leader of 4,000 PCs, whose work is
+all in Java, [pays for that](crowds.md#the-compiler): about a quarter of a core when it is busy.
 
 ## Commands
 

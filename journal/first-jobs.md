@@ -68,7 +68,7 @@ then in reverse:
 counts every branch, which gave back most of what was saved.
 
 The quick compiler alone does parity at about 0.9 GB/s against 1.3 to 2.0, and checksums as fast. What it
-would cost the leader of 4,000 PCs is not measured, and an installed peer lives long enough to repay its
+would cost the leader of 4,000 PCs was not yet measured, and an installed peer lives long enough to repay its
 compiler. So only local ones changed at first; [installed ones followed](compilers.md). Without its compilers' share,
 the default's fourth job took 5.9 and 5.5, so a local peer costs about what a long-lived one does.
 
