@@ -119,7 +119,7 @@ def damage(office: Office, draw: random.Random) -> None:
 def minority(office: Office, draw: random.Random) -> None:
     """As many seats as may go are killed together with a standby. The others must carry on."""
     for _ in range(12):
-        wait_until(60, lambda: len(office.status().get("standbys", [])) == 2)
+        wait_until(60, lambda: len(office.status().get("standbys", [])) >= (2 if len(office.peers) > 6 else 1))
         status = office.status()
         followers = [int(seat) for seat in status["seats"] if seat != status["leader"]]
         victims = [*draw.sample(followers, len(followers) // 2), int(draw.choice(status["standbys"]))]
