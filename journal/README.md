@@ -17,6 +17,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Streaming](streaming-contract.md): being Hadoop where scripts can tell
 - [The fault simulator](simulator.md), and the real and planted bugs that it caught
 - [Testing the promises](audit.md) on real processes, through power cuts and old disks
+- [An audit from the outside](outside-audit.md), through the command line alone
 - [What the code assumes of its libraries](library-assumptions.md), and where it was wrong
 
 ## The coordinator

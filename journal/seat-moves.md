@@ -45,7 +45,7 @@ kept for what the simulation leaves out: class loading in a cold process, and a 
 Moves first promoted the standby and then removed the old seat, so that there were never fewer voters. The outside audit
 killed three of seven seats and a standby within milliseconds. The leader noticed one seat, and promoted the standby that
 had died with it. A membership counts once it is proposed, so five of eight were now needed. Four seats ran, and no leader
-was elected until a PC came back. It happened in 1 of 7 such kills on real processes.
+was elected until a PC came back. It happened in 3 of 12 such kills on real processes.
 
 | Order | Quorum during the move | It is stuck if |
 |---|---|---|

@@ -1,0 +1,132 @@
+# An audit from the outside
+
+A model that had written none of deskfarm listed what the README and the manual promise, without reading
+the source, and checked that list through the command line. Its driver and oracles are in
+`tools/outside-audit`, and share no code with the product or with `deskfarm audit`.
+
+No run lost data or gave a wrong answer. One fault was found: the coordinator could stop although a majority of its seats
+ran. It is fixed for five and seven seats, and [still there with three](#a-dead-standby-was-promoted).
+
+## How it checks
+
+Each peer has a network namespace and an ext4 file system on a loop device.
+
+- A **cut** loses packets in silence, both ways or one way. Clients still reach both sides.
+- A **power cut** shuts the file system down without writing its journal or dirty pages, then kills the peer. That drops
+  unsynced renames too. As a control, files that the driver wrote without a sync were lost every time.
+  It is one machine and one kernel, and no real power is cut.
+- **Spells** play one kind of fault on the leader, a majority of the seats, a floor or any peers: crash, notice, sleep, cuts,
+  power, a blackout, and empty or old disks with or without a blackout. **Churn** has up to half the peers out at once,
+  each on its own schedule. **Pairs** has two.
+- Meanwhile clients put, read, move, remove and restore folders, race for names, run the risk job, and replace one output
+  again and again from a job whose maps are random. Each name has one writer or one race, so no search for an order is
+  needed; `deskfarm audit` does that search.
+
+`deskfarm audit` excuses a map that ran again whenever three peers were out. This driver watches the peers' disks for map
+outputs, and excuses one only for each time that three of an output's own first holders were out together. It still takes the
+number of reruns from the job's report, and a blackout excuses all that came before it.
+
+## What is promised
+
+The names in the second column are the driver's parts. "Once" is a script that was not kept.
+
+| Promise | Checked by | Result |
+|---|---|---|
+| **1.** An acknowledged put reads back identical, through any fault that leaves a copy | `spells`, `churn`, `syncs` | Kept |
+| Without three copies a put is refused, and leaves no name | `few`, `spells` | Kept |
+| After exit status 3 a change is whole or absent; an answered one lasts | `spells`, `churn` | Kept |
+| Any text comes back byte for byte, though CSV is stored by column | `texts` | Kept |
+| Tiny files that share an object outlive `rm`, `--purge` and `mv` of their neighbours | `tiny`, `parity` | Kept |
+| `put --resume` sends only what is missing, and starts afresh if a file changed | `resume`; once after a blackout and an empty disk | Kept |
+| Parity stands in when all of a chunk's holders are away or wiped, for `get` and for jobs | `parity` | Kept |
+| Parity is added and widened as the cluster grows | Once: 5, 8 and 13 peers, with the leader killed at each step | Kept |
+| Lost and damaged copies are made again, and damage is never served | `spells`, `parity`, `damage` | Kept |
+| A read that can't be served names the file and the absent PCs | Seen in `spells` | Kept |
+| `get` is whole or absent, and synced | Every `get`; `syncs` | Kept |
+| The trash gives back what was removed; a purge frees the room | `tiny`, `spells` | Kept |
+| **2.** Output has each record once, with random maps too, and when reducers had finished before a map ran again | `spells`, `churn`, `reruns` | Kept |
+| A job reads each CSV row once, as written, with its line number; a malformed one fails the job by file and line | `texts`, against Python's `csv`, and against the same files in gzip | Kept |
+| Input is frozen at submit, though it is then purged | `tiny` | Kept |
+| Patterns match as described, and a file that is named twice is read once | `patterns` | Kept |
+| A script that exits badly or leaves input unread fails its job | `failures` | Kept |
+| **3.** Output appears whole; a replaced one is never missing, mixed or older than one already seen | `spells`, `churn` | Kept |
+| A failed or cancelled job leaves the name as it was; a running one reserves it | `failures`, `tiny` | Kept |
+| Names are linearizable, and of two puts to one name one wins | `deskfarm audit`; races in `spells` and `churn` | Kept |
+| A token joins its job, and the nightly script is safe to repeat | `failures`; once, killed at ever later moments | Kept |
+| **4.** A finished map runs again only if no copy is in reach | `spells`, `churn`, `pairs`, `reruns` | Kept |
+| **5.** A job outlasts every fault, and the risk job's answer is exact, on one floor or two | `spells`, `churn`, with and without `--trunk` | Kept |
+| Seats move; a dark office returns; old and empty disks rejoin and undo nothing | `spells`, `churn` | Kept |
+| A destroyed majority gives no empty cluster; `admin recover` restores it, and refuses a working one | Once | Kept |
+| An analyst reads everything, but can't change another's files or administer; a revoked one gets nothing | Once | Kept |
+| A drained peer takes no data with it | Once | Kept |
+| The coordinator works while a majority of the seats runs | `minority`, `parity` | **Broken.** Fixed for five peers or more |
+| The package installs, founds, joins and upgrades as described, and jobs go on while owners come and go | Seven virtual machines | Kept |
+
+**Not checked:** whatever takes days (an absent peer becoming lost, the trash and leases expiring, habits, certificates);
+repair's order and budgets; rules of placement; priorities and memory caps; encryption, confinement and the rest of the threat model;
+clones and changed addresses; encodings other than UTF-8, and date and number options; Hadoop's settings; the dashboard; Windows;
+more than 13 peers; files over 60 MB; and every figure of speed.
+
+## A dead standby was promoted
+
+At a852f86, `parity` killed a chunk's four holders. Three were seats, of seven, and one was a standby. The four other seats ran
+and never had a leader again, while `status` said that it waited for four. The four disks were then wiped, so only
+`admin recover` was left. The logs showed an uncommitted entry that made the dead standby an eighth voter. [Seat moves](seat-moves.md#vacate-first-or-promote-first) has the fix.
+
+`minority` was then written to aim at it: it kills as many seats as may go, and a standby.
+
+| Commit | Peers | Seats | Kills that left no leader |
+|---|---|---|---|
+| a852f86 | 12 | 7 | 3 of 12 |
+| 1a6a732 | 12, 12, 9 and 7 | 7, 7, 7 and 5 | 0 of 48 |
+| 1a6a732 | 4 | 3 | **6 of 12** |
+
+In `minority` the cluster always came back when the killed peers did. `deskfarm audit` had passed at a852f86, and so had `parity` at two
+earlier commits.
+
+## Runs on one machine
+
+The machine had 32 cores, at a load of 50 to 230. A call of the driver is one command. One of its faults may hit many peers, whereas
+`deskfarm audit` counts each peer.
+
+| Commit | What ran | Peers | Calls | Faults | Violations |
+|---|---|---|---|---|---|
+| 6a67b6d | `texts`, `tiny`, `patterns`, `failures`, `few`, `resume`, `spells` | 3, 5, 9 | 446 | 10 | 0 |
+| 82931ea | `texts`, `tiny`, `parity`, `syncs`, `reruns`, `damage`, `spells`, `churn`, `pairs` | 3, 9, 12 | 1,407 | 209 | 0 |
+| 82931ea | `deskfarm audit`, 150 s each | 3, 5, 9, 12 | 13,297 | 362 | 0 |
+| 98ce56a | `texts`, `tiny`, `resume`, `parity`, `spells`, `churn` | 3, 4, 5, 12 | 1,314 | 98 | 0 |
+| a852f86 | Every part. Three runs were stopped before their last checks: the one that stalled, and two to make way for the fix | 3, 5, 8, 9, 12 | 2,955 | 315 | **4 stalls** |
+| a852f86 | `deskfarm audit`, 150 s each | 3, 5, 9, 12 | 18,323 | 418 | 0 |
+| 1a6a732 | `minority`, `parity`, `reruns`, `syncs`, `spells`, `churn`, `pairs` | 5, 7, 9, 12 | 2,080 | 190 | 0 |
+| 1a6a732 | `minority` | 4 | 76 | 12 | **6 stalls** |
+| 1a6a732 | `deskfarm audit`, 100 s each | 3, 5, 9, 12 | 13,172 | 279 | 0 |
+
+The scripts that were not kept ran at 82931ea and a852f86. After growth, a chunk's holders could be killed without losing the quorum only
+in the first of these, on 13 peers. Each run of `texts` compared 420,000 rows, and those that counted had 372 to 468 frames stored by column.
+
+## Runs on seven machines
+
+Seven two-core virtual machines on two floors were installed from the package, by [the manual](../docs/running-an-office.md). They had
+no systemd, so `peer run` was started directly under its own account, with no disk reserve. Owners were played by `owner_command`.
+The first machine also ran the clients, and kept its power during the audits. The cluster was founded at a7e1628, and stopped
+and upgraded to a852f86 with its data. 1a6a732 did not run there.
+
+| | a7e1628 | a852f86 |
+|---|---|---|
+| The risk job on 500 MB, with nobody leaving | 1.9 s, then 1.1 s | |
+| The same again and again, while owners return | 17 jobs, 30 returns | 11 jobs, 22 returns |
+| Their times; the slowest had a change of leader | 1.0 to 8.0 s | 1.0 to 9.9 s |
+| Answers that differ from a plain computation | 0 | 0 |
+| Power cuts on one, three or six machines, which drop unsynced writes | 8 | 9 |
+| Partitions: by floor, three-way and one-way | 9 | 6 |
+| Calls meanwhile: the driver's clients, and `deskfarm audit` | 165 and 6,379 | 132 and 3,675 |
+| Violations | 0 | 0 |
+| Finished maps that ran again; not judged, since the disks weren't watched | 20 | 41 |
+
+At a7e1628 all seven also lost power straight after a put and a submit, and one was then replaced by an empty machine. The job committed
+the right answer, the put read back identical, and `fsck` was clean after the old name was revoked.
+
+## The auditor's own mistakes
+
+Its first run reported two violations, and both were the oracle's, so the table leaves them out. It had forgotten that a script's line gains a tab, as the
+manual says; and it expected empty disks after a purge, while an earlier part's files were still stored.
