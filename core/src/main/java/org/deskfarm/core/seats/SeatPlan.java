@@ -138,10 +138,10 @@ final class SeatPlan {
 
   /**
    * An eighth voter would raise the quorum to five, and the standby may have gone with the seat,
-   * unnoticed as yet. Six voters need four, as seven do. Two voters would be too few disks.
+   * unnoticed as yet. Six voters need four, as seven do, and likewise for three and five.
    */
   private boolean vacatesFirst() {
-    return voters.size() % 2 == 1 && voters.size() >= FEWEST_IN_A_SHORTAGE;
+    return voters.size() % 2 == 1;
   }
 
   /** A seat normally stays vacant until a standby is ready. These are the two exceptions. */

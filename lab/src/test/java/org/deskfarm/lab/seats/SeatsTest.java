@@ -69,7 +69,7 @@ class SeatsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12,0", "12,1", "8,0", "8,1"})
+  @CsvSource({"12,0", "12,1", "8,0", "8,1", "4,0"})
   void aMajorityCarriesOnWhenAStandbyHasGoneUnnoticedWithTheOtherSeats(int peers, int standby) {
     var office = new Office(1, peers);
     Client client = office.client();
