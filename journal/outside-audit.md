@@ -5,7 +5,7 @@ the source, and checked that list through the command line. Its driver and oracl
 `tools/outside-audit`, and share no code with the product or with `deskfarm audit`.
 
 No run lost data or gave a wrong answer. One fault was found: the coordinator could stop although a majority of its seats
-ran. It is fixed for five and seven seats, and [still there with three](#a-dead-standby-was-promoted).
+ran. It is [fixed](#a-dead-standby-was-promoted).
 
 ## How it checks
 
@@ -59,7 +59,7 @@ The names in the second column are the driver's parts. "Once" is a script that w
 | A destroyed majority gives no empty cluster; `admin recover` restores it, and refuses a working one | Once | Kept |
 | An analyst reads everything, but can't change another's files or administer; a revoked one gets nothing | Once | Kept |
 | A drained peer takes no data with it | Once | Kept |
-| The coordinator works while a majority of the seats runs | `minority`, `parity` | **Broken.** Fixed for five peers or more |
+| The coordinator works while a majority of the seats runs | `minority`, `parity` | **Broken**, then fixed |
 | The package installs, founds, joins and upgrades as described, and jobs go on while owners come and go | Seven virtual machines | Kept |
 
 **Not checked:** whatever takes days (an absent peer becoming lost, the trash and leases expiring, habits, certificates);
@@ -80,6 +80,10 @@ and never had a leader again, while `status` said that it waited for four. The f
 | a852f86 | 12 | 7 | 3 of 12 |
 | 1a6a732 | 12, 12, 9 and 7 | 7, 7, 7 and 5 | 0 of 48 |
 | 1a6a732 | 4 | 3 | **6 of 12** |
+| fb298f1 | 4 | 3 | 0 of 12 |
+
+On fb298f1, at a load of 10 to 31, `churn` on 4 peers (601 calls, 48 faults) and `deskfarm audit` on 4 and 9 peers (10,382 calls,
+154 faults) also found no violation. `minority` never kills the leader.
 
 In `minority` the cluster always came back when the killed peers did. `deskfarm audit` had passed at a852f86, and so had `parity` at two
 earlier commits.

@@ -53,6 +53,6 @@ was elected until a PC came back. It happened in 3 of 12 such kills on real proc
 | Promote a standby only after a fresh answer (not built) | 5 of 8 | The same, in a shorter window |
 | Vacate first | 4 of 6 | Three more seats go within one commit, even if the first returns |
 
-Vacating first needs four seats to go, so it is now the order for five and seven seats. Three seats still promote first,
-since two voters would keep a commit on two disks with neither to spare. So with three seats, one seat and the standby
-going together can still stop the cluster until either returns.
+Vacating first needs four seats to go, so it is now the order. A wrong guess: three seats at first kept the old order,
+because two voters looked too few. But two need two, just as three do, and the audit stalled 6 of 12 kills on four peers.
+With fb298f1 it stalled none.
