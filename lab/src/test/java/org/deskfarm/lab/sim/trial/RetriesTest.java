@@ -83,6 +83,33 @@ class RetriesTest {
   }
 
   @EverySeed
+  void aMapIsNotRunAgainWhileItsRescuedCopyAwaitsTheLog(long seed) {
+    var scene = new Scene(seed, 20);
+    Office office = scene.office;
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 200));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    long output =
+        scene.winners(job, false).stream()
+            .map(winner -> Books.objects(winner).getFirst())
+            .filter(object -> !office.contents.holders(object).contains(office.leader()))
+            .findFirst()
+            .orElseThrow();
+    List<Pc> holders = office.contents.holders(output);
+    long stallEnd = office.timeline.micros() + 4_000_000;
+    for (Pc pc : office.pcs) {
+      pc.seatDisk.syncsTake(() -> Math.max(1_000, stallEnd - office.timeline.micros()));
+    }
+
+    holders.subList(1, holders.size()).forEach(Pc::crash);
+    office.await("it is rescued", 1_000, () -> office.contents.copies(output) > holders.size());
+    office.runFor(200);
+    holders.getFirst().crash();
+
+    assertThat(office.history.books().holders.get(output)).hasSameSizeAs(holders);
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+  }
+
+  @EverySeed
   void aSleepingReducerThatWakesBeforeTheCommitChangesNothing(long seed) {
     var scene = new Scene(seed, 6);
     long job = scene.submit(scene.job(Code.Kind.RANDOM, 2_000, 30));

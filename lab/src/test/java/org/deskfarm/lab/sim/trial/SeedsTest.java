@@ -17,12 +17,6 @@ class SeedsTest {
     assertThat(outcomes).hasSize(300).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
-  /** The rescued copy's record waits for a quorum that left with the other holders. */
-  @Test
-  void aMapIsNotRunAgainWhileItsLastCopyAwaitsTheLog() {
-    assertThat(Trial.run(7170, null).failure()).isNull();
-  }
-
   @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
