@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.deskfarm.format.column.ColumnCodec;
+import org.deskfarm.format.column.MalformedException;
 
 /**
  * Starts a piece: one key range of one map's output, or of a spill. It tells a reader how much
@@ -36,7 +37,13 @@ record PieceHeader(long rows, int largestText) {
     if (version != VERSION) {
       throw new IOException("map output has format " + version + "; this PC reads " + VERSION);
     }
-    return new PieceHeader(in.readLong(), in.readInt());
+    var header = new PieceHeader(in.readLong(), in.readInt());
+    MalformedException.unless(
+        header.rows >= 0
+            && header.largestText >= 0
+            && header.largestText <= RecordSink.MAX_RECORD_BYTES,
+        "its header has impossible sizes");
+    return header;
   }
 
   void write(DataOutput out) throws IOException {

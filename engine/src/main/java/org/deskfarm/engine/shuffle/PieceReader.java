@@ -1,9 +1,11 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.deskfarm.format.column.ColumnCodec;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.object.SectionReader;
 
 /** Decodes a piece a block at a time, and hands its rows over in order. */
@@ -24,7 +26,11 @@ final class PieceReader {
 
   PieceReader(Layout layout, SectionReader section) throws IOException {
     in = new DataInputStream(section.asStream());
-    header = PieceHeader.read(in);
+    try {
+      header = PieceHeader.read(in);
+    } catch (EOFException | MalformedException e) {
+      throw malformed(e);
+    }
     block = new Rows(layout);
     rowsLeft = header.rows();
   }
@@ -44,30 +50,19 @@ final class PieceReader {
   }
 
   /** Decodes the next block. Returns false only once the section's sealed end has been read. */
-  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
   boolean nextBlock(ByteBuffer packed, long[] column) throws IOException {
     block.clear();
     taken = 0;
-    if (rowsLeft <= 0) {
-      if (rowsLeft < 0 || in.read() >= 0) {
-        throw new IOException("a piece of map output holds more than its header says");
+    try {
+      if (rowsLeft == 0) {
+        MalformedException.unless(in.read() < 0, "it holds more than its header says");
+        return false;
       }
-      return false;
+      readBlock(packed, column);
+      return true;
+    } catch (EOFException | MalformedException e) {
+      throw malformed(e);
     }
-    int count = in.readUnsignedShort();
-    int length = in.readInt();
-    in.readFully(packed.clear().array(), 0, length);
-    block.reserveRows(count);
-    for (int field = 0; field < block.width; field++) {
-      ColumnCodec.read(packed, count, column);
-      block.setColumn(field, column, count);
-    }
-    block.size = count;
-    rowsLeft -= count;
-    if (block.textFields.length > 0) {
-      readText();
-    }
-    return true;
   }
 
   /** Compares the last keys of two current blocks. */
@@ -105,18 +100,50 @@ final class PieceReader {
     return block.compare(row, batch, bound, 0, block.keyFields) < 0;
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
+  private void readBlock(ByteBuffer packed, long[] column) throws IOException {
+    int count = in.readUnsignedShort();
+    int length = in.readInt();
+    MalformedException.unless(
+        count > 0
+            && count <= Math.min(rowsLeft, PieceHeader.BLOCK_ROWS)
+            && length >= 0
+            && length <= packed.capacity() - ColumnCodec.SLACK,
+        "a block has impossible sizes");
+    in.readFully(packed.clear().limit(length).array(), 0, length);
+    block.reserveRows(count);
+    for (int field = 0; field < block.width; field++) {
+      ColumnCodec.read(packed, count, column);
+      block.setColumn(field, column, count);
+    }
+    MalformedException.unless(!packed.hasRemaining(), "a block holds more than its columns");
+    block.size = count;
+    rowsLeft -= count;
+    if (block.textFields.length > 0) {
+      readText();
+    }
+  }
+
   /** Turns the lengths that were decoded into text cells, and reads the bytes. */
   private void readText() throws IOException {
+    int most = PieceHeader.BLOCK_TEXT_BYTES + header.largestText();
     int total = 0;
     for (int row = 0; row < block.size; row++) {
       for (int field : block.textFields) {
-        int length = (int) block.cell(row, field);
-        block.setNumber(row, field, Rows.textCell(total, length));
-        total += length;
+        long length = block.cell(row, field);
+        MalformedException.unless(
+            length >= 0 && length <= most - total, "a block has more text than its header allows");
+        block.setNumber(row, field, Rows.textCell(total, (int) length));
+        total += (int) length;
       }
     }
     block.reserveText(total);
     in.readFully(block.text, 0, total);
     block.textSize = total;
+  }
+
+  private static IOException malformed(Exception cause) {
+    String problem = cause instanceof EOFException ? "it is cut short" : cause.getMessage();
+    return new IOException("a piece of map output can't be decoded: " + problem, cause);
   }
 }

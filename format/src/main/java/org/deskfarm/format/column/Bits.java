@@ -62,14 +62,22 @@ public final class Bits {
     return end(bytes, at, open, filled);
   }
 
-  /** Replaces each length by the value that {@link #writeTails} wrote, plus {@code base}. */
+  /**
+   * Replaces each length by the value that {@link #writeTails} wrote, plus {@code base}. If the
+   * lengths lead beyond the array, so does the result.
+   */
   static int readTails(byte[] bytes, int start, int count, long base, long[] lengths) {
     int bit = start * Byte.SIZE;
-    for (int i = 0; i < count; i++) {
-      int length = (int) lengths[i];
-      long limit = 1L << length;
-      lengths[i] = base + (limit >>> 1 | (peek(bytes, bit) & (limit - 1) >>> 1));
-      bit += length - (-length >>> 31);
+    try {
+      for (int i = 0; i < count; i++) {
+        int length = (int) lengths[i];
+        long limit = 1L << length;
+        lengths[i] = base + (limit >>> 1 | (peek(bytes, bit) & (limit - 1) >>> 1));
+        bit += length - (-length >>> 31);
+      }
+    } catch (IndexOutOfBoundsException beyond) {
+      // Adding the lengths up first would cost every sound run another pass.
+      return Integer.MAX_VALUE;
     }
     return Math.ceilDiv(bit, Byte.SIZE);
   }

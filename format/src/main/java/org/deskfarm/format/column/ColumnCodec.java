@@ -26,6 +26,8 @@ public final class ColumnCodec {
 
   private static final int VALUES_PER_TRIAL = 16_384;
 
+  private static final String CUT_SHORT = "a packed run is cut short";
+
   private long[] codes = {};
   private long[] lengths = {};
   private int transform;
@@ -76,21 +78,31 @@ public final class ColumnCodec {
     valuesUntilTrial = 0;
   }
 
+  /** Throws {@link MalformedException} unless a run of so many values ends within the limit. */
   public static void read(ByteBuffer in, int count, long[] values) {
-    int choices = in.get();
-    int width = in.get();
+    MalformedException.unless(in.remaining() >= 2, CUT_SHORT);
+    int choices = Byte.toUnsignedInt(in.get());
+    int width = Byte.toUnsignedInt(in.get());
     int transform = choices & NEAR_PREVIOUS;
     int baseLength = choices >>> BASE_LENGTH_SHIFT;
+    boolean own = (choices & OWN_LENGTHS) != 0;
+    MalformedException.unless(
+        baseLength <= Long.BYTES && (width <= Bits.WIDEST || (width == Long.SIZE && !own)),
+        "a packed run has an impossible width");
+    long bits = (long) count * (own ? Bits.length(width) : width);
+    MalformedException.unless(bits <= (long) Byte.SIZE * (in.remaining() - baseLength), CUT_SHORT);
     byte[] bytes = in.array();
     long base = unzigzag(Words.first(Words.at(bytes, in.position()), baseLength));
     long added = transform == ABOVE_SMALLEST ? base : 0;
     int at = in.position() + baseLength;
-    if ((choices & OWN_LENGTHS) != 0) {
+    if (own) {
       at = Bits.read(bytes, at, count, Bits.length(width), 0, values);
-      in.position(Bits.readTails(bytes, at, count, added, values));
+      at = Bits.readTails(bytes, at, count, added, values);
     } else {
-      in.position(Bits.read(bytes, at, count, width, added, values));
+      at = Bits.read(bytes, at, count, width, added, values);
     }
+    MalformedException.unless(at <= in.limit(), CUT_SHORT);
+    in.position(at);
     if (transform == NEAR_ZERO || transform == NEAR_PREVIOUS) {
       unzigzagAll(values, count);
     }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
 import javax.crypto.SecretKey;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.table.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,8 @@ public final class SectionReader {
       }
       pass(frame, bytes);
       return true;
+    } catch (MalformedException e) {
+      throw malformed(e);
     }
   }
 
@@ -151,6 +154,8 @@ public final class SectionReader {
         open(workspace, frame, bytes, into, offset);
       }
       pass(frame, bytes);
+    } catch (MalformedException e) {
+      throw malformed(e);
     }
   }
 
@@ -222,6 +227,10 @@ public final class SectionReader {
     } catch (ZstdException e) {
       throw damaged("does not decompress: " + e.getMessage());
     }
+  }
+
+  private DamagedObjectException malformed(MalformedException cause) {
+    return damaged("can't be decoded: " + cause.getMessage());
   }
 
   private DamagedObjectException damaged(String problem) {

@@ -29,6 +29,14 @@ public final class Cells {
     return ends[row] - starts[row];
   }
 
+  long totalLength(int rows) {
+    long total = 0;
+    for (int row = 0; row < rows; row++) {
+      total += length(row);
+    }
+    return total;
+  }
+
   void reserveRows(int rows) {
     if (starts.length < rows) {
       starts = new int[rows + rows / 8];

@@ -2,6 +2,7 @@ package org.deskfarm.format.table;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Words;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,13 @@ record Numeral(long prefix, int prefixLength, int leastDigits) {
   }
 
   static Numeral read(ByteBuffer in) {
-    return new Numeral(in.getLong(), in.get(), in.get());
+    MalformedException.unless(in.remaining() >= Long.BYTES + 2, Table.CUT_SHORT);
+    var numeral =
+        new Numeral(in.getLong(), Byte.toUnsignedInt(in.get()), Byte.toUnsignedInt(in.get()));
+    MalformedException.unless(
+        numeral.prefixLength <= Long.BYTES && numeral.leastDigits <= Digits.MOST,
+        "a column's numeral is impossibly long");
+    return numeral;
   }
 
   void write(ByteBuffer out) {

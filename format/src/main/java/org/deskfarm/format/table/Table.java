@@ -4,15 +4,23 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.column.ColumnCodec;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.scan.Words;
 
 /**
  * Whole rows of delimited text, stored by column. A job decodes only the columns that it asks for,
  * and parses no number; anyone else gets the very bytes back. One object serves table after table.
- * docs/formats/tables.md has the layout.
+ * docs/formats/tables.md has the layout. Whatever decodes may throw {@link MalformedException}.
  */
 public final class Table {
   static final byte VERSION = 1;
+
+  /** It bounds what a reader allocates, since a constant column takes no bytes for its rows. */
+  public static final int MOST_TEXT_BYTES = 256 << 10;
+
+  static final String CUT_SHORT = "a table is cut short";
+  private static final String WRONG_LENGTH = "a table's rows are not as long as its frame says";
+  private static final int HEADER_BYTES = 3 + 3 * Integer.BYTES;
 
   /** Fields up to this long are copied as two words, whatever follows them. */
   private static final int SHORT_FIELD = 2 * Long.BYTES;
@@ -29,6 +37,9 @@ public final class Table {
   private int lines;
   private int textLength;
 
+  /** What the columns that are still to be decoded may hold between them. */
+  private int textLeft;
+
   /** Where to put a stored table of this size, before {@link #load}. */
   public byte[] buffer(int size) {
     if (stored.length < size + ColumnCodec.SLACK) {
@@ -39,21 +50,31 @@ public final class Table {
 
   public void load(int size, int textLength) {
     ByteBuffer in = ByteBuffer.wrap(stored, 0, size);
+    MalformedException.unless(size >= HEADER_BYTES, CUT_SHORT);
     byte version = in.get();
     if (version != VERSION) {
-      throw new IllegalStateException("a table has format " + version + ", not " + VERSION);
+      throw new MalformedException("a table has format " + version + ", not " + VERSION);
     }
     this.textLength = textLength;
+    textLeft = textLength;
     delimiter = in.get();
     returns = in.get() == 1;
     columnCount = in.getInt();
     rows = in.getInt();
     lines = in.getInt();
+    // Each field has a delimiter or a line end after it.
+    MalformedException.unless(
+        columnCount > 0
+            && rows > 0
+            && rows <= lines
+            && Math.max(lines, (long) columnCount * rows) <= textLength
+            && textLength <= MOST_TEXT_BYTES,
+        "a table has impossible counts of columns, rows or bytes");
     innerLines = nextPart(in);
     hasLineOffsets = false;
     for (int column = 0; column < columnCount; column++) {
       if (column == columns.size()) {
-        columns.add(new TableColumn());
+        columns.add(new TableColumn(this));
       }
       columns.get(column).load(nextPart(in), rows);
     }
@@ -103,16 +124,22 @@ public final class Table {
   /** Writes the rows as they were: {@link #textLength} bytes. */
   public void spell(byte[] into, int offset) {
     Cells[] fields = new Cells[columnCount];
+    long length = (long) rows * (columnCount + (returns ? 1 : 0));
     for (int column = 0; column < columnCount; column++) {
       fields[column] = column(column).cells();
+      length += fields[column].totalLength(rows);
     }
+    MalformedException.unless(length == textLength, WRONG_LENGTH);
     int at = offset;
     for (int row = 0; row < rows; row++) {
       at = spellRow(fields, row, into, at, offset + textLength - SHORT_FIELD);
     }
-    if (at != offset + textLength) {
-      throw new IllegalStateException("a table's rows are not as long as its frame says");
-    }
+  }
+
+  /** A column is about to unpack this much text. */
+  void claimText(long bytes) {
+    MalformedException.unless(bytes <= textLeft, WRONG_LENGTH);
+    textLeft -= (int) bytes;
   }
 
   private int spellRow(Cells[] fields, int row, byte[] into, int offset, int lastShortCopy) {
@@ -137,7 +164,9 @@ public final class Table {
   }
 
   private static ByteBuffer nextPart(ByteBuffer in) {
+    MalformedException.unless(in.remaining() >= Integer.BYTES, CUT_SHORT);
     int length = in.getInt();
+    MalformedException.unless(length > 0 && length <= in.remaining(), CUT_SHORT);
     ByteBuffer part = in.duplicate().limit(in.position() + length);
     in.position(part.limit());
     return part;

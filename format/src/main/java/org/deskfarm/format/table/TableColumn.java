@@ -1,8 +1,10 @@
 package org.deskfarm.format.table;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import org.deskfarm.format.column.ColumnCodec;
+import org.deskfarm.format.column.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,10 @@ public final class TableColumn {
   static final byte CODES = 1;
   static final byte TEXTS = 2;
 
+  private static final String WRONG_COUNT = "a column has the wrong number of texts";
+  private static final String WRONG_LENGTH = "a column's text is not as long as its fields";
+
+  private final Table table;
   private final Cells cells = new Cells();
   private final Cells entries = new Cells();
   private ByteBuffer stored = ByteBuffer.allocate(0);
@@ -26,12 +32,15 @@ public final class TableColumn {
   private boolean hasValues;
   private boolean hasCells;
 
-  TableColumn() {}
+  TableColumn(Table table) {
+    this.table = table;
+  }
 
   void load(ByteBuffer stored, int rows) {
     this.stored = stored;
     this.rows = rows;
     kind = stored.get();
+    MalformedException.unless(kind >= NUMERALS && kind <= TEXTS, "a column is of no known kind");
     numeral = kind == NUMERALS ? Numeral.read(stored) : null;
     hasValues = false;
     hasCells = false;
@@ -68,7 +77,7 @@ public final class TableColumn {
       } else if (kind == CODES) {
         lookUp(values());
       } else {
-        readTexts(cells);
+        MalformedException.unless(readTexts(cells) == rows, WRONG_COUNT);
       }
       hasCells = true;
     }
@@ -85,33 +94,49 @@ public final class TableColumn {
   }
 
   private void lookUp(long[] codes) {
-    readTexts(entries);
+    int count = readTexts(entries);
     cells.reserveRows(rows);
     cells.bytes = entries.bytes;
     for (int row = 0; row < rows; row++) {
+      MalformedException.unless(codes[row] >= 0 && codes[row] < count, "a code has no text");
       cells.starts[row] = entries.start((int) codes[row]);
       cells.ends[row] = entries.end((int) codes[row]);
     }
   }
 
-  private void readTexts(Cells into) {
+  /** Returns how many there are. */
+  private int readTexts(Cells into) {
+    MalformedException.unless(stored.remaining() >= Integer.BYTES, Table.CUT_SHORT);
     int count = stored.getInt();
+    MalformedException.unless(count > 0 && count <= rows, WRONG_COUNT);
     lengths = atLeast(lengths, count);
     ColumnCodec.read(stored, count, lengths);
     into.reserveRows(count);
-    int end = Cells.MARGIN;
+    long end = Cells.MARGIN;
     for (int i = 0; i < count; i++) {
-      into.starts[i] = end;
-      end += (int) lengths[i];
-      into.ends[i] = end;
+      into.starts[i] = (int) end;
+      end += Integer.toUnsignedLong((int) lengths[i]);
+      into.ends[i] = (int) end;
     }
-    int total = end - Cells.MARGIN;
+    table.claimText(end - Cells.MARGIN);
+    unpack(into, (int) end - Cells.MARGIN);
+    return count;
+  }
+
+  private void unpack(Cells into, int total) {
     into.reserveBytes(total);
-    long unpacked =
-        Zstd.decompressByteArray(
-            into.bytes, Cells.MARGIN, total, stored.array(), stored.position(), stored.remaining());
-    if (unpacked != total) {
-      throw new IllegalStateException("a column's text is not as long as its fields");
+    try {
+      long unpacked =
+          Zstd.decompressByteArray(
+              into.bytes,
+              Cells.MARGIN,
+              total,
+              stored.array(),
+              stored.position(),
+              stored.remaining());
+      MalformedException.unless(unpacked == total, WRONG_LENGTH);
+    } catch (ZstdException e) {
+      throw new MalformedException("a column's text does not decompress: " + e.getMessage());
     }
   }
 

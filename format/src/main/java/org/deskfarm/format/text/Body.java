@@ -4,6 +4,7 @@ import static org.deskfarm.format.object.ObjectWriter.FRAME_BYTES;
 
 import java.io.IOException;
 import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.table.Table;
 import org.deskfarm.format.table.TableWriter;
 
 /** Writes a chunk's bytes: as tables where they are rows that pack better so, and else as text. */
@@ -41,7 +42,7 @@ final class Body {
   private void writeTables(TableWriter tables) throws IOException {
     boolean proven = false;
     for (int misses = 0; misses < MOST_MISSES && length - at >= SMALLEST_TABLE; ) {
-      int taken = tables.encode(bytes, at, Math.min(FRAME_BYTES, length - at));
+      int taken = tables.encode(bytes, at, Math.min(Table.MOST_TEXT_BYTES, length - at));
       // Rows that repeat each other can suit zstd better, so it has a try at the first table.
       if (taken > 0
           && tables.size() < (proven ? taken : ObjectWriter.compressedSize(bytes, at, taken))) {
