@@ -3,7 +3,6 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
@@ -52,7 +51,7 @@ public final class Connection implements AutoCloseable {
     memory = file == null ? new DirectoryFile(null) : memoryOf(file);
     directory = new Directory(loop, transport, memory, profile.peers());
     caller = new Caller(loop, transport, directory);
-    transport.receiveWith(new InTurn(directory, caller));
+    transport.receiveWith(new Network.InTurn(directory, caller));
     var revoked = new Refused(Refusal.Reason.FORBIDDEN, "these credentials have been revoked");
     transport.whenRevoked(() -> caller.refuseAll(revoked));
     if (file != null) {
@@ -102,20 +101,6 @@ public final class Connection implements AutoCloseable {
       // There are months in which a later command can do it.
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  record InTurn(Network.Receiver first, Network.Receiver second) implements Network.Receiver {
-    @Override
-    public void receive(Link from, Message message) {
-      first.receive(from, message);
-      second.receive(from, message);
-    }
-
-    @Override
-    public void broken(Link link) {
-      first.broken(link);
-      second.broken(link);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.seats.Directory;
@@ -37,7 +38,7 @@ public final class Rescue implements AutoCloseable {
     memory = Connection.memoryOf(profileFile);
     var directory = new Directory(loop, transport, memory, profile.peers());
     recovery = new Recovery(loop, transport, directory);
-    transport.receiveWith(new Connection.InTurn(directory, recovery));
+    transport.receiveWith(new Network.InTurn(directory, recovery));
   }
 
   /** Asks the peers what they hold, which takes four seconds and changes nothing. */

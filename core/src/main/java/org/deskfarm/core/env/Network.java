@@ -20,4 +20,19 @@ public interface Network {
     /** The link closed or could not connect. Silence causes this only after many seconds. */
     void broken(Link link);
   }
+
+  /** Hands everything to two receivers, one after the other. */
+  record InTurn(Receiver first, Receiver second) implements Receiver {
+    @Override
+    public void receive(Link from, Message message) {
+      first.receive(from, message);
+      second.receive(from, message);
+    }
+
+    @Override
+    public void broken(Link link) {
+      first.broken(link);
+      second.broken(link);
+    }
+  }
 }

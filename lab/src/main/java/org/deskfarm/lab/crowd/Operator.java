@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
@@ -23,7 +22,6 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
@@ -59,20 +57,7 @@ final class Operator {
     var transport = new Transport(authority.issue(new Identity(Identity.Role.ADMIN, "it")), loop);
     var directory = new Directory(loop, transport, new DirectoryFile(null), seeds);
     var caller = new Caller(loop, transport, directory);
-    transport.receiveWith(
-        new Network.Receiver() {
-          @Override
-          public void receive(Link from, Message message) {
-            directory.receive(from, message);
-            caller.receive(from, message);
-          }
-
-          @Override
-          public void broken(Link link) {
-            directory.broken(link);
-            caller.broken(link);
-          }
-        });
+    transport.receiveWith(new Network.InTurn(directory, caller));
     requests = new BlockingRequests(loop, caller, directory, Duration.ofMinutes(5));
   }
 
