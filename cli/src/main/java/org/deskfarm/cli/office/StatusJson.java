@@ -2,7 +2,7 @@ package org.deskfarm.cli.office;
 
 import com.google.gson.JsonObject;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.core.seats.Directory.RollCall;
+import org.deskfarm.core.seats.RollCall;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.function.ToLongFunction;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
-import org.deskfarm.core.seats.Directory.RollCall;
+import org.deskfarm.core.seats.RollCall;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;

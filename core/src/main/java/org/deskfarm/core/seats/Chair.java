@@ -32,8 +32,6 @@ final class Chair {
   static final long BEAT_MILLIS = 100;
   private static final long REMIND_MILLIS = 1_000;
   private static final long QUORUM_MILLIS = 2_500;
-  private static final long ACCEPTANCE_MILLIS = 300;
-  private static final long REINVITE_MILLIS = 1_000;
   private static final long TIDY_MILLIS = 30_000;
 
   /** How many peers a seating names besides the members. */
@@ -47,8 +45,7 @@ final class Chair {
   private final Turnout turnout;
   private final Readmissions readmissions;
   private final int term;
-  private final Map<String, Long> invitedAt = new LinkedHashMap<>();
-  private final Map<String, Member> accepted = new LinkedHashMap<>();
+  private final Invitations invitations = new Invitations();
   private final List<Member> removed = new ArrayList<>();
   private Membership membership = Membership.getDefaultInstance();
   private long membershipIndex = -1;
@@ -161,8 +158,7 @@ final class Chair {
   }
 
   void accepted(Member newcomer) {
-    if (invitedAt.containsKey(newcomer.getName())) {
-      accepted.put(newcomer.getName(), newcomer);
+    if (invitations.accept(newcomer)) {
       planSoon();
     }
   }
@@ -253,11 +249,11 @@ final class Chair {
     boolean tidy = loop.now() >= tidyAt;
     if (tidy) {
       tidyAt = loop.now() + TIDY_MILLIS;
+    }
+    if (tidy || sizeIsStale(leadership)) {
       publish(leadership.candidates());
     }
-    Membership next = plan.next(accepted.values(), tidy);
-    accepted.keySet().forEach(invitedAt::remove);
-    accepted.clear();
+    Membership next = plan.next(invitations.takeAccepted(), tidy);
     awaitingAnswers = !canCommit(next);
     if (!next.equals(membership) && !awaitingAnswers) {
       consensus.propose(RaftOperation.newBuilder().setMembership(next).build());
@@ -275,26 +271,21 @@ final class Chair {
   }
 
   private void invite(SeatPlan plan) {
-    long now = loop.now();
-    invitedAt
-        .entrySet()
-        .removeIf(
-            sent ->
-                now - sent.getValue() > REINVITE_MILLIS && !accepted.containsKey(sent.getKey()));
-    long awaited =
-        invitedAt.entrySet().stream()
-            .filter(
-                sent ->
-                    now - sent.getValue() < ACCEPTANCE_MILLIS
-                        || accepted.containsKey(sent.getKey()))
-            .count();
-    for (Contact peer : plan.invitees((int) awaited, invitedAt.keySet())) {
-      invitedAt.put(peer.getName(), now);
+    for (Contact peer : invitations.next(plan, loop.now())) {
       directory.addresses().put(peer);
       send(
           Member.newBuilder().setName(peer.getName()).build(),
           SeatMessage.newBuilder().setInvitation(SeatInvitation.getDefaultInstance()));
     }
+  }
+
+  /** Every peer is sent each new seating, so a small change of size waits for the next tidying. */
+  private boolean sizeIsStale(Replica.Leadership leadership) {
+    return Math.abs(size(leadership) - seating.getSize()) > seating.getSize() / 4;
+  }
+
+  private static int size(Replica.Leadership leadership) {
+    return leadership.members() / 100 * 100;
   }
 
   private void publish(List<PeerInfo> candidates) {
@@ -307,7 +298,7 @@ final class Chair {
         .sorted(Comparator.comparing(Contact::getName))
         .forEach(next::addPeers);
     if (leadership != null) {
-      next.setSize(leadership.members() / 100 * 100);
+      next.setSize(size(leadership));
     }
     if (!next.build().equals(seating)) {
       if (!next.getSeatsList().equals(seating.getSeatsList())) {

@@ -2,10 +2,7 @@ package org.deskfarm.core.seats;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -21,8 +18,8 @@ import org.deskfarm.format.wire.WhoLeads;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the leader is, as far as one process knows, and how to look for it. It must be handed every
- * message and every broken link. Everything runs on the loop.
+ * Where the leader is, as far as one process knows. It must be handed every message and every
+ * broken link. Everything runs on the loop.
  */
 public final class Directory implements Network.Receiver {
   /** Keeps what was learned for the next process. */
@@ -34,21 +31,12 @@ public final class Directory implements Network.Receiver {
     void save(Seating seating);
   }
 
-  /** The seats of the newest known seating, and those of them that can't vote now. */
-  public record RollCall(List<String> seats, List<String> missing) {}
-
   /** The leader is quiet once a beat is this late. */
   private static final long LATE_MILLIS = 50;
 
-  private static final long DOUBT_MILLIS = 200;
+  static final long DOUBT_MILLIS = 200;
   private static final long ANSWER_MILLIS = 700;
-  private static final long FIRST_SEARCH_GAP_MILLIS = 100;
-  private static final long LONGEST_SEARCH_GAP_MILLIS = 1_000;
   private static final long ROLL_CALL_MILLIS = 1_500;
-  private static final int STRANGERS_PER_ROUND = 8;
-
-  /** For this long, a peer in a crowd asks nobody but seats, and keeps to one that answers. */
-  private static final long RESTRAINT_MILLIS = 5_000;
 
   private static final Comparator<Seating> AGE =
       Comparator.comparingLong(Seating::getEpoch)
@@ -60,22 +48,15 @@ public final class Directory implements Network.Receiver {
   private final Memory memory;
   private final AddressBook addresses = new AddressBook();
   private final List<Consumer<Contact>> listeners = new ArrayList<>();
-  private final List<Set<String>> rollCalls = new ArrayList<>();
+  private final List<RollCall.Sheet> rollCalls = new ArrayList<>();
+  private final Search search;
   private WhoLeads question = WhoLeads.getDefaultInstance();
   private Seating seating;
   private Seating saved;
   private Position seen;
   private Position rumoured;
   private boolean trusted;
-  private boolean searching;
   private boolean checking;
-  private long searchGap;
-  private long searchedSince;
-  private boolean seatAnswered;
-
-  /** Which seat a peer in a crowd asks, for as long as it answers. */
-  private int favourite;
-
   private long heardAt;
 
   /** {@code seeds} are configured peers. Their addresses are tried before remembered ones. */
@@ -83,6 +64,7 @@ public final class Directory implements Network.Receiver {
     this.loop = loop;
     this.network = network;
     this.memory = memory;
+    search = new Search(loop, this);
     seating = memory.load();
     saved = seating;
     seen = seating.getSeen();
@@ -97,7 +79,7 @@ public final class Directory implements Network.Receiver {
   /** The presumed leader. If there is none, a search begins, and listeners hear how it ends. */
   public @Nullable Contact leader() {
     if (!trusted) {
-      search();
+      search.begin();
       return null;
     }
     return addresses.current(seating.getLeader());
@@ -126,13 +108,18 @@ public final class Directory implements Network.Receiver {
     }
     seating.getSeatsList().forEach(seat -> current.addSeats(addresses.current(seat)));
     seating.getStandbysList().forEach(standby -> current.addStandbys(addresses.current(standby)));
-    return current.addAllPeers(addresses.all()).setSeen(seen).clearSeated().build();
+    return current
+        .addAllPeers(addresses.all())
+        .setSeen(seen)
+        .clearSeated()
+        .clearElectorate()
+        .build();
   }
 
   /** The leader is silent or unreachable. Only its own word, or a later term, will name one. */
   public void suspect() {
     trusted = false;
-    search();
+    search.begin();
   }
 
   /**
@@ -168,18 +155,16 @@ public final class Directory implements Network.Receiver {
 
   /** Finds out which seats answer. It needs no leader. */
   public void rollCall(Consumer<RollCall> result) {
-    Set<String> seated = new HashSet<>();
-    rollCalls.add(seated);
-    askAround();
+    var sheet = new RollCall.Sheet();
+    rollCalls.add(sheet);
+    search.askAround(true);
     // The first answers may name seats that this process had not heard of.
-    loop.after(ROLL_CALL_MILLIS / 2, this::askAround);
+    loop.after(ROLL_CALL_MILLIS / 2, () -> search.askAround(true));
     loop.after(
         ROLL_CALL_MILLIS,
         () -> {
-          rollCalls.removeFirst();
-          List<String> seats = seating.getSeatsList().stream().map(Contact::getName).toList();
-          result.accept(
-              new RollCall(seats, seats.stream().filter(seat -> !seated.contains(seat)).toList()));
+          rollCalls.remove(sheet);
+          result.accept(sheet.result(seating, rumoured()));
         });
   }
 
@@ -193,8 +178,8 @@ public final class Directory implements Network.Receiver {
     switch (message.getKindCase()) {
       case SEATING -> {
         if (message.getSeating().getSeated()) {
-          rollCalls.forEach(seated -> seated.add(sender));
-          seatAnswered = true;
+          rollCalls.forEach(sheet -> sheet.answered(sender, message.getSeating().getElectorate()));
+          search.seatAnswered();
         }
         learn(sender, message.getSeating());
       }
@@ -237,6 +222,15 @@ public final class Directory implements Network.Receiver {
 
   AddressBook addresses() {
     return addresses;
+  }
+
+  /** The newest known seating as it came, with its leader even if that is suspected. */
+  Seating published() {
+    return seating;
+  }
+
+  boolean hasLeader() {
+    return trusted;
   }
 
   long epoch() {
@@ -284,7 +278,7 @@ public final class Directory implements Network.Receiver {
     } else if (resigned && (sameTerm || !newer)) {
       suspect();
     } else if (newer && !trusted) {
-      search();
+      search.begin();
     }
     if (newer) {
       save();
@@ -308,61 +302,6 @@ public final class Directory implements Network.Receiver {
   private void save() {
     saved = seating();
     memory.save(saved);
-  }
-
-  private void search() {
-    if (!searching) {
-      searching = true;
-      searchGap = FIRST_SEARCH_GAP_MILLIS;
-      searchedSince = loop.now();
-      // A crowd shares its questions among the seats, so it needs less time than for one leader.
-      loop.after(Timing.turnMillis(size(), loop.random()) / 4, this::searchRound);
-    }
-  }
-
-  private void searchRound() {
-    searching = !trusted;
-    if (searching && size() >= Timing.CROWD) {
-      askSparingly();
-      loop.after(
-          Math.clamp(Timing.arrivalMillis(size()) / 2, DOUBT_MILLIS, LONGEST_SEARCH_GAP_MILLIS),
-          this::searchRound);
-    } else if (searching) {
-      askAround();
-      loop.after(searchGap, this::searchRound);
-      searchGap = Math.min(LONGEST_SEARCH_GAP_MILLIS, searchGap * 3 / 2);
-    }
-  }
-
-  /** If thousands asked every seat, the handshakes would keep the seats from hearing each other. */
-  private void askSparingly() {
-    if (seating.hasLeader()) {
-      ask(addresses.current(seating.getLeader()));
-    }
-    List<Contact> seats = seating.getSeatsList();
-    boolean impatient = loop.now() - searchedSince > RESTRAINT_MILLIS;
-    if (!seatAnswered || impatient) {
-      favourite = loop.random().nextInt();
-    }
-    if (!seats.isEmpty()) {
-      ask(addresses.current(seats.get(Math.floorMod(favourite, seats.size()))));
-    }
-    if (!seatAnswered && impatient) {
-      addresses.next(1).forEach(this::ask);
-    }
-    seatAnswered = false;
-  }
-
-  /** Asks many at once and waits for none, so a frozen peer holds nothing up. */
-  private void askAround() {
-    Set<Contact> asked = new LinkedHashSet<>();
-    seating.getSeatsList().forEach(seat -> asked.add(addresses.current(seat)));
-    // Seats nearly always know, and a first connection to anyone else costs a handshake.
-    if (asked.isEmpty() || searchGap > 2 * FIRST_SEARCH_GAP_MILLIS || !rollCalls.isEmpty()) {
-      seating.getStandbysList().forEach(standby -> asked.add(addresses.current(standby)));
-      asked.addAll(addresses.next(STRANGERS_PER_ROUND));
-    }
-    asked.forEach(this::ask);
   }
 
   void ask(Contact peer) {

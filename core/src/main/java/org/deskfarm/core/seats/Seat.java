@@ -89,8 +89,8 @@ final class Seat {
     return consensus.term();
   }
 
-  long lastIndex() {
-    return consensus.lastIndex();
+  Position end() {
+    return consensus.end();
   }
 
   /** Notes that someone has seen a commit which this history lacks. */

@@ -178,6 +178,9 @@ public final class Seats implements Network.Receiver {
     if (lead == null && seating.getLeader().getName().equals(courier.contact().getName())) {
       seating.clearLeader();
     }
+    if (!seating.hasLeader() && tenure.seated()) {
+      seating.setElectorate(tenure.electorate());
+    }
     return seating.setSeen(directory.seen()).setSeated(tenure.seated()).build();
   }
 

@@ -10,8 +10,10 @@ import java.util.function.Supplier;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatAcceptance;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
@@ -104,6 +106,13 @@ final class Tenure {
     return charter != null && !untrustworthy;
   }
 
+  /** Only while {@link #seated}. */
+  Electorate electorate() {
+    var electorate = Electorate.newBuilder().setEnd(end());
+    membership().getVotersList().forEach(voter -> electorate.addVoters(voter.getName()));
+    return electorate.build();
+  }
+
   long epoch() {
     return charter == null ? 0 : charter.getEpoch();
   }
@@ -168,8 +177,15 @@ final class Tenure {
   /** Whether a leader holds an acknowledgement of entries that this log doesn't have. */
   private boolean hasForgotten(SeatMessage beat) {
     int term = seat != null ? seat.term() : requireNonNull(dormant).vote().getTerm();
-    long end = seat != null ? seat.lastIndex() : requireNonNull(dormant).end().getIndex();
-    return beat.getTerm() >= term && beat.getBeat().getAcknowledged() > end;
+    return beat.getTerm() >= term && beat.getBeat().getAcknowledged() > end().getIndex();
+  }
+
+  private Position end() {
+    return seat != null ? seat.end() : requireNonNull(dormant).end();
+  }
+
+  private Membership membership() {
+    return seat != null ? seat.membership() : requireNonNull(dormant).membership();
   }
 
   private boolean readmissible() {
@@ -287,9 +303,8 @@ final class Tenure {
       doubt.end();
       return;
     }
-    Membership known = seat != null ? seat.membership() : requireNonNull(dormant).membership();
     Set<String> names = new LinkedHashSet<>();
-    RaftModels.everyone(known).forEach(member -> names.add(member.getName()));
+    RaftModels.everyone(membership()).forEach(member -> names.add(member.getName()));
     directory.check();
     Contact leader = directory.leader();
     if (leader != null) {

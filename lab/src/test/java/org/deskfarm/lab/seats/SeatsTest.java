@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.RollCall;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Seating;
@@ -251,9 +251,64 @@ class SeatsTest {
     office.pcs.get(4).start();
     Client client = office.client();
     assertThat(client.await(false, 5_000)).isEmpty();
-    Directory.RollCall call = client.await(client.directory::rollCall);
+    RollCall call = client.await(client.directory::rollCall);
     assertThat(call.seats()).hasSize(5);
     assertThat(call.missing()).containsExactlyInAnyOrder("0", "3", "4");
+  }
+
+  @Test
+  void theRollCallCountsAChangeOfSeatsThatWasNeverCommitted() {
+    var office = new Office(1, 12);
+    List<Pc> followers = office.followers();
+    followers.subList(0, 3).forEach(pc -> pc.freezeFor(3_600_000));
+    Pc dropped = followers.get(3);
+    dropped.crash();
+    Client client = office.client();
+    assertThat(client.await(false, 5_000)).isEmpty();
+    RollCall call = client.await(client.directory::rollCall);
+    assertThat(call.seats()).hasSize(6).doesNotContain(dropped.name());
+    assertThat(call.missing()).hasSize(3);
+  }
+
+  @Test
+  void aLargeChangeOfSizeIsPublishedAtOnceAndASmallOneLater() {
+    var office = new Office(1, 12);
+    for (int size : List.of(100, 4_000)) {
+      office.claimedSize = size;
+      office.timeline.runFor(200);
+      assertThat(office.seating().getSize()).isEqualTo(size);
+    }
+    office.claimedSize = 4_100;
+    office.timeline.runFor(200);
+    assertThat(office.seating().getSize()).isEqualTo(4_000);
+    office.timeline.runFor(30_000);
+    assertThat(office.seating().getSize()).isEqualTo(4_100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "500", "1200"})
+  void aCrowdsLeaderThatPausedOnceAndThenFreezesIsReplacedWithinThreeSeconds(long pauseMillis) {
+    var office = new Office(1, 12);
+    office.claimedSize = 4_000;
+    Client client = office.client();
+    office.timeline.runFor(10_000);
+    office.leader().freezeFor(pauseMillis);
+    office.timeline.runFor(pauseMillis + 300);
+    office.leader().freezeFor(90_000);
+    assertThat(client.await(true, 2_700)).isPresent();
+  }
+
+  @Test
+  void aCrowdKeepsALeaderThatGetsEverSlower() {
+    var office = new Office(1, 12);
+    office.claimedSize = 4_000;
+    office.timeline.runFor(10_000);
+    for (long pause = 500; pause < 8_000; pause += pause / 4) {
+      office.leader().freezeFor(pause);
+      office.timeline.runFor(pause + 150);
+    }
+    office.client().change();
+    assertThat(office.reigns).isEqualTo(1);
   }
 
   @Test
