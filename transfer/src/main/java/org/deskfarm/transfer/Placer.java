@@ -12,7 +12,6 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
-import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
@@ -41,9 +40,9 @@ final class Placer {
   }
 
   /** The peers that complete the set of {@code holders}, none of them in {@code failed}. */
-  List<Contact> targets(Purpose purpose, long size, Set<String> holders, Set<String> failed)
+  List<Contact> targets(Place wish, long size, Set<String> holders, Set<String> failed)
       throws IOException, InterruptedException {
-    var question = Place.newBuilder().setPurpose(purpose).addAllHolders(holders);
+    var question = wish.toBuilder().addAllHolders(holders);
     Place certain = question.addAllAvoid(failed).build();
     suspects.names().stream()
         .filter(peer -> !failed.contains(peer) && !holders.contains(peer))

@@ -15,7 +15,7 @@ import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.WriteOutcome;
@@ -33,20 +33,20 @@ final class Replicator {
     this.placer = placer;
   }
 
-  StoredObject store(ObjectRef object, ByteBuffer bytes, Purpose purpose)
+  StoredObject store(ObjectRef object, ByteBuffer bytes, Place wish)
       throws IOException, InterruptedException {
-    var write = new Write(object, purpose, stream -> stream.send(bytes.duplicate()));
+    var write = new Write(object, wish, stream -> stream.send(bytes.duplicate()));
     write.tryFirst(Set.of());
     return write.complete();
   }
 
-  StoredObject store(ObjectRef object, Path file, Purpose purpose)
+  StoredObject store(ObjectRef object, Path file, Place wish)
       throws IOException, InterruptedException {
     try (FileChannel channel = FileChannel.open(file)) {
       if (channel.size() != object.getSize()) {
         throw new DamagedObjectException(object.getId(), "its file has the wrong size");
       }
-      var write = new Write(object, purpose, stream -> stream.send(channel, 0, object.getSize()));
+      var write = new Write(object, wish, stream -> stream.send(channel, 0, object.getSize()));
       LocalStore local = holders.local();
       if (local != null) {
         // This peer syncs its own copy while the others receive theirs.
@@ -74,14 +74,14 @@ final class Replicator {
   /** One object's progress. */
   private final class Write {
     private final ObjectRef object;
-    private final Purpose purpose;
+    private final Place wish;
     private final Chain.Content content;
     private final Map<String, Copy> copies = new LinkedHashMap<>();
     private final Map<String, String> failures = new LinkedHashMap<>();
 
-    Write(ObjectRef object, Purpose purpose, Chain.Content content) {
+    Write(ObjectRef object, Place wish, Chain.Content content) {
       this.object = object;
-      this.purpose = purpose;
+      this.wish = wish;
       this.content = content;
     }
 
@@ -113,7 +113,7 @@ final class Replicator {
 
     private WriteOutcome send(Set<String> have, Set<String> failed, boolean hasty)
         throws IOException, InterruptedException {
-      List<Contact> targets = placer.targets(purpose, object.getSize(), have, failed);
+      List<Contact> targets = placer.targets(wish, object.getSize(), have, failed);
       try (var chain = new Chain(holders, object, targets, hasty)) {
         chain.send(content);
         return chain.outcome();

@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.net.Streams;
@@ -51,16 +52,19 @@ public final class Transfers {
     if (bytes.remaining() != object.getSize()) {
       throw new IllegalArgumentException("the object's size is not that of its bytes");
     }
-    return interruptibly(() -> replicator.store(object, bytes, purpose));
+    return interruptibly(
+        () -> replicator.store(object, bytes, Place.newBuilder().setPurpose(purpose).build()));
   }
 
   /**
    * The same for an object in a file, which stays where it is but must not be changed afterwards.
    * After a failure the call may be repeated.
+   *
+   * @param wish the purpose, and perhaps the floor, that the coordinator is to place it by
    */
-  public StoredObject store(ObjectRef object, Path file, Purpose purpose)
+  public StoredObject store(ObjectRef object, Path file, Place wish)
       throws IOException, InterruptedException {
-    return interruptibly(() -> replicator.store(object, file, purpose));
+    return interruptibly(() -> replicator.store(object, file, wish));
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.Whereabouts;
 import org.deskfarm.format.wire.Chunk;
@@ -44,7 +45,13 @@ final class Backlog {
   private final BitSet pending = new BitSet();
   private final int[] claims;
   private final Map<String, IntSet> byHolder = new HashMap<>();
+
+  /** Splits that must be rebuilt before they can be read, or read on the job's floor. */
   private final IntSet orphans = new IntLinkedOpenHashSet();
+
+  /** Splits that the job's floor has no way to but through the trunk. */
+  private final IntSet abroad = new IntLinkedOpenHashSet();
+
   private final IntSet stranded = new IntLinkedOpenHashSet();
   private final Set<Session> warm = new HashSet<>();
   private long totalWeight;
@@ -108,9 +115,14 @@ final class Backlog {
     homeFloor = floor;
   }
 
-  /** Whether the job's floor has no way to the split but through the trunk. */
-  boolean onlyElsewhere(int split) {
-    return !onFloor(split, homeFloor) && !rebuildableAtHome(split);
+  IntStream pendingSplits() {
+    return pending.stream();
+  }
+
+  /** For a peer off the job's floor: what that floor lacks, and first what it can't rebuild. */
+  @Nullable TaskName lackedAtHome(Session peer, int slots) {
+    IntSet lacked = abroad.isEmpty() ? orphans : abroad;
+    return lacked.isEmpty() ? null : local(peer, slots, lacked::contains);
   }
 
   /** Looks up where the next few pending splits are now. */
@@ -128,9 +140,18 @@ final class Backlog {
     return pendingWeight > slots * mapWeight(slots);
   }
 
-  /** A split that must be rebuilt first, and so should start early. */
-  @Nullable TaskName orphan() {
-    IntList found = first(orphans.iterator(), split -> orphaned(split) && readable(split), 0);
+  /**
+   * A split that must be rebuilt first, and so should start early.
+   *
+   * @param spared the share of the backlog that may be left to the holders on other floors
+   */
+  @Nullable TaskName orphan(double spared) {
+    boolean all = orphans.size() + abroad.size() > spared * pending.cardinality();
+    IntList found =
+        first(
+            orphans.iterator(),
+            split -> (all || holders(split).isEmpty()) && orphaned(split) && readable(split),
+            0);
     return found.isEmpty() ? null : TaskName.newBuilder().addSplits(found.getInt(0)).build();
   }
 
@@ -153,7 +174,7 @@ final class Backlog {
       // In bit-reversed order, so that the sample is spread over input that is sorted.
       found.sort(Comparator.comparingInt(Integer::reverse));
     }
-    found.sort(Comparator.comparingInt(split -> holders(split).size()));
+    found.sort(Comparator.comparingInt(this::usefulHolders));
     if (!found.isEmpty() && job.spec.getMaps() > 0 && weight(found) < mapWeight(slots)) {
       IntList own = new IntArrayList(found);
       found.addAll(nearby(peer, slots, false, split -> !own.contains(split) && wanted.test(split)));
@@ -173,6 +194,13 @@ final class Backlog {
 
   boolean onFloor(int split, @Nullable String floor) {
     return holders(split).stream().anyMatch(holder -> holder.floor().equals(floor));
+  }
+
+  boolean rebuildableOn(int split, @Nullable String floor) {
+    List<Chunk> chunks = job.splits.chunks(split);
+    return floor != null
+        && !chunks.isEmpty()
+        && store.rebuildableOn(chunks.getFirst().getObject().getId(), floor);
   }
 
   long weight(List<Integer> splits) {
@@ -275,19 +303,22 @@ final class Backlog {
     }
     boolean readable = readable(split);
     mark(stranded, split, !readable);
-    mark(orphans, split, readable && orphaned(split) && job.splits.generators() == 0);
+    boolean stored = readable && job.splits.generators() == 0;
+    boolean orphaned = stored && orphaned(split);
+    mark(orphans, split, orphaned);
+    mark(abroad, split, stored && !orphaned && homeFloor != null && !onFloor(split, homeFloor));
   }
 
   private boolean orphaned(int split) {
-    return holders(split).isEmpty() || (!onFloor(split, homeFloor) && rebuildableAtHome(split));
+    return holders(split).isEmpty()
+        || (!onFloor(split, homeFloor) && rebuildableOn(split, homeFloor));
   }
 
-  private boolean rebuildableAtHome(int split) {
-    String floor = homeFloor;
-    List<Chunk> chunks = job.splits.chunks(split);
-    return floor != null
-        && !chunks.isEmpty()
-        && store.rebuildableOn(chunks.getFirst().getObject().getId(), floor);
+  private int usefulHolders(int split) {
+    return (int)
+        holders(split).stream()
+            .filter(holder -> homeFloor == null || holder.floor().equals(homeFloor))
+            .count();
   }
 
   private List<Session> holders(int split) {
@@ -304,6 +335,7 @@ final class Backlog {
     }
     if (!now) {
       orphans.remove(split);
+      abroad.remove(split);
       stranded.remove(split);
     }
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,21 +33,30 @@ final class HomeFloor {
   /** A job has no trial if a shuffle as large as its input would cross in this time. */
   private static final double HARMLESS_SECONDS = 0.5;
 
+  /** Another floor's workers are cold, so it must be this much better to be preferred. */
+  private static final double WORTH_A_CHANGE = 0.8;
+
   private final Job job;
   private final Office office;
+  private final FloorOdds odds;
   private final long trialEndsAt;
   private @Nullable String floor;
+  private int homeSlots;
+  private double slotsThatTrunkCarries;
+  private Map<String, Integer> compared = Map.of();
   private boolean onTrial;
   private boolean inherited;
+  private boolean alerted;
 
   // Of the maps that were not their peer's first.
   private long warmMaps;
   private long warmBytes;
   private long warmMillis;
 
-  HomeFloor(Job job, Office office, Homes homes) {
+  HomeFloor(Job job, Office office, Backlog backlog, Homes homes) {
     this.job = job;
     this.office = office;
+    odds = new FloorOdds(job, office, backlog);
     trialEndsAt = office.now() + LONGEST_TRIAL_MILLIS;
     onTrial =
         job.spec.getReducers() > 0
@@ -59,6 +69,15 @@ final class HomeFloor {
   /** Null while the job uses every floor. */
   @Nullable String floor() {
     return floor;
+  }
+
+  int slots() {
+    return Math.max(1, homeSlots);
+  }
+
+  /** How many slots make map output as fast as the link takes it, one way. */
+  double slotsThatTrunkCarries() {
+    return slotsThatTrunkCarries;
   }
 
   /** Whether the job may well spread yet, so that it is too soon to give its ranges homes. */
@@ -76,37 +95,66 @@ final class HomeFloor {
     warmMillis += runMillis;
   }
 
-  /** A floor is chosen as soon as there is a need, and kept while it can do the job. */
+  /** A floor is chosen as soon as there is a need, and kept until another would finish sooner. */
   void review(Homes homes) {
     long now = office.now();
     Map<String, Integer> slots = new TreeMap<>();
-    Map<String, Integer> idle = new TreeMap<>();
     for (Hand hand : office.hands()) {
       slots.merge(hand.session.floor(), hand.slots(), Integer::sum);
-      idle.merge(hand.session.floor(), hand.slots() - hand.load(now), Integer::sum);
     }
     if (inherited && slots.size() > 1) {
       inherited = false;
       floor = floorOfOutputs();
     }
-    int homeSlots = floor == null ? 0 : slots.getOrDefault(floor, 0);
+    if (floor != null && !slots.equals(compared) && office.roster.settled()) {
+      compared = slots;
+      floor = slots.keySet().stream().min(quickest(floor)).orElse(null);
+    }
+    homeSlots = floor == null ? 0 : slots.getOrDefault(floor, 0);
     // Once ranges have homes, moving them has a price.
     int reluctance = onTrial ? 1 : 2;
     onTrial &= now < trialEndsAt && warmMaps <= homeSlots && !job.winners.mapsComplete();
     double slotsToFillTrunk = shuffleRateLimit() / bytesPerSlotSecond();
+    slotsThatTrunkCarries = slotsToFillTrunk / SHUFFLE_PER_CROSSING;
     if (reluctance * homeSlots < slotsToFillTrunk) {
       floor = null;
     }
     if (floor == null && slots.size() > 1 && worthMoving(homes, slots.keySet())) {
-      idle.computeIfPresent(office.lastHomeFloor, (_, count) -> count + count / 3 + 1);
       floor =
           slots.keySet().stream()
               .filter(each -> slots.getOrDefault(each, 0) > slotsToFillTrunk)
-              .max(Comparator.comparingInt(homes::rangesOn).thenComparing(idle::get))
+              .min(
+                  Comparator.comparingInt(homes::rangesOn)
+                      .reversed()
+                      .thenComparing(quickest(office.lastHomeFloor)))
               .orElse(null);
-      office.lastHomeFloor = floor == null ? office.lastHomeFloor : floor;
+    }
+    if (floor != null) {
+      office.lastHomeFloor = floor;
+      homeSlots = slots.getOrDefault(floor, 0);
+      alertOtherFloors();
     }
     onTrial &= floor != null;
+  }
+
+  /**
+   * A job that has work for the whole office may spread or move, and cold workers would slow it.
+   */
+  private void alertOtherFloors() {
+    if (!alerted && job.splits.count() > office.slots()) {
+      alerted = true;
+      office.hands().stream()
+          .filter(hand -> !includes(hand))
+          .forEach(hand -> hand.order(JobOrder.newBuilder().setStandBy(true)));
+    }
+  }
+
+  private Comparator<String> quickest(String warm) {
+    double trunk = shuffleRateLimit() / SHUFFLE_PER_CROSSING;
+    return Comparator.comparingDouble(
+        each ->
+            odds.cost(each, bytesPerSlotSecond(), trunk)
+                * (each.equals(warm) ? WORTH_A_CHANGE : 1));
   }
 
   /** The floor that an earlier leader kept the job to, if most map output lies on one. */

@@ -39,6 +39,7 @@ final class Planner {
   private final Job job;
   private final Office office;
   private final HomeFloor floor;
+  private final Ferry ferry;
   private final Suspects suspects = new Suspects();
   private final Stopwatch stopwatch;
   private final Set<TaskName> retries = new LinkedHashSet<>();
@@ -53,7 +54,8 @@ final class Planner {
     backlog = new Backlog(job, office.store);
     stopwatch = new Stopwatch(job, backlog);
     homes = new Homes(job);
-    floor = new HomeFloor(job, office, homes);
+    floor = new HomeFloor(job, office, backlog, homes);
+    ferry = new Ferry(floor, stopwatch.maps);
     backlog.keepTo(floor.floor());
     smallInput = job.story.status().getInputBytes() < SMALL_INPUT_BYTES;
     progressedAt = office.now();
@@ -70,6 +72,10 @@ final class Planner {
 
   @Nullable TaskName next(Hand hand, Search search) {
     long now = office.now();
+    boolean abroad = !floor.includes(hand) && !stuck();
+    if (abroad && (search != Search.LOCAL || !ferry.hasRoom())) {
+      return null;
+    }
     if (search == Search.LOCAL) {
       TaskName urgent = urgent(hand, now);
       if (urgent != null) {
@@ -80,21 +86,25 @@ final class Planner {
         || !trusted(hand, now)) {
       return null;
     }
-    if (!floor.includes(hand) && !stuck()) {
-      // Only what the job's own floor can't get: a map's output is smaller than its input.
-      return search == Search.LOCAL
-          ? backlog.local(hand.session, office.slots(), backlog::onlyElsewhere)
-          : null;
+    if (abroad) {
+      // A map's output is usually smaller than its input.
+      return backlog.lackedAtHome(hand.session, office.slots());
     }
     TaskName task = job.winners.mapsComplete() ? reduce(hand, search) : map(hand, search, now);
     return task == null && search == Search.ANYWHERE ? backup(hand) : task;
   }
 
-  boolean keptToOneFloor() {
-    return floor.floor() != null;
+  /** Null while the job uses every floor. */
+  @Nullable String homeFloor() {
+    return floor.floor();
   }
 
-  void claim(TaskName task) {
+  void started(Attempt attempt) {
+    claim(attempt.task);
+    ferry.started(attempt);
+  }
+
+  private void claim(TaskName task) {
     backlog.claim(task);
     if (task.hasRange()) {
       homes.claim(task.getRange());
@@ -105,7 +115,7 @@ final class Planner {
     }
   }
 
-  void release(TaskName task) {
+  private void release(TaskName task) {
     backlog.release(task);
     if (task.hasRange()) {
       homes.release(task.getRange());
@@ -119,6 +129,7 @@ final class Planner {
   void ended(Attempt attempt) {
     release(attempt.task);
     stragglers.remove(attempt);
+    ferry.ended(attempt);
   }
 
   void succeeded(Attempt attempt, AttemptDone done) {
@@ -223,10 +234,17 @@ final class Planner {
   }
 
   private int doubt(Hand hand, TaskName task, long now) {
-    boolean far = !task.hasRange() && !backlog.onFloor(task.getSplits(0), hand.session.floor());
+    boolean belongsAtHome = task.hasRange() || backlog.onFloor(task.getSplits(0), floor.floor());
     return 4 * suspects.doubt(Tasks.key(task), hand.name(), now)
-        + (far ? 2 : 0)
-        + (floor.includes(hand) ? 0 : 1);
+        + (near(hand, task) ? 0 : 2)
+        + (belongsAtHome && !floor.includes(hand) ? 1 : 0);
+  }
+
+  /** Whether the peer can have the task's input without the trunk. */
+  private boolean near(Hand hand, TaskName task) {
+    return task.hasRange()
+        || backlog.onFloor(task.getSplits(0), hand.session.floor())
+        || (floor.includes(hand) && backlog.rebuildableOn(task.getSplits(0), floor.floor()));
   }
 
   /** When every peer is banned, the fault is not theirs. */
@@ -244,20 +262,34 @@ final class Planner {
   private @Nullable TaskName map(Hand hand, Search search, long now) {
     int slots = office.slots();
     boolean crossFloors =
-        !keptToOneFloor()
+        floor.floor() == null
             && (smallInput
                 || Math.max(stopwatch.maps.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS);
     return switch (search) {
-      case LOCAL -> {
-        TaskName orphan = office.roster.settled() ? backlog.orphan() : null;
-        yield orphan != null ? orphan : backlog.local(hand.session, slots, _ -> true);
+      case LOCAL -> orphanOrLocal(hand);
+      case ANYWHERE -> {
+        TaskName remote = backlog.remote(hand.session, slots, crossFloors);
+        yield remote != null ? remote : orphan(hand, 0);
       }
-      case ANYWHERE -> backlog.remote(hand.session, slots, crossFloors);
       case AHEAD ->
-          stopwatch.mapsAreShort() && backlog.plentiful(slots)
-              ? backlog.local(hand.session, slots, _ -> true)
-              : null;
+          stopwatch.mapsAreShort() && backlog.plentiful(slots) ? orphanOrLocal(hand) : null;
     };
+  }
+
+  private @Nullable TaskName orphanOrLocal(Hand hand) {
+    TaskName orphan = orphan(hand, ferry.share());
+    return orphan != null ? orphan : backlog.local(hand.session, office.slots(), _ -> true);
+  }
+
+  /** One at a time for each slot: a rebuild whose source leaves may fall back on the trunk. */
+  private @Nullable TaskName orphan(Hand hand, double spared) {
+    long rebuilding =
+        hand.attempts.stream()
+            .filter(each -> each.job == job.id() && each.stage == Stage.FETCHING)
+            .filter(each -> !each.task.hasRange())
+            .filter(each -> !backlog.onFloor(each.task.getSplits(0), hand.session.floor()))
+            .count();
+    return office.roster.settled() && rebuilding < hand.slots() ? backlog.orphan(spared) : null;
   }
 
   private @Nullable TaskName reduce(Hand hand, Search search) {
@@ -278,9 +310,7 @@ final class Planner {
           && !late.reported
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
-          && (late.task.hasRange()
-              || smallInput
-              || backlog.onFloor(late.task.getSplits(0), hand.session.floor()))) {
+          && (smallInput || near(hand, late.task))) {
         return late.task;
       }
     }

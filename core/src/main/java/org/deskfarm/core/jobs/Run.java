@@ -111,9 +111,10 @@ final class Run {
         StartAttempt.newBuilder()
             .setTask(job.task(attempt.id, task))
             .setName(task)
-            .setOutputStaysOnFloor(planner.keptToOneFloor())
             .setPriority(job.spec.getPriority());
-    if (planner.keptToOneFloor()) {
+    String homeFloor = planner.homeFloor();
+    if (homeFloor != null) {
+      start.setHomeFloor(homeFloor);
       List<Chunk> chunks =
           task.getSplitsList().stream()
               .flatMap(s -> job.splits.chunks(s).stream())
@@ -185,9 +186,10 @@ final class Run {
       losses.restart(now);
     }
     losses.review(now);
+    List<TaskName> due = losses.due(now, appliedAsOf);
+    boolean lossAwaitsLog = losses.due(now, now).size() > due.size();
     // Holders may still be on their way to a leader that is new.
-    List<TaskName> lost = office.roster.settled() ? losses.due(now, appliedAsOf) : List.of();
-    boolean lossAwaitsLog = losses.due(now, now).size() > losses.due(now, appliedAsOf).size();
+    List<TaskName> lost = office.roster.settled() ? due : List.of();
     planner.review(attempts.values(), lost, losses.anyNeeded(now));
     if (attempts.isEmpty() && !planner.stranded().isEmpty()) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
@@ -237,7 +239,7 @@ final class Run {
     var attempt = new Attempt(id, job.id(), task, hand, replaces, office.now());
     attempts.put(id, attempt);
     hand.attempts.add(attempt);
-    planner.claim(task);
+    planner.started(attempt);
     return attempt;
   }
 

@@ -50,6 +50,7 @@ public final class Agenda {
           work.forget(order.getForget());
         }
       }
+      case STAND_BY -> work.standBy();
       case KIND_NOT_SET -> {}
     }
   }

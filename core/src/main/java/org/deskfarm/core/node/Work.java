@@ -14,4 +14,7 @@ public interface Work {
   void gather(Gather order);
 
   void forget(long job);
+
+  /** A hint that tasks may come soon. */
+  default void standBy() {}
 }

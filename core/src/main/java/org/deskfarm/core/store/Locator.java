@@ -65,7 +65,7 @@ final class Locator {
     Group group = table.contains(id) ? table.group(id) : null;
     return group != null
         && group.width() <= Layout.MIDDLING
-        && group.all().filter(block -> block != id && onFloor(block, floor)).count()
+        && group.all().filter(block -> block != id && handyOn(block, floor)).count()
             >= group.width();
   }
 
@@ -157,6 +157,12 @@ final class Locator {
 
   private boolean onFloor(long id, String floor) {
     return present(id).stream().anyMatch(holder -> holder.floor().equals(floor));
+  }
+
+  /** A recipe does without a doubtful holder, even if that means crossing floors. */
+  private boolean handyOn(long id, String floor) {
+    long now = loop.now();
+    return present(id).stream().anyMatch(each -> each.floor().equals(floor) && !each.doubtful(now));
   }
 
   private boolean anyPresent(long id) {

@@ -84,20 +84,27 @@ final class Placer {
   private List<Member> targets(Place request, List<Peer> holders, String floor) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
-    List<Member> preferred = load == Member.Load.MAP_OUTPUT ? depots.on(floor) : List.of();
+    List<Member> preferred =
+        load == Member.Load.MAP_OUTPUT
+            ? depots.on(request.hasFloor() ? request.getFloor() : floor)
+            : List.of();
     Set<String> avoid = Set.copyOf(request.getAvoidList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
     while (holders.size() + targets.size() < COPIES) {
       // A file's second copy goes to another floor. Every other copy stays where one is already.
       boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
+      Predicate<Member> rightFloor =
+          request.hasFloor()
+              ? member -> member.floor().equals(request.getFloor())
+              : member -> (spread.onFloor(member.peer) == 0) == wantsNewFloor;
       Predicate<Member> eligible =
           member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
       ToLongFunction<Member> rank =
           member ->
               Spread.rank(
                   spread.onMachine(member.peer),
-                  (spread.onFloor(member.peer) == 0) == wantsNewFloor ? 0 : 1,
+                  rightFloor.test(member) ? 0 : 1,
                   spread.onSwitch(member.peer),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
       Member target = best(preferred, fits(request.getSize(), eligible), rank, load);

@@ -77,6 +77,16 @@ class PlacementTest {
   }
 
   @Test
+  void mapOutputGoesToTheFloorThatIsAskedFor() {
+    var office = new FakeOffice(8, 3);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setCount(20).addHolders("1");
+    assertThat(office.place(request.setFloor("high")))
+        .allSatisfy(
+            targets ->
+                assertThat(targets).extracting(FakePeer::floor).containsExactly("high", "high"));
+  }
+
+  @Test
   void aFullerDiskGetsLessAndAFullOneNothing() {
     var office = new FakeOffice(12, 4);
     office.peer("0").freeBytes /= 4;

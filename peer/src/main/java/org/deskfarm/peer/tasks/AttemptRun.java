@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -18,9 +19,8 @@ import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
-import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Task;
@@ -46,10 +46,9 @@ final class AttemptRun implements Runnable {
   /** Bytes fetched between two pieces of news for the leader. */
   private static final long PROGRESS_STEP = 256_000;
 
+  private final StartAttempt order;
   private final Task task;
   private final TaskName name;
-  private final Purpose outputPlacement;
-  private final Locations recipes;
   private final Agenda.Ticket ticket;
   private final JobSpace space;
   private final Tools tools;
@@ -59,10 +58,9 @@ final class AttemptRun implements Runnable {
   private long lapStart = System.nanoTime();
 
   AttemptRun(StartAttempt order, Agenda.Ticket ticket, JobSpace space, Tools tools) {
+    this.order = order;
     task = order.getTask();
     name = order.getName();
-    outputPlacement = order.getOutputStaysOnFloor() ? Purpose.MAP_OUTPUT : Purpose.FILE;
-    recipes = order.getRecipes();
     this.ticket = ticket;
     this.space = space;
     this.tools = tools;
@@ -110,7 +108,7 @@ final class AttemptRun implements Runnable {
       return space.gathering().await(task.getAttempt(), name.getRange(), this::tellFetched);
     }
     var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
-    return tools.chunks().fetch(chunks, recipes, scratch, this::count);
+    return tools.chunks().fetch(chunks, order.getRecipes(), scratch, this::count);
   }
 
   private void count(long bytes) {
@@ -136,22 +134,23 @@ final class AttemptRun implements Runnable {
 
   private void store(TaskOutput output) throws IOException, InterruptedException {
     tools.loop().execute(ticket::computed);
+    Place place = OutputPlace.of(order, output);
     if (output.hasMap()) {
-      done.addStored(store(output.getMap().getObject(), Purpose.MAP_OUTPUT));
+      done.addStored(store(output.getMap().getObject(), place));
     }
     for (Chunk chunk : output.getChunksList()) {
-      done.addStored(store(chunk.getObject(), outputPlacement));
+      done.addStored(store(chunk.getObject(), place));
     }
     done.getTimesBuilder().setStoreMillis(lap());
   }
 
   /** With too few peers or no leader, the output waits here until there are, or it is retired. */
-  private StoredObject store(ObjectRef object, Purpose purpose)
+  private StoredObject store(ObjectRef object, Place place)
       throws IOException, InterruptedException {
     Path file = scratch.resolve("work").resolve(ObjectIds.name(object.getId()));
     while (true) {
       try {
-        return tools.transfers().store(object, file, purpose);
+        return tools.transfers().store(object, file, place);
       } catch (Refused | Requests.Unreachable notNow) {
         tell(1, "waiting to store output: " + notNow.getMessage());
         Thread.sleep(STORE_RETRY_MILLIS);

@@ -59,6 +59,11 @@ public final class TaskHost implements Work {
     }
   }
 
+  @Override
+  public void standBy() {
+    tools.workers().warm();
+  }
+
   private JobSpace space(long job) {
     return jobs.computeIfAbsent(job, _ -> new JobSpace(job, tools));
   }

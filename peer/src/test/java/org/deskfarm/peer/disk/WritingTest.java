@@ -22,12 +22,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Test;
 
 class WritingTest extends OfficeTest {
+  private static final Place MAP_OUTPUT = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).build();
+
   @Test
   void eachHolderSyncsFileThenNameBeforeItAcknowledges() throws Exception {
     open("aab");
@@ -53,7 +56,7 @@ class WritingTest extends OfficeTest {
     Transfers transfers = peer(3).storage.transfers(office);
 
     for (int repeat = 0; repeat < 2; repeat++) {
-      assertThat(office.record(transfers.store(sample.ref(), file, Purpose.MAP_OUTPUT)))
+      assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT)))
           .containsExactlyInAnyOrder("3", "0", "1");
     }
 
@@ -71,7 +74,7 @@ class WritingTest extends OfficeTest {
     Sample sample = Sample.of(1000);
     Path file = Files.write(folder.resolve("output"), sample.array());
 
-    assertThat(office.record(transfers.store(sample.ref(), file, Purpose.MAP_OUTPUT)))
+    assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT)))
         .containsExactlyInAnyOrder("0", "1", "2");
   }
 

@@ -4,11 +4,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;
@@ -35,7 +36,7 @@ final class ModelAttempt {
   private final VirtualLoop loop;
   private final Agenda.Ticket ticket;
   private final Code code;
-  private final Purpose outputPlacement;
+  private final StartAttempt order;
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
   private List<WinningMap> pieces = List.of();
   private Runnable stopGathering = () -> {};
@@ -51,7 +52,7 @@ final class ModelAttempt {
     task = order.getTask();
     name = order.getName();
     code = Code.of(task.getProgram());
-    outputPlacement = order.getOutputStaysOnFloor() ? Purpose.MAP_OUTPUT : Purpose.FILE;
+    this.order = order;
     startedAt = office.now();
   }
 
@@ -141,26 +142,27 @@ final class ModelAttempt {
       done.getResultBuilder().setOutput(output);
       stage = Stage.STORING;
       ticket.computed();
+      Place place = OutputPlace.of(order, output);
       if (output.hasMap()) {
-        store(List.of(output.getMap().getObject()), Purpose.MAP_OUTPUT);
+        store(List.of(output.getMap().getObject()), place);
       } else {
-        store(output.getChunksList().stream().map(Chunk::getObject).toList(), outputPlacement);
+        store(output.getChunksList().stream().map(Chunk::getObject).toList(), place);
       }
     }
   }
 
-  private void store(List<ObjectRef> objects, Purpose purpose) {
+  private void store(List<ObjectRef> objects, Place place) {
     if (done.getStoredCount() == objects.size()) {
       close("finishes", done);
       return;
     }
-    new Writer(work.station, work.storage, objects.get(done.getStoredCount()), purpose)
+    new Writer(work.station, work.storage, objects.get(done.getStoredCount()), place)
         .store(
             stored -> {
               done.addStored(stored);
-              after(0, () -> store(objects, purpose));
+              after(0, () -> store(objects, place));
             },
-            () -> after(RETRY_MILLIS, () -> store(objects, purpose)));
+            () -> after(RETRY_MILLIS, () -> store(objects, place)));
   }
 
   private void fail(TaskFailure.Blame blame, String message) {

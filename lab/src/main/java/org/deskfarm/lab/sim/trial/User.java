@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.Reply;
@@ -209,7 +210,7 @@ final class User {
     }
 
     private void store(Chunk chunk) {
-      new Writer(station, null, chunk.getObject(), Purpose.FILE)
+      new Writer(station, null, chunk.getObject(), Place.getDefaultInstance())
           .store(
               stored -> {
                 var add = AddChunks.newBuilder().setLease(lease);

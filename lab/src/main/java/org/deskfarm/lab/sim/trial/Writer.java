@@ -10,7 +10,6 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
-import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
@@ -20,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
   private final Station station;
   private final ObjectRef object;
-  private final Purpose purpose;
+  private final Place wish;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final Set<String> failed = new TreeSet<>();
 
   /** A peer keeps the first copy in its {@code local} store. */
-  Writer(Station station, @Nullable ModelStorage local, ObjectRef object, Purpose purpose) {
+  Writer(Station station, @Nullable ModelStorage local, ObjectRef object, Place wish) {
     this.station = station;
     this.object = object;
-    this.purpose = purpose;
+    this.wish = wish;
     if (local != null) {
       record(station.name(), writeTo(local));
     }
@@ -37,8 +36,7 @@ final class Writer {
   void store(Consumer<StoredObject> stored, Runnable refused) {
     int failures = failed.size();
     var place =
-        Place.newBuilder()
-            .setPurpose(purpose)
+        wish.toBuilder()
             .setCount(1)
             .setSize(object.getSize())
             .addAllHolders(copies.keySet())
