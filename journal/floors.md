@@ -68,8 +68,48 @@ Eight jobs in each of two storms, side by side on an overloaded machine (load av
 | They are rebuilt | 75.4 | 342 | 126.2 | 583 |
 
 Most of what still crossed came from single jobs that had spread, because maps starved of CPU look slow enough to leave
-room. One of them had picked the floor whose workers were cold, so a job now prefers the floor that the last one used.
-That preference has not been timed.
+room. One of them had picked the floor whose workers were cold, so a job came to prefer the floor that the last one used.
+
+## A floor that empties
+
+At 16 GB a storm could hold a job until morning. The first such run left no logs. Repeating seeds 1, 2 and 4 with a
+line for each second (every PC's processor and port, the trunk, and the tasks that ended) showed three causes. Two jobs took 17
+to 27 s when calm, as the host's speed varied.
+
+1. **The same bytes crossed again and again.** With seed 4 the other floor mapped a third of the input, and kept the
+   output. Each time a reducer left, its ranges' new home fetched their pieces across the trunk afresh. Homes left
+   faster than the trunk could fill them: 2,430 MB crossed, for a whole shuffle of 2,200, and the job took 169 s.
+2. **The floor was chosen by its head count,** with a bonus for the last job's. That job took a floor of 5 PCs over one of 7.
+   The first lacked a third of the chunks and could rebuild about half of those. The second could rebuild nearly all.
+3. **Rebuilds came last, and then all at once.** A peer only took one when its queue was empty, which with short maps is
+   at the end. With seed 1 a source had fallen asleep by then, and some 30 tasks fell back on the trunk together, for 6 s.
+
+| Design for a chunk that the floor lacks | What it costs | Verdict |
+|---|---|---|
+| The other floor maps it, and readers fetch pieces across (until `1dc6cb6`) | 3 MB of trunk, and again for each new home | Unbounded in a storm |
+| The floor rebuilds it (likewise, where it could) | About three maps' processor and port | Leaves the trunk idle, and fails once half the floor has gone |
+| The input crosses | 5.3 MB of trunk | More than its output. It remains as a failed rebuild's last resort |
+| The other floor maps it and sends its two copies across, paced to the trunk; the floor rebuilds the rest (`1dc6cb6`) | 3 MB of trunk, once | Chosen |
+| Both floors run every map, and each reduces half | Twice the mapping, always | Not built: it runs maps again while a copy is in reach, and needs maps that aren't random |
+
+With the fourth came a choice of floor by estimated time, and rebuilds that are queued like any map, one at a time.
+They went in together, so their shares are not known. One run each, of two jobs:
+
+| Seed | Before: s, MB across | After: s, MB across |
+|---|---|---|
+| 1 | 57.9, 52; 38.4, 105 | 48.7, 265 (with the host at its slowest) |
+| 4 | 188.6, 2,430 | 45.3, 145 (likewise) |
+| 2, on the floor that falls to 3 PCs | 64.7, 723 | 40.9, 328; 44.0, 303 |
+| 2, on the other | | 34.8, 108; 25.2, 55; 22.1, 36 |
+
+A job that changed floors then spent 4 s on maps of 650 ms in place of 125, in cold workers. So the idle floor is now
+told to warm up. That went in between the first and the last two rows, and was not timed alone.
+
+**What is left** is the third row. Nine of the floor's 12 PCs go within 8 s, four of them within 1.2 s, and a fifth of the
+finished maps lose all three copies. Three PCs can't rebuild, so half of those maps' new output crosses the trunk, which is full for 17 s.
+Starting again on the other floor would take about 14 s in all, but would run maps again whose copies are in reach.
+
+**A wrong guess:** that the stall was a lost majority of seats, or input out of reach. The job was making progress all along.
 
 ## What failed
 
