@@ -69,11 +69,14 @@ class Ours:
         jobs = math.ceil(SHORTEST_SPAN / self._calm_job())
         span = jobs * self._calm_job()
         print(f"storms of {jobs} jobs, span {span:.1f} s; last come each job's maps/commit")
-        runs = [self._storm(Storm(len(self.office.pcs), span, seed), jobs) for seed in seeds]
-        with self.office.caps():
-            after = self._timed(self.bed.warm_runs)
-        self._check_and_remove()
-        print_row("after the storms", after, self.bed.gb)
+        runs, after = [], []
+        for seed in seeds:
+            runs.append(self._storm(Storm(len(self.office.pcs), span, seed), jobs))
+            # A shared host's speed drifts, so calm is timed all along.
+            with self.office.caps():
+                after += self._timed(1)
+            self._check_and_remove()
+        print_row("after each storm", after, self.bed.gb)
         self.warm += after
         calm = jobs * self._calm_job()
         print(
