@@ -2,6 +2,7 @@ package org.deskfarm.cli.lab;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -12,10 +13,12 @@ import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Forecast;
 import org.deskfarm.lab.office.Forecast.Day;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.OfficeModel;
+import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +46,18 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   @Option(names = "--cores", paramLabel = "N", description = "That each PC gives. Default: 2.")
   private double cores = 2;
 
+  @Option(
+      names = "--core-speed",
+      paramLabel = "N",
+      description = "9 over the CPU s/GB that bench/risk takes on such a PC. Default: 1.")
+  private double coreSpeed = 1;
+
+  @Option(
+      names = "--network-cpu",
+      paramLabel = "SECONDS",
+      description = "CPU time that a tunnel adds to each GB sent. Default: 0.")
+  private double networkCpu;
+
   @Option(names = "--disk", paramLabel = "SIZE", description = "Spare on each PC. Default: 100GB.")
   private Size disk = new Size(100_000_000_000L);
 
@@ -61,11 +76,29 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--cpu-per-gb",
       paramLabel = "SECONDS",
-      description = "CPU time for a GB of the job's input. Default: 9.")
+      description = "CPU time for a GB of the job's input, at --core-speed 1. Default: 9.")
   private double cpuPerGigabyte = 9;
 
-  @Option(names = "--warm", description = "The PCs have just run the job, so its code is compiled.")
-  private boolean warm;
+  @Option(names = "--maps", paramLabel = "N", description = "As for run.")
+  private int maps;
+
+  @Option(names = "--reducers", paramLabel = "N", description = "As for run.")
+  private int reducers;
+
+  @Option(
+      names = "--start",
+      paramLabel = "KIND",
+      description = {
+        "cold: the PCs have no worker (default). spare: data has just been put.",
+        "warm: the same job has just run."
+      })
+  private Scenario.Start start = Scenario.Start.COLD;
+
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "More absences, as for local churn, timed from the first job's start.")
+  private @Nullable Path trace;
 
   @Option(names = "--nights", paramLabel = "N", description = "Default: 100.")
   private int nights = 100;
@@ -114,7 +147,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  private Scenario scenario() {
+  private Scenario scenario() throws IOException {
     require(peers >= 3 && peers <= MOST_PEERS, "--peers must be from 3 to " + MOST_PEERS);
     require(nights >= 1 && nights <= MOST_NIGHTS, "--nights must be from 1 to " + MOST_NIGHTS);
     require(data.bytes() >= 1_000_000, "--data must be 1MB at least");
@@ -124,28 +157,36 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     require(
         count >= peers && count <= MOST_CHUNKS, "--chunks must be from --peers to " + MOST_CHUNKS);
     require(cpuPerGigabyte > 0 && cpuPerGigabyte <= 1e6, "--cpu-per-gb must be over 0, to 1000000");
-    var job = new Scenario.Job(readBytes, cpuPerGigabyte, warm);
-    var scenario = new Scenario(hardware(), office, policy, data.bytes(), count, job, nights, seed);
+    require(maps >= 0 && maps <= 1_000_000, "--maps must be from 0 to 1000000");
+    require(reducers >= 0 && reducers <= 10_000, "--reducers must be from 0 to 10000");
+    var job = new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers);
+    Trace absences = trace == null ? new Trace(List.of()) : Trace.read(trace, peers);
+    var scenario =
+        new Scenario(hardware(), office, absences, policy, data.bytes(), count, job, nights, seed);
     require(scenario.fits(), "three copies of --data don't fit on so few PCs; see --disk");
     return scenario;
   }
 
   private Hardware hardware() {
     require(cores >= 0.01 && cores <= 256, "--cores must be from 0.01 to 256");
+    require(coreSpeed >= 0.01 && coreSpeed <= 100, "--core-speed must be from 0.01 to 100");
+    require(networkCpu >= 0 && networkCpu <= 1_000, "--network-cpu must be from 0 to 1000");
     require(diskSpeed.bytes() >= 1_000_000, "--disk-speed must be 1MB at least");
     require(portGigabits >= 0.01 && portGigabits <= 400, "--port-gbit must be from 0.01 to 400");
     require(trunkGigabits >= 0.01 && trunkGigabits <= 1e4, "--trunk-gbit must be 0.01 to 10000");
     long port = (long) (portGigabits * 1e9);
     long trunk = (long) (trunkGigabits * 1e9);
-    return new Hardware(peers, cores, disk.bytes(), diskSpeed.bytes(), port, trunk);
+    var processor = new Processor(cores, coreSpeed, networkCpu);
+    return new Hardware(peers, processor, disk.bytes(), diskSpeed.bytes(), port, trunk);
   }
 
   private static String line(int night, Day day) {
     return String.format(
         Locale.ROOT,
-        "night %d: %s; %.2f copies; %s in the background",
+        "night %d: %s, held back by %s; %.2f copies; %s in the background",
         night,
         day.onTime() ? hours(day.jobHours()) : "missed",
+        day.bottleneck().words,
         day.copies(),
         Units.bytes(day.backgroundBytes()));
   }
@@ -157,6 +198,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     json.addProperty("nights_on_time", forecast.nightsOnTime());
     json.addProperty("job_hours_median", forecast.jobHours(50));
     json.addProperty("job_hours_p95", forecast.jobHours(95));
+    json.addProperty("bottleneck", forecast.bottleneck().name().toLowerCase(Locale.ROOT));
     json.addProperty("copies", forecast.copies());
     json.addProperty("fullest_disk", days.getLast().fullestDisk());
     json.addProperty("background_tb_per_day", forecast.perDay(Day::backgroundBytes) / TERABYTE);
@@ -175,6 +217,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     table.row("Nights committed by 07:00", forecast.nightsOnTime() + " of " + days.size());
     table.row("Job time, median", hours(forecast.jobHours(50)));
     table.row("Job time, p95", hours(forecast.jobHours(95)));
+    table.row("The slowest night waited for", forecast.bottleneck().words);
     table.row("Copies on disk, at most", String.format(Locale.ROOT, "%.2f", forecast.copies()));
     table.row("Fullest disk, at the end", Units.percent(days.getLast().fullestDisk()));
     table.row("Background traffic a day", bytes(forecast.perDay(Day::backgroundBytes)));

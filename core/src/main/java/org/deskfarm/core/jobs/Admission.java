@@ -19,24 +19,6 @@ final class Admission {
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
 
-  /** Unless the job asks for more reducers. */
-  private static final int MAX_REDUCES = 2_000;
-
-  /** Several waves of reduces even out skew, and make a departure cheap. */
-  private static final int REDUCES_PER_SLOT = 3;
-
-  /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
-  private static final long LEAST_INPUT_PER_PIECE = 64_000;
-
-  /** So few are worth having however small their pieces. */
-  private static final int FEW_REDUCES = 128;
-
-  private static final long LEAST_INPUT_PER_REDUCER = 16_000_000;
-  private static final long LEAST_INPUT_PER_RANGE = 4_000_000;
-
-  /** Unless the job asks for more maps, input is not spread more thinly than this. */
-  private static final long LEAST_SLICE_BYTES = 4_000_000;
-
   private Admission() {}
 
   static JobImage admit(
@@ -58,24 +40,12 @@ final class Admission {
 
     long bytes = inputs.stream().mapToLong(file -> file.getManifest().getSize()).sum();
     int slots = Math.max(1, submission.getSlots());
-    long mapBytes = spec.getMaps() > 0 ? bytes / spec.getMaps() : Backlog.usualMapBytes(bytes);
-    int mostReduces =
-        spec.getInputsCount() == 0
-            ? MAX_REDUCES
-            : Math.clamp(mapBytes / LEAST_INPUT_PER_PIECE, FEW_REDUCES, MAX_REDUCES);
-    int reduces = Math.min(REDUCES_PER_SLOT * slots, mostReduces);
+    var sizing = new Sizing(spec.getInputsCount() > 0, bytes, spec.getMaps(), slots);
     if (!spec.hasReducers()) {
-      spec.setReducers(Math.clamp(bytes / LEAST_INPUT_PER_REDUCER, 1, reduces));
+      spec.setReducers(sizing.reducers());
     }
-    int ranges =
-        spec.getInputsCount() == 0
-            ? reduces
-            : (int) Math.min(reduces, bytes / LEAST_INPUT_PER_RANGE);
+    int ranges = sizing.ranges();
     boolean splittable = spec.getIndependentKeys() && spec.getReducers() > 0 && ranges > 1;
-    long sliceBytes =
-        spec.getMaps() > 0
-            ? Math.max(1, bytes / spec.getMaps())
-            : Math.max(LEAST_SLICE_BYTES, bytes / slots);
     var status =
         JobStatus.newBuilder()
             .setJob(id)
@@ -93,7 +63,7 @@ final class Admission {
         .setToken(spec.getToken())
         .setSpec(spec)
         .addAllInputs(inputs)
-        .setSliceBytes(sliceBytes)
+        .setSliceBytes(sizing.sliceBytes())
         .setShuffle(ShuffleImage.newBuilder().setWantedRanges(splittable ? ranges : 0))
         .build();
   }

@@ -6,10 +6,14 @@ import static org.deskfarm.lab.office.Clock.MINUTE;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.deskfarm.lab.local.Trace;
+import org.deskfarm.lab.local.Trace.Event;
 import org.deskfarm.lab.office.Scenario.Routine;
 import org.deskfarm.lab.sim.Timeline;
 
@@ -22,6 +26,7 @@ final class Absences {
   private static final double IN_USE_BY_DAY = 0.75;
   private static final long REBOOT_MILLIS = 90_000;
   private static final int DAYS_BETWEEN_REBOOTS = 30;
+  private static final Set<Event> RETURNS = Set.of(Event.JOIN, Event.WAKE, Event.HEAL);
 
   private final Timeline timeline;
   private final RandomGenerator random;
@@ -40,13 +45,33 @@ final class Absences {
   }
 
   /** To be called at the first midnight. */
-  void start() {
+  void start(Trace trace) {
+    play(trace);
     if (routine == Routine.CALM) {
       return;
     }
     planDay();
     atRandom(HOUR / LEAVING_PER_HOUR, this::leaveCasually);
     atRandom(DAY / DISKS_LOST_PER_DAY, desk -> desk.loseDisk(DAY));
+  }
+
+  /** A trace numbers one floor's PCs first. Whatever takes a PC away, it goes at once. */
+  private void play(Trace trace) {
+    List<Desk> byFloor = desks.stream().sorted(Comparator.comparingInt(pc -> pc.floor)).toList();
+    Set<Desk> away = new HashSet<>();
+    for (Trace.Step step : trace.steps()) {
+      Desk desk = byFloor.get(step.peer());
+      boolean returns = RETURNS.contains(step.event());
+      timeline.after(
+          Clock.JOB_START + step.at().toMillis(),
+          () -> {
+            if (returns && away.remove(desk)) {
+              desk.arrive();
+            } else if (!returns && away.add(desk)) {
+              desk.leave();
+            }
+          });
+    }
   }
 
   private void planDay() {

@@ -113,6 +113,11 @@ final class CopyingStore implements Store {
   }
 
   @Override
+  public boolean rebuildsOn(int floor, ObjectRef chunk) {
+    return false;
+  }
+
+  @Override
   public List<Desk> rebuild(ObjectRef chunk, Desk reader) {
     return List.of();
   }

@@ -50,7 +50,7 @@ final class Desk implements Link {
             .setContact(Contact.newBuilder().setName(identity.name()).setFloor(floorName(floor)))
             .setMachine(identity.name())
             .setSwitchName(Integer.toString(switchNumber))
-            .setSlots(hardware.slots())
+            .setSlots(hardware.processor().slots())
             .setPortBitsPerSecond(hardware.portBitsPerSecond())
             .setTrunkBitsPerSecond(hardware.trunkBitsPerSecond())
             .build();
@@ -92,12 +92,16 @@ final class Desk implements Link {
   }
 
   void leaveFor(long millis) {
+    leave();
+    office.timeline.after(millis, this::arrive);
+  }
+
+  void leave() {
     if (reasonsToBeAway++ == 0) {
       session++;
       office.present--;
       office.coordinator.roster.broken(this);
     }
-    office.timeline.after(millis, this::arrive);
   }
 
   void loseDisk(long millisUntilReplaced) {

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.office;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -13,6 +15,7 @@ public record Forecast(List<Day> days, long violations) {
    * From one noon to the next. The three amounts of traffic are bytes read from other PCs.
    *
    * @param jobHours the whole night, if the job was not on time
+   * @param bottleneck what the job waited for longest
    * @param copies the most bytes on disk at any hour, over one compressed copy
    * @param fullestDisk the share of the fullest disk that is in use at the day's end
    * @param morningBytes the part of the traffic from 08:00 on, when owners sit down
@@ -20,6 +23,7 @@ public record Forecast(List<Day> days, long violations) {
   public record Day(
       boolean onTime,
       double jobHours,
+      Bottleneck bottleneck,
       double copies,
       double fullestDisk,
       long copyBytes,
@@ -39,6 +43,11 @@ public record Forecast(List<Day> days, long violations) {
   public double jobHours(double percentile) {
     double[] hours = days.stream().mapToDouble(Day::jobHours).sorted().toArray();
     return hours[(int) Math.ceil(percentile / 100 * hours.length) - 1];
+  }
+
+  /** That of the slowest night. */
+  public Bottleneck bottleneck() {
+    return Collections.max(days, Comparator.comparingDouble(Day::jobHours)).bottleneck();
   }
 
   public double copies() {

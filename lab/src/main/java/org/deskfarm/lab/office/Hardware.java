@@ -3,21 +3,24 @@ package org.deskfarm.lab.office;
 /**
  * The PCs and their network: two equal floors of 48-port switches.
  *
- * @param cores what each PC gives to jobs; less than one where peers share a machine
  * @param diskBytes what each PC has to spare
  */
 public record Hardware(
     int peers,
-    double cores,
+    Processor processor,
     long diskBytes,
     long diskBytesPerSecond,
     long portBitsPerSecond,
     long trunkBitsPerSecond) {
+  /** Measured: the share of a full link that is not headers. */
+  static final double PAYLOAD = 0.95;
+
   static final int PORTS_PER_SWITCH = 48;
   private static final int PORTS_PER_UPLINK = 10;
 
-  int slots() {
-    return (int) Math.ceil(cores);
+  /** How fast one PC can fetch to its disk. */
+  double intakeBytesPerSecond() {
+    return Math.min((double) diskBytesPerSecond, PAYLOAD * portBitsPerSecond / Byte.SIZE);
   }
 
   int switches() {
@@ -35,6 +38,7 @@ public record Hardware(
   /** What this many PCs can send to each other, the trunk aside. */
   double networkBytesPerSecond(int present) {
     double ports = (double) present * portBitsPerSecond / Byte.SIZE;
-    return switches() == 2 ? ports : Math.min(ports, switches() * uplinkBytesPerSecond());
+    return PAYLOAD
+        * (switches() == 2 ? ports : Math.min(ports, switches() * uplinkBytesPerSecond()));
   }
 }

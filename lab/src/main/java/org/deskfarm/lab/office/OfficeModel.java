@@ -40,7 +40,7 @@ public final class OfficeModel {
 
   private Forecast run(Consumer<Forecast.Day> progress) {
     office.desks.forEach(Desk::arrive);
-    new Absences(timeline, scenario.routine(), office.desks).start();
+    new Absences(timeline, scenario.routine(), office.desks).start(scenario.trace());
     runUntil(Clock.NOON);
     store.put("/claims/history", scenario.storedHistoryBytes());
     measureHourly();
@@ -64,7 +64,11 @@ public final class OfficeModel {
     }
     long start = day * DAY + Clock.JOB_START;
     runUntil(start);
-    boolean onTime = runJob(start + Clock.NIGHT);
+    List<ObjectRef> input = input();
+    store.reading(input, true);
+    var job = new NightlyJob(office, scenario, store, input);
+    boolean onTime = finish(job, start + Clock.NIGHT);
+    store.reading(input, false);
     long jobMillis = onTime ? timeline.millis() - start : Clock.NIGHT;
     runUntil((day + 1) * DAY + Clock.MORNING);
     long beforeMorning = office.backgroundBytes();
@@ -73,6 +77,7 @@ public final class OfficeModel {
     return new Forecast.Day(
         onTime,
         (double) jobMillis / HOUR,
+        job.bottleneck(),
         mostCopies,
         (double) fullest / scenario.hardware().diskBytes(),
         office.copyBytes,
@@ -96,15 +101,11 @@ public final class OfficeModel {
     }
   }
 
-  private boolean runJob(long deadline) {
-    List<ObjectRef> input = input();
-    store.reading(input, true);
-    var job = new NightlyJob(office, scenario, store, input);
-    boolean committed = false;
-    while (!committed && timeline.millis() < deadline) {
+  private boolean finish(NightlyJob job, long deadline) {
+    boolean committed;
+    do {
       committed = job.step() && commit(job);
-    }
-    store.reading(input, false);
+    } while (!committed && timeline.millis() < deadline);
     return committed;
   }
 
@@ -124,7 +125,7 @@ public final class OfficeModel {
 
   private boolean commit(NightlyJob job) {
     try {
-      store.publish((long) (job.inputBytes * NightlyJob.OUTPUT));
+      store.publish(job.outputBytes());
       return true;
     } catch (Refused noRoom) {
       timeline.runFor(10 * Clock.MINUTE);

@@ -99,12 +99,22 @@ final class ProductStore implements Store {
   }
 
   @Override
+  public boolean rebuildsOn(int floor, ObjectRef chunk) {
+    return office.coordinator.store.rebuildableOn(chunk.getId(), Desk.floorName(floor));
+  }
+
+  @Override
   public List<Desk> rebuild(ObjectRef chunk, Desk reader) {
     StoreLeader leader = office.coordinator.store;
     if (!leader.readable(chunk.getId())) {
       return List.of();
     }
-    Locations found = leader.locate(List.of(chunk.getId()), Desk.floorName(reader.floor));
+    List<Long> wanted = List.of(chunk.getId());
+    String floor = Desk.floorName(reader.floor);
+    Locations found =
+        rebuildsOn(reader.floor, chunk)
+            ? leader.recipesOn(wanted, floor)
+            : leader.locate(wanted, floor);
     reader.keep(chunk);
     return office.sources(found.getLocations(0).getRecipe());
   }

@@ -1,16 +1,19 @@
 package org.deskfarm.lab.office;
 
 import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.lab.local.Trace;
 
 /**
  * An office to be modelled, and what is asked of it. docs/office-model.md has every assumption.
  *
+ * @param trace more comings and goings, timed from the start of the first job
  * @param dataBytes the history, before compression
  * @param chunks how many modelled chunks stand for the history, at most
  */
 public record Scenario(
     Hardware hardware,
     Routine routine,
+    Trace trace,
     Policy policy,
     long dataBytes,
     int chunks,
@@ -40,13 +43,24 @@ public record Scenario(
     CARBONITE
   }
 
+  /** How ready the PCs are when the job comes. */
+  public enum Start {
+    /** They have no worker. */
+    COLD,
+    /** Each has a spare worker, as it does just after a put. */
+    SPARE,
+    /** The same job has just run, once. */
+    WARM
+  }
+
   /**
    * The nightly job.
    *
    * @param readBytes how much of the newest claims it reads
-   * @param warm whether its code is compiled on each PC already, as when it has just run
+   * @param maps how many it asks for, or 0; likewise {@code reducers}
    */
-  public record Job(long readBytes, double cpuSecondsPerGigabyte, boolean warm) {}
+  public record Job(
+      long readBytes, double cpuSecondsPerGigabyte, Start start, int maps, int reducers) {}
 
   /** Measured on generated claims. */
   static final double COMPRESSION = 4.2;

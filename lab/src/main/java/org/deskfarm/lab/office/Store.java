@@ -20,6 +20,9 @@ interface Store {
 
   List<Desk> presentHolders(ObjectRef chunk);
 
+  /** Whether a floor with no copy of a chunk would rather rebuild it than have it cross. */
+  boolean rebuildsOn(int floor, ObjectRef chunk);
+
   /** Rebuilds a chunk on the reader, and returns the PCs that were read: none if it can't. */
   List<Desk> rebuild(ObjectRef chunk, Desk reader);
 

@@ -8,6 +8,7 @@ import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.lab.local.Trace;
 import org.junit.jupiter.api.Test;
 
 /** Times the store's side of a leader with 4,000 peers and 2 million objects. Run it by name. */
@@ -19,12 +20,19 @@ class CoordinatorBenchmark {
 
   private final Scenario scenario =
       new Scenario(
-          new Hardware(PEERS, 2, 100_000_000_000L, 100_000_000, 1_000_000_000, 20_000_000_000L),
+          new Hardware(
+              PEERS,
+              new Processor(2, 1, 0),
+              100_000_000_000L,
+              100_000_000,
+              1_000_000_000,
+              20_000_000_000L),
           Scenario.Routine.ANY,
+          new Trace(List.of()),
           Scenario.Policy.DESKFARM,
           DATA,
           CHUNKS,
-          new Scenario.Job(DATA, 11, false),
+          new Scenario.Job(DATA, 11, Scenario.Start.COLD, 0, 0),
           1,
           1);
   private final Office office = new Office(scenario);

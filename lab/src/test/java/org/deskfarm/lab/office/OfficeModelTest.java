@@ -2,6 +2,8 @@ package org.deskfarm.lab.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Forecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
@@ -54,9 +56,13 @@ class OfficeModelTest {
   }
 
   private static Forecast run(Policy policy, Routine routine, int nights, long reads, long trunk) {
-    var hardware = new Hardware(PEERS, 2, 100_000_000_000L, 100_000_000, 1_000_000_000, trunk);
-    var job = new Scenario.Job(reads, 11, false);
-    var scenario = new Scenario(hardware, routine, policy, DATA, 8 * PEERS, job, nights, 1);
+    var hardware =
+        new Hardware(
+            PEERS, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, trunk);
+    var job = new Scenario.Job(reads, 11, Scenario.Start.COLD, 0, 0);
+    var scenario =
+        new Scenario(
+            hardware, routine, new Trace(List.of()), policy, DATA, 8 * PEERS, job, nights, 1);
     return OfficeModel.run(scenario, _ -> {});
   }
 }

@@ -1,0 +1,17 @@
+package org.deskfarm.lab.office;
+
+/** What a modelled job can be waiting for. */
+public enum Bottleneck {
+  CORES("cores"),
+  DISKS("disks"),
+  SWITCHES("ports and uplinks"),
+  TRUNK("the trunk"),
+  ABSENT_INPUT("PCs that are away"),
+  ROOM("room for its shuffle");
+
+  public final String words;
+
+  Bottleneck(String words) {
+    this.words = words;
+  }
+}
