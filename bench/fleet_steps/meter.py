@@ -40,9 +40,13 @@ def counters(options: Namespace, far: set[str]) -> dict[tuple[str, object], floa
         if (fields := stat(pid)) and int(fields[2]) in peers:
             name = f"cpu {peers[pid]}" if pid in peers else "workers"
             found[name, pid] = (int(fields[11]) + int(fields[12])) / TICKS
+    user, nice, system, _, _, interrupts, deferred, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    found["machine", None] = (user + nice + system + interrupts + deferred) / TICKS
+    found["stolen", None] = stolen / TICKS
     for line in output_of("ss", "-HOtin").splitlines():
         _, _, _, own, other, details = f"{line} .".split(maxsplit=5)
         sent = int(details.partition("bytes_acked:")[2].partition(" ")[0] or 0)
+        found["connections", (own, other)] = 1
         if other.rpartition(":")[0].strip("[]").removeprefix("::ffff:") in far:
             found["across", (own, other)] = sent
     return found

@@ -29,7 +29,10 @@ def row(run: dict[str, Any], samples: list[dict[str, float]]) -> dict[str, objec
         "Run": run["run"],
         "Seconds": f"{run['seconds']:.1f}",
         "Maps done": f"{run['maps_done_seconds']:.1f}",
-        "CPU s/GB: workers, peers": f"{total('workers') / gb:.1f}, {total('cpu ') / gb:.1f}",
+        "CPU s/GB: workers, peers, machines": ", ".join(
+            f"{total(name) / gb:.1f}" for name in ("workers", "cpu ", "machine")
+        ),
+        "New connections": round(total("connections") / 2),
         "GB: shuffle, across, repair": ", ".join(
             f"{size / 1e9:.1f}" for size in (run["shuffle_bytes"], total("across"), run["repair_bytes"])
         ),

@@ -12,7 +12,9 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +52,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
 
   // Guarded by this.
   private final Map<Integer, BulkStream> streams = new HashMap<>();
+  private final List<ByteBuf> unsent = new ArrayList<>();
   private @Nullable Channel channel;
   private @Nullable String failure;
   private int nextStream;
@@ -125,8 +128,21 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       frame.release();
       return;
     }
-    to.eventLoop()
-        .execute(() -> to.writeAndFlush(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+    if (unsent.isEmpty()) {
+      to.eventLoop().execute(() -> flush(to));
+    }
+    unsent.add(frame);
+  }
+
+  /** Frames that have piled up share a packet. */
+  private void flush(Channel to) {
+    List<ByteBuf> frames;
+    synchronized (this) {
+      frames = List.copyOf(unsent);
+      unsent.clear();
+    }
+    frames.forEach(frame -> to.write(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+    to.flush();
   }
 
   void signal(byte kind, int stream, int count) {

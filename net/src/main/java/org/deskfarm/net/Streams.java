@@ -49,7 +49,12 @@ public final class Streams {
    * which should span at least two of the half-second pings. The connection's other streams go on.
    */
   public BulkStream open(Contact peer, Duration patience) throws IOException {
-    return connectionTo(peer.toBuilder().clearFloor().build()).open(patience);
+    return connectionTo(address(peer)).open(patience);
+  }
+
+  /** Whether a stream to this peer would need no handshake of its own. */
+  public synchronized boolean connectedTo(Contact peer) {
+    return outgoing.containsKey(address(peer));
   }
 
   /** Fails every stream to or from a peer at once, without blocking. New ones may be opened. */
@@ -78,6 +83,10 @@ public final class Streams {
       connector.connect(address, Protocol.BULK, connection, connection::fail);
     }
     return connection;
+  }
+
+  private static Contact address(Contact peer) {
+    return peer.toBuilder().clearFloor().build();
   }
 
   private synchronized void forget(Contact address, BulkConnection connection) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
@@ -23,7 +24,10 @@ final class Cover {
 
   /** Objects that have no holders are left out. */
   static Map<Contact, List<Long>> of(
-      Map<Long, List<Contact>> holders, String floor, RandomGenerator random) {
+      Map<Long, List<Contact>> holders,
+      String floor,
+      Predicate<Contact> connected,
+      RandomGenerator random) {
     Map<Long, List<Contact>> nearest = new LinkedHashMap<>();
     Map<Contact, List<Long>> offers = new LinkedHashMap<>();
     holders.forEach(
@@ -35,7 +39,7 @@ final class Cover {
         });
 
     Map<Contact, List<Long>> shares = new LinkedHashMap<>();
-    choosePeers(offers, random).forEach(peer -> shares.put(peer, new ArrayList<>()));
+    choosePeers(offers, connected, random).forEach(peer -> shares.put(peer, new ArrayList<>()));
     nearest.forEach(
         (object, choices) ->
             choices.stream()
@@ -46,13 +50,16 @@ final class Cover {
     return shares;
   }
 
-  /** A greedy set cover. Luck keeps all the readers of one shuffle from making the same choice. */
+  /**
+   * A greedy set cover. Luck keeps all the readers of one shuffle from making the same choice, and
+   * each then keeps to the peers that it is connected to.
+   */
   private static List<Contact> choosePeers(
-      Map<Contact, List<Long>> offers, RandomGenerator random) {
+      Map<Contact, List<Long>> offers, Predicate<Contact> connected, RandomGenerator random) {
     var queue = new PriorityQueue<>(Comparator.comparingDouble(Candidate::worth).reversed());
     offers.forEach(
         (peer, objects) -> {
-          double luck = random.nextDouble(0.5, 1);
+          double luck = random.nextDouble(0.5, 1) * (connected.test(peer) ? 2 : 1);
           queue.add(new Candidate(peer, luck, luck * objects.size()));
         });
     List<Contact> chosen = new ArrayList<>();

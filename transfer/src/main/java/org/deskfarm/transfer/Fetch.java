@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -172,7 +171,7 @@ final class Fetch<T> {
       }
     }
     Parallel.forEach(
-        Cover.of(choices, holders.floor(), ThreadLocalRandom.current()).entrySet(),
+        holders.cover(choices).entrySet(),
         share -> {
           Contact holder = share.getKey();
           boolean hasty = !lastChance.containsAll(share.getValue());

@@ -6,8 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
@@ -37,11 +40,15 @@ public final class Holders {
   /** Three missed pings. A peer that is only slow may miss them too, so this is never final. */
   private static final Duration HASTY_PATIENCE = Duration.ofMillis(1500);
 
+  /** Just short of the silence that ends a connection. */
+  private static final Duration CROWD_PATIENCE = Duration.ofMillis(3750);
+
   private final Streams streams;
   private final String floor;
   private final @Nullable LocalStore local;
   private final Suspects suspects = new Suspects();
   private final ReadMeter meter = new ReadMeter();
+  private volatile Duration hastyPatience = HASTY_PATIENCE;
 
   /** {@code local} is null in a client. */
   public Holders(Streams streams, String floor, @Nullable LocalStore local) {
@@ -100,6 +107,16 @@ public final class Holders {
     }
   }
 
+  /** Whom to read each object from, given its holders. */
+  Map<Contact, List<Long>> cover(Map<Long, List<Contact>> choices) {
+    return Cover.of(choices, floor, streams::connectedTo, ThreadLocalRandom.current());
+  }
+
+  /** In a crowd, a reader that gave up early would mostly trade a pause for more handshakes. */
+  public void officeHas(int peers) {
+    hastyPatience = peers < Timing.CROWD ? HASTY_PATIENCE : CROWD_PATIENCE;
+  }
+
   String floor() {
     return floor;
   }
@@ -141,7 +158,7 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
-    BulkStream stream = hasty ? streams.open(peer, HASTY_PATIENCE) : streams.open(peer);
+    BulkStream stream = hasty ? streams.open(peer, hastyPatience) : streams.open(peer);
     try {
       stream.sendMessage(request.build().toByteArray());
       return stream;

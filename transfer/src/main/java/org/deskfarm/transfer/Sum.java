@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Contact;
@@ -128,7 +127,8 @@ final class Sum implements Bytes {
     terms.forEach((id, term) -> choices.put(id, term.getHoldersList()));
     Map<Contact, List<Term>> shares = new LinkedHashMap<>();
     Map<String, Contact> speakers = new HashMap<>();
-    Cover.of(choices, holders.floor(), ThreadLocalRandom.current())
+    holders
+        .cover(choices)
         .forEach(
             (holder, objects) -> {
               String floor = holder.getFloor();

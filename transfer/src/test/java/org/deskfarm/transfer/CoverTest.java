@@ -25,7 +25,7 @@ class CoverTest {
     Map<Contact, Integer> load = new HashMap<>();
 
     for (int reader = 0; reader < 100; reader++) {
-      Map<Contact, List<Long>> shares = Cover.of(holders, "a", random);
+      Map<Contact, List<Long>> shares = Cover.of(holders, "a", _ -> false, random);
       assertThat(shares).hasSizeLessThan(32);
       assertThat(shares.values().stream().flatMap(List::stream).sorted().toList())
           .isEqualTo(List.copyOf(holders.keySet()));
@@ -47,8 +47,18 @@ class CoverTest {
     Map<Long, List<Contact>> holders =
         Map.of(1L, List.of(far, near), 2L, List.of(far), 3L, List.of());
 
-    assertThat(Cover.of(holders, "a", random))
+    assertThat(Cover.of(holders, "a", _ -> false, random))
         .isEqualTo(Map.of(near, List.of(1L), far, List.of(2L)));
+  }
+
+  @Test
+  void aReaderKeepsToTheHolderThatItIsConnectedTo() {
+    List<Contact> pair = List.of(peer(0, "a"), peer(1, "a"));
+
+    for (int round = 0; round < 50; round++) {
+      assertThat(Cover.of(Map.of(1L, pair, 2L, pair), "a", pair.getLast()::equals, random))
+          .containsOnlyKeys(pair.getLast());
+    }
   }
 
   private static Contact peer(int number, String floor) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Reply;
@@ -18,6 +19,9 @@ import org.deskfarm.format.wire.WinningMap;
 public final class Feed {
   private static final long EDITION_MILLIS_PER_PEER = 2;
 
+  /** In a crowd an edition waits for this much, which makes each read from a depot about 100 kB. */
+  private static final long EDITION_BYTES_PER_PEER = 4_000_000;
+
   private final Job job;
   private final Office office;
 
@@ -26,7 +30,8 @@ public final class Feed {
 
   private int published;
   private boolean complete;
-  private long publishedAt = Long.MIN_VALUE / 2;
+  private long publishedBytes;
+  private long reviewedAt = Long.MIN_VALUE / 2;
 
   Feed(Job job, Office office) {
     this.job = job;
@@ -60,14 +65,30 @@ public final class Feed {
   private void publishIfDue() {
     int won = job.shuffle.feed().size();
     boolean tiled = job.winners.mapsComplete();
-    if (office.now() - publishedAt >= EDITION_MILLIS_PER_PEER * office.hands().size()
-        || tiled != complete
-        || (tiled && won > published)) {
-      published = won;
-      complete = tiled;
-      publishedAt = office.now();
+    boolean urgent = tiled != complete || (tiled && won > published);
+    if (urgent || office.now() - reviewedAt >= EDITION_MILLIS_PER_PEER * office.hands().size()) {
+      reviewedAt = office.now();
       answers.clear();
+      long bytes = job.shuffle.bytes();
+      double mapped = (double) job.winners.splitsWon() / Math.max(1, job.splits.count());
+      int peers = office.roster.present().size();
+      if (urgent || worthAnEdition(bytes - publishedBytes, bytes, mapped, peers)) {
+        published = won;
+        publishedBytes = bytes;
+        complete = tiled;
+      }
     }
+  }
+
+  /**
+   * Editions shrink towards the end, so that little is left to fetch once the maps are done.
+   *
+   * @param mapped the part of the input that {@code allBytes} came from
+   */
+  static boolean worthAnEdition(long newBytes, long allBytes, double mapped, int peers) {
+    return peers < Timing.CROWD
+        || newBytes >= EDITION_BYTES_PER_PEER * peers
+        || newBytes * mapped >= allBytes * (1 - mapped);
   }
 
   private ByteString news(int from, List<Long> wanted) {

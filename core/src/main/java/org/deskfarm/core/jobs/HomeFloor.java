@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.JobStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,11 +189,21 @@ final class HomeFloor {
     double overall = rate(figures.getShuffleBytes(), figures.getMapTimes().getRunMillis());
     double seen = Math.max(overall, rate(warmBytes, warmMillis));
     if (!onTrial) {
-      return seen;
+      return office.roster.present().size() < Timing.CROWD ? seen : Math.min(seen, achieved());
     }
     return job.winners.splitsWon() == 0
         ? FEARED_BYTES_PER_SECOND
         : Math.max(seen, Math.min(FEARED_BYTES_PER_SECOND, COLD_SLOWDOWN * overall));
+  }
+
+  /**
+   * By the clock, and as if only half of the slots had worked. A crowd's slots also wait for shared
+   * cores, for their copies and for the leader, so the maps' own times promise too much.
+   */
+  private double achieved() {
+    JobStatus status = job.story.status();
+    long millis = office.loop.wallClock() - status.getSubmittedMillis();
+    return 2 * rate(status.getFigures().getShuffleBytes(), millis) / Math.max(1, office.slots());
   }
 
   private static double rate(long bytes, long millis) {

@@ -141,7 +141,8 @@ final class Homes {
         if (queue.size() > longest.size()
             && (hand.session.quiet(now)
                 || job.shuffle.bytes(queue.getLast()) < TINY_BYTES
-                || ((slow || queue.size() > hand.slots()) && !fetching(hand)))) {
+                || (((slow && hand.load(now) >= hand.slots()) || queue.size() > hand.slots())
+                    && !fetching(hand)))) {
           longest = queue;
         }
       }

@@ -86,7 +86,7 @@ public final class JobLeader implements Roster.Listener {
   }
 
   public void tick() {
-    office.trunk.tick(office.now(), office.hands().size());
+    office.trunk.tick(office.now(), office.roster.present().size());
     scheduler.tick();
     answerHeld();
   }

@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskTimes;
 
 /** How long one phase's tasks take, and so which running attempt deserves a backup. */
 final class Pace {
@@ -10,18 +11,34 @@ final class Pace {
   private static final long STUCK_MILLIS = 10_000;
   private static final long LONG_MILLIS = 30_000;
 
+  private static final int FEW_ATTEMPTS = 48;
+  private static final long FINISHED_PER_RUNNING = 3;
+  private static final int TASKS_PER_BACKUP = 40;
+
   private long tasks;
   private long bytes;
   private long millis;
+  private long transferMillis;
 
-  void finished(long taskBytes, long runMillis) {
+  void finished(long taskBytes, TaskTimes times) {
     tasks++;
     bytes += taskBytes;
-    millis += runMillis;
+    millis += times.getRunMillis();
+    transferMillis += times.getFetchMillis() + times.getStoreMillis();
   }
 
   boolean known() {
     return tasks > 0;
+  }
+
+  /**
+   * How many slow attempts may have a backup at once. The first tasks to finish are the quickest,
+   * so among many they make nearly all look slow, and all those backups would only slow them more.
+   */
+  long backups(int running) {
+    return running > FEW_ATTEMPTS && tasks < FINISHED_PER_RUNNING * running
+        ? 0
+        : Math.max(FEW_ATTEMPTS / 2, tasks / TASKS_PER_BACKUP);
   }
 
   long meanMillis() {
@@ -30,9 +47,6 @@ final class Pace {
 
   /** Whether a fresh attempt would probably finish before this one. */
   boolean straggles(Attempt attempt, long taskBytes, long now) {
-    if (stuckInTransfer(attempt, now)) {
-      return true;
-    }
     if (!known()) {
       return false;
     }
@@ -42,7 +56,10 @@ final class Pace {
     if (attempt.stage == Stage.QUEUED) {
       return inStage > usual + SLACK_MILLIS;
     }
-    if (now - attempt.advancedAt > 2 * (usual + SLACK_MILLIS)) {
+    // Where every transfer is slow, a backup's would be too.
+    double lull =
+        attempt.stage == Stage.COMPUTING ? usual : Math.max(usual, 2.0 * transferMillis / tasks);
+    if (now - attempt.advancedAt > 2 * (lull + SLACK_MILLIS)) {
       return true;
     }
     double remaining = inStage * (1 - attempt.fraction) / Math.max(attempt.fraction, 0.01);
@@ -60,7 +77,7 @@ final class Pace {
   }
 
   /** This needs no other task to go by: there may be none, or only empty ones. */
-  private static boolean stuckInTransfer(Attempt attempt, long now) {
+  static boolean stuckInTransfer(Attempt attempt, long now) {
     long patience = Math.max(STUCK_MILLIS, attempt.stageSince - attempt.startedAt);
     return (attempt.stage == Stage.FETCHING || attempt.stage == Stage.STORING)
         && now - attempt.advancedAt > patience;

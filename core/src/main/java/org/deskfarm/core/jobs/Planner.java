@@ -140,7 +140,7 @@ final class Planner {
     }
     suspects.succeeded(attempt.hand.name());
     backlog.warmedUp(attempt.hand.session);
-    stopwatch.finished(attempt.task, runMillis);
+    stopwatch.finished(attempt.task, done.getTimes());
     progressedAt = office.now();
   }
 
@@ -187,14 +187,14 @@ final class Planner {
     reruns.clear();
     reruns.addAll(lost);
     stragglers.clear();
+    stopwatch.review(attempts.size(), attempts.stream().filter(each -> contested(each.task)).count() / 2);
     boolean onOnePeer =
         attempts.stream().map(attempt -> attempt.hand).distinct().limit(2).count() == 1;
     for (Attempt attempt : attempts) {
       reruns.remove(attempt.task);
       boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
-      boolean late = stopwatch.late(attempt, onOnePeer, excused, now);
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
-      if (late && wanted && !attempt.reported && !contested(attempt.task)) {
+      if (wanted && !attempt.reported && !contested(attempt.task) && stopwatch.late(attempt, onOnePeer, excused, now)) {
         stragglers.add(attempt);
       }
     }

@@ -73,6 +73,11 @@ final class Shuffle {
     return bytes[range];
   }
 
+  /** Of all ranges. */
+  long bytes() {
+    return Arrays.stream(bytes).sum();
+  }
+
   long largestRange() {
     return Arrays.stream(bytes).max().orElse(0);
   }

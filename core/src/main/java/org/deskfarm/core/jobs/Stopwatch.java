@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs;
 
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskTimes;
 
 /** Times one job's tasks, and says which attempts are late enough to deserve a backup. */
 final class Stopwatch {
@@ -12,18 +13,24 @@ final class Stopwatch {
 
   private final Job job;
   private final Backlog backlog;
+  private long backupsLeft;
 
   Stopwatch(Job job, Backlog backlog) {
     this.job = job;
     this.backlog = backlog;
   }
 
-  void finished(TaskName task, long runMillis) {
-    pace(task).finished(bytes(task), runMillis);
+  void finished(TaskName task, TaskTimes times) {
+    pace(task).finished(bytes(task), times);
   }
 
   boolean mapsAreShort() {
     return maps.known() && maps.meanMillis() < SHORT_TASK_MILLIS;
+  }
+
+  /** Starts a look at all of the job's attempts, of which {@code backups} are backups already. */
+  void review(int attempts, long backups) {
+    backupsLeft = (job.winners.mapsComplete() ? reduces : maps).backups(attempts) - backups;
   }
 
   /**
@@ -36,8 +43,12 @@ final class Stopwatch {
     Pace pace = pace(attempt.task);
     return attempt.hand.session.quiet(now)
         || (onOnePeer && pace.deservesComparison(attempt, now))
-        || (!excused && startingCold(attempt, now))
-        || (!excused && pace.straggles(attempt, bytes(attempt.task), now));
+        || (!excused && Pace.stuckInTransfer(attempt, now))
+        || (!excused && slow(attempt, now) && backupsLeft-- > 0);
+  }
+
+  private boolean slow(Attempt attempt, long now) {
+    return startingCold(attempt, now) || pace(attempt.task).straggles(attempt, bytes(attempt.task), now);
   }
 
   /** A peer that has just joined spends longer starting its worker than a short task takes. */

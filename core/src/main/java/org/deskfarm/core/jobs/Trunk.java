@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Reading;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,9 @@ final class Trunk {
 
   /** In a large office, a few readers can't fill the link, however long they wait. */
   private static final int PEERS_PER_READER = 10;
+
+  /** A crowd fetches in bursts, whose far reads end last even if the link has room. */
+  private static final long CROWD_FULL_MILLIS = 10_000;
 
   /** In a window. With less, the other floor is cut off rather than slow. */
   private static final long FEWEST_BYTES = 250_000;
@@ -89,7 +93,7 @@ final class Trunk {
         measuredUntil = Long.MIN_VALUE;
       }
       inflow.endWindow(millis, Math.max(FEWEST_READERS, peers / PEERS_PER_READER), longestNear);
-      if (inflow.fullMillis > millis) {
+      if (inflow.fullMillis > (peers < Timing.CROWD ? millis : CROWD_FULL_MILLIS)) {
         measured = inflow.fullBytes * 1000 / inflow.fullMillis;
         if (now >= measuredUntil) {
           log.info("The link between floors is full at about {} Mb/s", measured / 125_000);

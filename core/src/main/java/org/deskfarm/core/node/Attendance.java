@@ -153,6 +153,7 @@ public final class Attendance implements Network.Receiver {
 
   private void tick() {
     long now = loop.now();
+    storage.officeHas(directory.size());
     long beat = agenda.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
     if (link == null) {
       open();

@@ -17,6 +17,9 @@ public interface Storage {
   /** Gives up the transfers to and from a peer that has fallen silent. */
   void avoid(String peer);
 
+  /** Roughly how many peers there are, which sets how long transfers wait for one. */
+  default void officeHas(int peers) {}
+
   /** The session has ended: its orders must be done or dropped before any that follow. */
   void sessionEnded();
 }

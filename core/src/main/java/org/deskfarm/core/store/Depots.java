@@ -1,57 +1,132 @@
 package org.deskfarm.core.store;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The few peers of a large floor that take the copies of its map outputs for now. Every reducer
- * reads a piece of every output, so outputs that lay everywhere would have every PC connect to
- * every other, and the handshakes would cost more than the job.
+ * The pairs of peers that take the copies of a large floor's map outputs. Every reducer reads a
+ * piece of every output, so outputs that lay everywhere would have every PC connect to every other.
+ * As it is, a mapper keeps to one pair, and a reducer needs only one peer of each.
  */
 final class Depots {
-  /** So many 1 Gb/s ports carry more than the link between floors does. */
-  private static final int PER_FLOOR = Members.SMALL_FLOOR;
+  /** Fewer pairs would each have more to do than their PCs' share. More would mean more readers. */
+  private static final int PEERS_PER_PAIR = 10;
 
-  /** A depot then makes way for another, so a large shuffle still spreads over the whole floor. */
-  private static final long FULL_BYTES = 500_000_000;
+  private static final int FEWEST_PAIRS = Members.SMALL_FLOOR / 2;
+
+  /** So many 1 Gb/s ports carry more than the link between floors does. */
+  private static final int MOST_PAIRS = 64;
+
+  /** A pair then makes way for another, so a large shuffle still spreads over the whole floor. */
+  private static final long FULL_BYTES = 1_000_000_000;
+
+  /** A writer changes pairs if its own has been given this many times the lightest one's bytes. */
+  private static final double LOPSIDED = 1.5;
+
+  /** Until then, outputs are too few to be even. */
+  private static final int OUTPUTS_OF_LEEWAY = 16;
+
+  private static final class Pair {
+    final List<Member> members = new ArrayList<>();
+    long bytes;
+  }
 
   private final Members members;
   private final Predicate<Member> spared;
-
-  /** By floor, the bytes that each depot has been given. */
-  private final Map<String, Map<Member, Long>> open = new HashMap<>();
+  private final Map<String, List<Pair>> byFloor = new HashMap<>();
+  private final Map<String, Pair> byWriter = new HashMap<>();
 
   Depots(Members members, Predicate<Member> spared) {
     this.members = members;
     this.spared = spared;
   }
 
-  /** None on a small floor, where any peer will do. */
-  List<Member> on(String floor) {
-    if (members.reconciledOn(floor) <= PER_FLOOR) {
+  /**
+   * The depots that complete a map output's copies. There are none on a small floor, where any peer
+   * will do, or if no pair is fit.
+   *
+   * @param holders the writer, and any peer that has a copy already
+   */
+  List<Member> complete(List<Peer> holders, String floor, long size, Predicate<Member> fit) {
+    Peer writer = holders.getFirst();
+    var taken = new Spread(holders);
+    Predicate<Pair> usable =
+        pair ->
+            pair.members.size() == 2
+                && pair.members.stream()
+                    .allMatch(each -> fit.test(each) && taken.onMachine(each.peer) == 0);
+    List<Pair> pairs = on(floor);
+    Comparator<Pair> exposure =
+        Comparator.comparingInt(
+            pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
+    Pair pair =
+        pairs.stream()
+            .filter(usable)
+            .min(exposure.thenComparingLong(each -> each.bytes))
+            .orElse(null);
+    if (pair == null) {
       return List.of();
     }
-    Map<Member, Long> depots = open.computeIfAbsent(floor, _ -> new LinkedHashMap<>());
-    depots.entrySet().removeIf(each -> !each.getKey().reconciled || each.getValue() > FULL_BYTES);
-    for (int vacant = PER_FLOOR - depots.size(); vacant > 0; vacant--) {
-      var spread = new Spread(depots.keySet().stream().map(depot -> depot.peer).toList());
-      members.sample().stream()
-          .filter(peer -> peer.floor().equals(floor) && !depots.containsKey(peer))
-          .filter(spared.negate())
-          .min(
-              Comparator.comparingLong(
-                  each -> Spread.rank(spread.onMachine(each.peer), spread.onSwitch(each.peer))))
-          .ifPresent(chosen -> depots.put(chosen, 0L));
+    Pair usual = byWriter.get(writer.name());
+    if (usual != null
+        && pairs.contains(usual)
+        && usable.test(usual)
+        && usual.bytes <= LOPSIDED * pair.bytes + OUTPUTS_OF_LEEWAY * size) {
+      pair = usual;
     }
-    return List.copyOf(depots.keySet());
+    byWriter.put(writer.name(), pair);
+    pair.bytes += size;
+    return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
   }
 
-  void given(Member depot, long bytes) {
-    open.getOrDefault(depot.floor(), new HashMap<>())
-        .computeIfPresent(depot, (_, before) -> before + bytes);
+  /** No job has map output any more. The pairs stay, since their connections are still open. */
+  void emptied() {
+    byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));
+  }
+
+  private List<Pair> on(String floor) {
+    int peers = members.reconciledOn(floor);
+    if (peers <= Members.SMALL_FLOOR) {
+      return List.of();
+    }
+    List<Pair> pairs = byFloor.computeIfAbsent(floor, _ -> new ArrayList<>());
+    pairs.forEach(pair -> pair.members.removeIf(member -> !member.reconciled));
+    pairs.removeIf(pair -> pair.bytes > FULL_BYTES);
+    while (pairs.size() < Math.clamp(peers / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS)) {
+      pairs.add(new Pair());
+    }
+    for (Pair pair : pairs) {
+      for (int vacant = 2 - pair.members.size(); vacant > 0; vacant--) {
+        Member recruit = recruit(floor, pair, pairs);
+        if (recruit != null) {
+          pair.members.add(recruit);
+        }
+      }
+    }
+    return pairs;
+  }
+
+  /** A peer apart from its partner, and on a machine and a switch with few depots. */
+  private @Nullable Member recruit(String floor, Pair pair, List<Pair> pairs) {
+    var partner = new Spread(pair.members.stream().map(each -> each.peer).toList());
+    var all =
+        new Spread(
+            pairs.stream().flatMap(each -> each.members.stream()).map(each -> each.peer).toList());
+    return members.sample().stream()
+        .filter(each -> each.floor().equals(floor) && all.onPeer(each.peer) == 0)
+        .filter(each -> partner.onMachine(each.peer) == 0 && !spared.test(each))
+        .min(
+            Comparator.comparingLong(
+                each ->
+                    Spread.rank(
+                        partner.onSwitch(each.peer),
+                        all.onMachine(each.peer),
+                        all.onSwitch(each.peer))))
+        .orElse(null);
   }
 }

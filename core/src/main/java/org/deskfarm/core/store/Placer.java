@@ -29,7 +29,7 @@ final class Placer {
   private final Loop loop;
   private final Peers peers;
   private final Members members;
-  private final Depots depots;
+  final Depots depots;
   final Balance balance;
 
   Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
@@ -53,7 +53,7 @@ final class Placer {
     String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
     var placements = Placements.newBuilder();
     for (int i = 0; i < request.getCount(); i++) {
-      placements.addPlacements(inPassingOrder(targets(request, holders, floor), floor));
+      placements.addPlacements(inPassingOrder(targets(request, holders), floor));
     }
     return placements.build();
   }
@@ -81,16 +81,18 @@ final class Placer {
     return member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
   }
 
-  private List<Member> targets(Place request, List<Peer> holders, String floor) {
+  private List<Member> targets(Place request, List<Peer> holders) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
-    List<Member> preferred =
-        load == Member.Load.MAP_OUTPUT
-            ? depots.on(request.hasFloor() ? request.getFloor() : floor)
-            : List.of();
     Set<String> avoid = Set.copyOf(request.getAvoidList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
+    if (load == Member.Load.MAP_OUTPUT && !holders.isEmpty() && holders.size() < COPIES) {
+      long now = loop.now();
+      Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
+      String floor = request.hasFloor() ? request.getFloor() : holders.getFirst().floor();
+ targets.addAll(depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing)));
+    }
     while (holders.size() + targets.size() < COPIES) {
       // A file's second copy goes to another floor. Every other copy stays where one is already.
       boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
@@ -107,12 +109,7 @@ final class Placer {
                   rightFloor.test(member) ? 0 : 1,
                   spread.onSwitch(member.peer),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
-      Member target = best(preferred, fits(request.getSize(), eligible), rank, load);
-      if (target != null && spread.onMachine(target.peer) == 0) {
-        depots.given(target, request.getSize());
-      } else {
-        target = choose(request.getSize(), eligible, rank, load);
-      }
+      Member target = choose(request.getSize(), eligible, rank, load);
       if (target == null) {
         throw refusal(request, avoid);
       }

@@ -241,6 +241,9 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   @Override
   public void shuffling(boolean shuffling) {
     custody.repairer.shuffling(shuffling);
+    if (!shuffling) {
+      placer.depots.emptied();
+    }
   }
 
   private void logTime() {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.OpenFiles;
@@ -53,9 +54,16 @@ class PlacementTest {
   void aLargeFloorKeepsSmallMapOutputsOnAFewPeersAndSpreadsLargeOnes() {
     var office = new FakeOffice(200, 4);
     var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setCount(500).addHolders("1");
-    assertThat(office.place(request.setSize(3_000_000)).stream().flatMap(List::stream).distinct())
-        .hasSizeBetween(16, 32);
-    assertThat(office.place(request.setSize(300_000_000)).stream().flatMap(List::stream).distinct())
+    List<List<FakePeer>> small = office.place(request.setSize(3_000_000));
+    assertThat(small.subList(0, 16).stream().distinct()).hasSize(1);
+    assertThat(small.stream().distinct()).hasSizeBetween(4, 16);
+    assertThat(small.stream().distinct().flatMap(List::stream)).doesNotHaveDuplicates();
+    request.setSize(300_000_000).setCount(200);
+    assertThat(
+            Stream.of("1", "2", "3")
+                .flatMap(writer -> office.place(request.setHolders(0, writer)).stream())
+                .flatMap(List::stream)
+                .distinct())
         .hasSizeGreaterThan(60);
   }
 

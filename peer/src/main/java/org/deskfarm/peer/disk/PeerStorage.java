@@ -101,6 +101,11 @@ public final class PeerStorage implements Storage, Closeable {
     holders.avoid(peer);
   }
 
+  @Override
+  public void officeHas(int peers) {
+    holders.officeHas(peers);
+  }
+
   /** Drops the orders that have not begun. Copies that are on their way still arrive. */
   @Override
   public void sessionEnded() {
