@@ -12,11 +12,16 @@ import java.util.PriorityQueue;
  * each block and not for each record. Blocks are taken whole from its top until there are enough
  * rows. The last key taken is then a bound: no undecoded block holds a smaller one. Every other
  * piece adds its rows below the bound, and the batch is radix sorted while it is in cache.
+ *
+ * <p>Thousands of small pieces would put most of their rows below the first block's end. The bound
+ * is then a key part of the way through that block.
  */
 final class Merger {
   // What is taken as whole blocks. With many pieces, the rows below the bound are several times it.
   private static final int WHOLE_BLOCK_ROWS = 2048;
   private static final int WHOLE_BLOCK_TEXT_BYTES = 128 << 10;
+
+  private static final int LARGE_BATCH_ROWS = 128 << 10;
 
   /** The current batch, whose sorted order is {@link #order}. */
   final Rows batch;
@@ -30,10 +35,14 @@ final class Merger {
   private int[] order = {};
   private long merged;
 
+  /** How many rows of a block may be taken to find a bound. */
+  private int stride;
+
   Merger(Layout layout, List<PieceReader> pieces) throws IOException {
     batch = new Rows(layout);
     sorter = new RowSorter(batch);
     packed = PieceHeader.blockBuffer(layout);
+    stride = Math.clamp(LARGE_BATCH_ROWS / Math.max(1, pieces.size()), 1, PieceHeader.BLOCK_ROWS);
     long rows = 0;
     int largestText = 0;
     for (PieceReader piece : pieces) {
@@ -71,7 +80,16 @@ final class Merger {
     while (!unfinished.isEmpty()
         && batch.size < WHOLE_BLOCK_ROWS
         && batch.textSize < WHOLE_BLOCK_TEXT_BYTES) {
-      PieceReader piece = unfinished.remove();
+      PieceReader piece = unfinished.element();
+      if (piece.rest() > stride && batch.size > 0) {
+        // So that the next row taken is no smaller than any in the batch.
+        piece.moveBelow(batch, batch.size - 1);
+      }
+      if (piece.rest() > stride) {
+        piece.moveNext(batch, stride);
+        break;
+      }
+      unfinished.remove();
       piece.moveRest(batch);
       advance(piece);
     }
@@ -79,6 +97,11 @@ final class Merger {
     int bound = batch.size - 1;
     for (PieceReader piece : unfinished) {
       piece.moveBelow(batch, bound);
+    }
+    if (batch.size > 2 * LARGE_BATCH_ROWS) {
+      stride = Math.max(1, stride / 2);
+    } else if (batch.size < LARGE_BATCH_ROWS / 2) {
+      stride = Math.min(2 * stride, PieceHeader.BLOCK_ROWS);
     }
     sort();
     merged += batch.size;

@@ -71,8 +71,17 @@ final class PieceReader {
   }
 
   void moveRest(Rows batch) {
-    batch.append(block, taken, block.size);
-    taken = block.size;
+    moveNext(batch, rest());
+  }
+
+  /** The current block's rows that are still to be handed over. */
+  int rest() {
+    return block.size - taken;
+  }
+
+  void moveNext(Rows batch, int rows) {
+    batch.append(block, taken, taken + rows);
+    taken += rows;
   }
 
   /** Hands over the current block's rows whose keys are below that of row {@code bound}. */
