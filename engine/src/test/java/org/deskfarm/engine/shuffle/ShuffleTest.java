@@ -86,6 +86,24 @@ class ShuffleTest {
   }
 
   @Test
+  void mergesThousandsOfUnevenPiecesAtOnce() throws IOException {
+    memory = 1 << 30;
+    var random = new SplittableRandom(1);
+    List<MapOutput> outputs = new ArrayList<>();
+    List<List<Object>> emitted = new ArrayList<>();
+    for (int map = 0; map < 2500; map++) {
+      int keys = 1 << random.nextInt(14, 24);
+      List<List<Object>> records =
+          Stream.generate(() -> List.<Object>of("key " + random.nextInt(keys), 0L))
+              .limit(random.nextInt(500))
+              .toList();
+      outputs.add(map(records));
+      emitted.addAll(records);
+    }
+    assertReduces(outputs, emitted);
+  }
+
+  @Test
   void oneKeyMayBeManyTimesMemory() throws IOException {
     memory = 300_000;
     assertShuffles(List.of(numbered(60_000, 1), numbered(60_000, 1), numbered(50, 50)));
