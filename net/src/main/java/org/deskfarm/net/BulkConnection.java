@@ -88,7 +88,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     return failure == null;
   }
 
-  BulkStream open(Duration patience) throws IOException {
+  BulkStream open(Duration patience, Duration handshakePatience) throws IOException {
     BulkStream stream;
     synchronized (this) {
       if (streams.size() >= MAX_STREAMS) {
@@ -104,7 +104,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       }
     }
     try {
-      stream.awaitConnection();
+      stream.awaitConnection(handshakePatience);
       return stream;
     } catch (IOException e) {
       stream.close();

@@ -29,6 +29,7 @@ public final class Streams {
   private final Map<Contact, BulkConnection> outgoing = new HashMap<>();
   private final Set<BulkConnection> all = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Handler handler;
+  private volatile Duration handshakePatience = Duration.ZERO;
 
   Streams(Connector connector) {
     this.connector = connector;
@@ -49,7 +50,12 @@ public final class Streams {
    * which should span at least two of the half-second pings. The connection's other streams go on.
    */
   public BulkStream open(Contact peer, Duration patience) throws IOException {
-    return connectionTo(address(peer)).open(patience);
+    return connectionTo(address(peer)).open(patience, handshakePatience);
+  }
+
+  /** From now on, a stream waits at least this long for a new connection to be ready. */
+  public void awaitHandshakes(Duration patience) {
+    handshakePatience = patience;
   }
 
   /** Whether a stream to this peer would need no handshake of its own. */

@@ -87,7 +87,8 @@ final class Fetch<T> {
     this.progress = progress;
   }
 
-  Fetched<T> run(Locations known) throws IOException, InterruptedException {
+  /** Unless it {@code mayAsk} the coordinator, it tries only the holders that are known. */
+  Fetched<T> run(Locations known, boolean mayAsk) throws IOException, InterruptedException {
     Set<Long> pending = new LinkedHashSet<>(wanted.keySet());
     for (long id : pending) {
       Map<Piece, T> local = destination.local(id, piecesOf(id));
@@ -97,12 +98,12 @@ final class Fetch<T> {
     }
     pending.removeIf(found::containsKey);
     // Locations in hand may be old, so a suspect among them isn't worth waiting for.
-    use(known, pending, holders.suspects().names());
+    use(known, pending, mayAsk ? holders.suspects().names() : Set.of());
     rebuild(known, pending);
     // The first question avoids nobody, since a failure so far may be due to an old address.
     failed.clear();
     Set<String> avoided = null;
-    while (!pending.isEmpty() && !failed.equals(avoided)) {
+    while (mayAsk && !pending.isEmpty() && !failed.equals(avoided)) {
       avoided = Set.copyOf(failed);
       Locations fresh = locate(requests, pending, avoided);
       use(fresh, pending, Set.of());

@@ -43,12 +43,15 @@ public final class Holders {
   /** Just short of the silence that ends a connection. */
   private static final Duration CROWD_PATIENCE = Duration.ofMillis(3750);
 
+  /** Hundreds may call on one holder at once, and it lets them in one by one. */
+  private static final Duration CROWD_HANDSHAKE = Duration.ofSeconds(10);
+
   private final Streams streams;
   private final String floor;
   private final @Nullable LocalStore local;
   private final Suspects suspects = new Suspects();
   private final ReadMeter meter = new ReadMeter();
-  private volatile Duration hastyPatience = HASTY_PATIENCE;
+  private volatile boolean crowded;
 
   /** {@code local} is null in a client. */
   public Holders(Streams streams, String floor, @Nullable LocalStore local) {
@@ -114,7 +117,13 @@ public final class Holders {
 
   /** In a crowd, a reader that gave up early would mostly trade a pause for more handshakes. */
   public void officeHas(int peers) {
-    hastyPatience = peers < Timing.CROWD ? HASTY_PATIENCE : CROWD_PATIENCE;
+    crowded = peers >= Timing.CROWD;
+    suspects.remember(Timing.leniency(peers));
+    streams.awaitHandshakes(crowded ? CROWD_HANDSHAKE : Duration.ZERO);
+  }
+
+  boolean crowded() {
+    return crowded;
   }
 
   String floor() {
@@ -158,6 +167,7 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
+    Duration hastyPatience = crowded ? CROWD_PATIENCE : HASTY_PATIENCE;
     BulkStream stream = hasty ? streams.open(peer, hastyPatience) : streams.open(peer);
     try {
       stream.sendMessage(request.build().toByteArray());

@@ -11,6 +11,12 @@ final class Suspects {
   private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
+  private volatile int leniency = 1;
+
+  /** The coordinator waits this many times longer than it does in a small office. */
+  void remember(int times) {
+    leniency = times;
+  }
 
   void add(String peer) {
     failedAt.put(peer, System.nanoTime());
@@ -18,7 +24,7 @@ final class Suspects {
 
   Set<String> names() {
     long now = System.nanoTime();
-    failedAt.values().removeIf(time -> now - time > MEMORY_NANOS);
+    failedAt.values().removeIf(time -> now - time > leniency * MEMORY_NANOS);
     return Set.copyOf(failedAt.keySet());
   }
 }

@@ -81,8 +81,31 @@ public final class Transfers {
       Function<Piece, Path> fileOf,
       LongConsumer progress)
       throws IOException, InterruptedException {
+    return fetchToFiles(pieces, known, true, fileOf, progress);
+  }
+
+  /**
+   * The same for the shuffle. In a crowd it never asks the coordinator, since hundreds would ask at
+   * once after the same thousands of objects: the job's feed tells them all together.
+   */
+  public Fetched<Extent> gather(
+      Collection<Piece> pieces,
+      Locations known,
+      Function<Piece, Path> fileOf,
+      LongConsumer progress)
+      throws IOException, InterruptedException {
+    return fetchToFiles(pieces, known, !holders.crowded(), fileOf, progress);
+  }
+
+  private Fetched<Extent> fetchToFiles(
+      Collection<Piece> pieces,
+      Locations known,
+      boolean mayAsk,
+      Function<Piece, Path> fileOf,
+      LongConsumer progress)
+      throws IOException, InterruptedException {
     try (var files = new ScratchDestination(fileOf, holders.local())) {
-      Fetched<Extent> fetched = fetch(pieces, known, files, progress);
+      Fetched<Extent> fetched = fetch(pieces, known, mayAsk, files, progress);
       files.keep();
       return fetched;
     }
@@ -92,7 +115,7 @@ public final class Transfers {
   public Fetched<ByteBuffer> fetchToMemory(
       Collection<Piece> pieces, Locations known, LongConsumer progress)
       throws IOException, InterruptedException {
-    return fetch(pieces, known, new MemoryDestination(), progress);
+    return fetch(pieces, known, true, new MemoryDestination(), progress);
   }
 
   /** Adds one answer about locations to others. */
@@ -126,10 +149,14 @@ public final class Transfers {
   }
 
   private <T> Fetched<T> fetch(
-      Collection<Piece> pieces, Locations known, Destination<T> destination, LongConsumer progress)
+      Collection<Piece> pieces,
+      Locations known,
+      boolean mayAsk,
+      Destination<T> destination,
+      LongConsumer progress)
       throws IOException, InterruptedException {
     var fetch = new Fetch<>(holders, requests, pieces, destination, progress);
-    return interruptibly(() -> fetch.run(known));
+    return interruptibly(() -> fetch.run(known, mayAsk));
   }
 
   private interface Call<T> {

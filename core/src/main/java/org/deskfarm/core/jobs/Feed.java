@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.deskfarm.core.roster.Timing;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Winner;
 import org.deskfarm.format.wire.WinningMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the gathering peers of a job's winning maps, in editions. The larger the office, the rarer
@@ -22,15 +24,26 @@ public final class Feed {
   /** In a crowd an edition waits for this much, which makes each read from a depot about 100 kB. */
   private static final long EDITION_BYTES_PER_PEER = 4_000_000;
 
+  /** How stale a crowd's shared answers may be. */
+  private static final long CROWD_ANSWER_MILLIS = 500;
+
+  /** A reader that wants more than this part of the maps is told where all that are wanted lie. */
+  private static final double FEW_WANTED = 0.2;
+
+  /** Where the reader had got to, and which list of wanted maps it is to hear of, if any. */
+  private record Question(int from, @Nullable Wants wants) {}
+
   private final Job job;
   private final Office office;
+  private final Wants fewWants = new Wants();
+  private final Wants allWants = new Wants();
 
-  /** This edition's answers, by where the reader had got to. */
-  private final Map<Integer, ByteString> answers = new HashMap<>();
+  private final Map<Question, ByteString> answers = new HashMap<>();
 
   private int published;
   private boolean complete;
   private long publishedBytes;
+  private long answeredAt = Long.MIN_VALUE / 2;
   private long reviewedAt = Long.MIN_VALUE / 2;
 
   Feed(Job job, Office office) {
@@ -52,27 +65,60 @@ public final class Feed {
     return published > request.getFrom() || complete != request.getComplete();
   }
 
-  /** {@code wanted} are objects that the reader could not fetch, which are located again. */
-  ByteString answer(ListMapOutputs request, List<Long> wanted) {
+  /** Takes in the maps that a reader could not fetch, and returns those that are news. */
+  List<Winner> noteWanted(ListMapOutputs request) {
+    List<Integer> maps = request.getWantedList();
+    if (crowded() && wants(request).equals(fewWants)) {
+      var _ = fewWants.note(maps, office.now());
+    }
+    return winners(crowded() ? allWants.note(maps, office.now()) : maps);
+  }
+
+  /** After an exodus, a leader that told each of a crowd its own news would do nothing else. */
+  boolean crowded() {
+    return office.roster.crowded();
+  }
+
+  /** The maps that the reader wants are located again. */
+  ByteString answer(ListMapOutputs request) {
     publishIfDue();
     int from = Math.clamp(request.getFrom(), 0, published);
-    return wanted.isEmpty()
-        ? answers.computeIfAbsent(from, _ -> news(from, wanted))
-        : news(from, wanted);
+    if (request.getWantedCount() == 0) {
+      return answers.computeIfAbsent(new Question(from, null), _ -> news(from, List.of()));
+    }
+    if (!crowded()) {
+      return news(from, request.getWantedList());
+    }
+    if (office.now() - answeredAt >= CROWD_ANSWER_MILLIS) {
+      answeredAt = office.now();
+      answers.keySet().removeIf(question -> question.wants != null);
+    }
+    Wants wants = wants(request);
+    return answers.computeIfAbsent(
+        new Question(from, wants), _ -> news(from, wants.recent(office.now())));
+  }
+
+  private Wants wants(ListMapOutputs request) {
+    return request.getWantedCount() <= FEW_WANTED * published ? fewWants : allWants;
+  }
+
+  private List<Winner> winners(List<Integer> maps) {
+    return maps.stream().flatMap(map -> Stream.ofNullable(job.winners.map(map))).toList();
   }
 
   /** The last edition is never held back, since every reduce waits for it. */
   private void publishIfDue() {
     int won = job.shuffle.feed().size();
     boolean tiled = job.winners.mapsComplete();
-    boolean urgent = tiled != complete || (tiled && won > published);
+    boolean rerunsDue = !crowded() || office.now() - reviewedAt >= CROWD_ANSWER_MILLIS;
+    boolean urgent = tiled != complete || (tiled && won > published && rerunsDue);
     if (urgent || office.now() - reviewedAt >= EDITION_MILLIS_PER_PEER * office.hands().size()) {
       reviewedAt = office.now();
       answers.clear();
       long bytes = job.shuffle.bytes();
       double mapped = (double) job.winners.splitsWon() / Math.max(1, job.splits.count());
-      int peers = office.roster.present().size();
-      if (urgent || worthAnEdition(bytes - publishedBytes, bytes, mapped, peers)) {
+      int peers = office.hands().size();
+      if (urgent || !crowded() || worthAnEdition(bytes - publishedBytes, bytes, mapped, peers)) {
         published = won;
         publishedBytes = bytes;
         complete = tiled;
@@ -86,14 +132,15 @@ public final class Feed {
    * @param mapped the part of the input that {@code allBytes} came from
    */
   static boolean worthAnEdition(long newBytes, long allBytes, double mapped, int peers) {
-    return peers < Timing.CROWD
-        || newBytes >= EDITION_BYTES_PER_PEER * peers
+    return newBytes >= EDITION_BYTES_PER_PEER * peers
         || newBytes * mapped >= allBytes * (1 - mapped);
   }
 
-  private ByteString news(int from, List<Long> wanted) {
+  private ByteString news(int from, List<Integer> wanted) {
     List<WinningMap> maps = job.shuffle.feed().subList(from, published);
-    List<Long> objects = new ArrayList<>(wanted);
+    List<Long> objects = new ArrayList<>();
+    winners(wanted).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
+    objects.removeIf(object -> !office.store.readable(object));
     maps.forEach(map -> objects.add(map.getObject()));
     return MapOutputs.newBuilder()
         .addAllMaps(maps)

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.core.roster.Session;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobStatus;
@@ -189,7 +188,7 @@ final class HomeFloor {
     double overall = rate(figures.getShuffleBytes(), figures.getMapTimes().getRunMillis());
     double seen = Math.max(overall, rate(warmBytes, warmMillis));
     if (!onTrial) {
-      return office.roster.present().size() < Timing.CROWD ? seen : Math.min(seen, achieved());
+      return office.roster.crowded() ? Math.min(seen, achieved()) : seen;
     }
     return job.winners.splitsWon() == 0
         ? FEARED_BYTES_PER_SECOND

@@ -27,7 +27,6 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.WatchJob;
-import org.deskfarm.format.wire.Winner;
 
 /** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
 public final class JobLeader implements Roster.Listener {
@@ -154,30 +153,13 @@ public final class JobLeader implements Roster.Listener {
     if (run == null) {
       throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
     }
-    wanted(request, run.job).forEach(winner -> run.losses.needed(winner, office.now()));
+    run.feed.noteWanted(request).forEach(winner -> run.losses.needed(winner, office.now()));
     hold(
-        (request.getWantedCount() > 0 || run.losses.any())
+        (request.getWantedCount() > 0 || run.losses.any()) && !run.feed.crowded()
             ? WANTING_HOLD_MILLIS
             : LONGEST_HOLD_MILLIS,
         () -> run.feed.hasNews(request),
-        () -> call.answer(reply(news(request, run))));
-  }
-
-  private static JobReply.Builder news(ListMapOutputs request, Run run) {
-    List<Long> objects = new ArrayList<>();
-    wanted(request, run.job).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
-    return JobReply.newBuilder().setMapOutputs(run.feed.answer(request, objects));
-  }
-
-  private static List<Winner> wanted(ListMapOutputs request, Job job) {
-    List<Winner> winners = new ArrayList<>();
-    for (int index : request.getWantedList()) {
-      Winner winner = job.winners.map(index);
-      if (winner != null) {
-        winners.add(winner);
-      }
-    }
-    return winners;
+        () -> call.answer(reply(JobReply.newBuilder().setMapOutputs(run.feed.answer(request)))));
   }
 
   private void hold(long millis, BooleanSupplier news, Runnable answer) {

@@ -41,6 +41,11 @@ final class Pace {
         : Math.max(FEW_ATTEMPTS / 2, tasks / TASKS_PER_BACKUP);
   }
 
+  /** If many transfers stand still at once, their own PCs are not the cause. */
+  static long backupsOfStuck(int running) {
+    return Math.max(FEW_ATTEMPTS / 2, running / TASKS_PER_BACKUP);
+  }
+
   long meanMillis() {
     return millis / Math.max(1, tasks);
   }

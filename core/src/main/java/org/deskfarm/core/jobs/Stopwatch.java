@@ -14,6 +14,7 @@ final class Stopwatch {
   private final Job job;
   private final Backlog backlog;
   private long backupsLeft;
+  private long stuckLeft;
 
   Stopwatch(Job job, Backlog backlog) {
     this.job = job;
@@ -31,6 +32,7 @@ final class Stopwatch {
   /** Starts a look at all of the job's attempts, of which {@code backups} are backups already. */
   void review(int attempts, long backups) {
     backupsLeft = (job.winners.mapsComplete() ? reduces : maps).backups(attempts) - backups;
+    stuckLeft = Pace.backupsOfStuck(attempts) - backups;
   }
 
   /**
@@ -43,12 +45,13 @@ final class Stopwatch {
     Pace pace = pace(attempt.task);
     return attempt.hand.session.quiet(now)
         || (onOnePeer && pace.deservesComparison(attempt, now))
-        || (!excused && Pace.stuckInTransfer(attempt, now))
+        || (!excused && Pace.stuckInTransfer(attempt, now) && stuckLeft-- > 0)
         || (!excused && slow(attempt, now) && backupsLeft-- > 0);
   }
 
   private boolean slow(Attempt attempt, long now) {
-    return startingCold(attempt, now) || pace(attempt.task).straggles(attempt, bytes(attempt.task), now);
+    return startingCold(attempt, now)
+        || pace(attempt.task).straggles(attempt, bytes(attempt.task), now);
   }
 
   /** A peer that has just joined spends longer starting its worker than a short task takes. */

@@ -44,6 +44,13 @@ public final class Roster {
   /** Each name goes to every busy peer, so a lull in a whole crowd would swamp its leader. */
   private static final int SILENT_CALLS_PER_TICK = 32;
 
+  /** A crowd is still arriving while a step's worth of peers joins before each lull is over. */
+  private static final int ARRIVAL_STEP = 10;
+
+  private static final long ARRIVAL_LULL_MILLIS = 2_000;
+  private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
+  private static final double ALMOST_ALL = 0.8;
+
   private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
   private final Loop loop;
@@ -55,6 +62,8 @@ public final class Roster {
   private final long openedAt;
   private long attentiveSince;
   private long tickedAt;
+  private int arrived;
+  private long arrivingUntil = Long.MIN_VALUE;
   long leniency = 1;
 
   public Roster(Loop loop, Replica.Log log, Listener listener) {
@@ -79,12 +88,35 @@ public final class Roster {
     long now = loop.now();
     return now - tickedAt < PAUSE_MILLIS
         && now - attentiveSince >= SETTLING_MILLIS
-        && now - openedAt >= SETTLING_MILLIS + arrivalMillis();
+        && now - openedAt >= SETTLING_MILLIS + arrivalMillis()
+        && !crowdArriving();
+  }
+
+  /**
+   * Whether the office is so large that what its peers all do at once has to be shared or spread.
+   */
+  public boolean crowded() {
+    return log.seating().getSize() >= Timing.CROWD;
   }
 
   /** Whether the peers of a large office are still taking their turns to call on this leader. */
   public boolean crowdArriving() {
-    return loop.now() - openedAt < arrivalMillis();
+    return loop.now() - openedAt < arrivalMillis() || loop.now() < arrivingUntil;
+  }
+
+  /** A leader on a busy PC takes far longer to let a crowd in than the crowd takes to call. */
+  private void countArrival() {
+    long now = loop.now();
+    boolean early =
+        now - openedAt < LONGEST_ARRIVAL_MILLIS
+            && (arrivingUntil == Long.MIN_VALUE || now < arrivingUntil);
+    if (crowded()
+        && early
+        && present.size() >= arrived + ARRIVAL_STEP
+        && present.size() < ALMOST_ALL * log.seating().getSize()) {
+      arrived = present.size();
+      arrivingUntil = now + ARRIVAL_LULL_MILLIS;
+    }
   }
 
   private long arrivalMillis() {
@@ -111,6 +143,7 @@ public final class Roster {
     var session = new Session(this, link, hello);
     present.put(name, session);
     byLink.put(link, session);
+    countArrival();
     flushSoon(session);
     LOG.info(
         "Peer {} is here, on floor {}, with {} slots",

@@ -84,6 +84,11 @@ final class Depots {
     return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
   }
 
+  boolean includes(Member member) {
+    return byFloor.getOrDefault(member.floor(), List.of()).stream()
+        .anyMatch(pair -> pair.members.contains(member));
+  }
+
   /** No job has map output any more. The pairs stay, since their connections are still open. */
   void emptied() {
     byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));

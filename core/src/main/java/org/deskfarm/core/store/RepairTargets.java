@@ -79,7 +79,8 @@ final class RepairTargets {
                 floorCost.applyAsInt(member.peer),
                 holders.onSwitch(member.peer),
                 !mapOutput && balance.avoided(member) ? 1 : 0,
-                ready.test(member) ? 0 : 1),
+                ready.test(member) ? 0 : 1,
+                mapOutput && placer.depots.includes(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
   }
 

@@ -17,8 +17,14 @@ class FeedTest {
   }
 
   @Test
-  void aSmallOfficeHearsOfEachMap() {
-    assertThat(editionsOf(360, 24)).hasSize(360);
+  void whatManyReadersWantIsNewsOnceAndIsForgottenWhenNobodyAsks() {
+    var wants = new Wants();
+    assertThat(wants.note(List.of(1, 2), 0)).containsExactly(1, 2);
+    assertThat(wants.note(List.of(2, 3), 100)).containsExactly(3);
+    assertThat(wants.note(List.of(2), 1_000)).containsExactly(2);
+
+    assertThat(wants.recent(1_000)).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(wants.recent(2_500)).containsExactly(2);
   }
 
   /** The number of maps in each, if every map writes 3 MB. */

@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
@@ -62,7 +64,12 @@ final class Gathering implements AutoCloseable {
   /** By attempt, the range that it reduces. */
   private final Map<Long, Integer> inUse = new HashMap<>();
 
-  private final Set<Integer> unreachable = new TreeSet<>();
+  /** By map, the output that the last fetch could not reach. */
+  private final Map<Integer, Long> unreachable = new TreeMap<>();
+
+  /** The objects for which {@link #locations} names a holder. */
+  private final Set<Long> located = new HashSet<>();
+
   private List<Integer> ordered = List.of();
 
   /** All that was told since the last fetch began, or the leader would be asked for it again. */
@@ -157,11 +164,14 @@ final class Gathering implements AutoCloseable {
         () -> {
           news.getMapsList().forEach(pieces::won);
           Transfers.append(locations, news.getLocations());
+          news.getLocations().getLocationsList().stream()
+              .filter(location -> location.getPresentCount() > 0)
+              .forEach(location -> located.add(location.getObject().getId()));
           complete = news.getComplete();
         });
   }
 
-  /** Returns the maps whose output the last fetch could not reach. */
+  /** Returns the maps that could not be reached, and of which there is no news since. */
   private List<Integer> pause() throws InterruptedException {
     lock.lock();
     try {
@@ -169,7 +179,8 @@ final class Gathering implements AutoCloseable {
       while (nanos > 0 && awaited.isEmpty()) {
         nanos = changed.awaitNanos(nanos);
       }
-      return List.copyOf(unreachable);
+      unreachable.values().removeIf(located::contains);
+      return List.copyOf(unreachable.keySet());
     } finally {
       lock.unlock();
     }
@@ -211,6 +222,8 @@ final class Gathering implements AutoCloseable {
       lacking = pieces.lacking(ranges);
       known = locations.build();
       if (!ranges.isEmpty()) {
+        unreachable.values().removeIf(located::contains);
+        located.clear();
         locations.clear();
       }
     } finally {
@@ -226,7 +239,7 @@ final class Gathering implements AutoCloseable {
       share.pieces().forEach(piece -> wanted.put(piece, file));
     }
     Fetched<Extent> fetched =
-        transfers.fetchToFiles(
+        transfers.gather(
             wanted.keySet(),
             known,
             piece -> requireNonNull(wanted.get(piece)),
@@ -236,7 +249,7 @@ final class Gathering implements AutoCloseable {
           unreachable.clear();
           for (Pieces.Share share : lacking) {
             if (!pieces.arrived(share, fetched.found())) {
-              unreachable.add(share.map().getIndex());
+              unreachable.put(share.map().getIndex(), share.map().getObject());
             }
           }
         });
