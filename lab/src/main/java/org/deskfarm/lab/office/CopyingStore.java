@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
@@ -98,7 +99,7 @@ final class CopyingStore implements Store {
   }
 
   @Override
-  public void publish(long storedBytes) {
+  public void publish(long storedBytes, OptionalInt floor) {
     List<Chunk> written = write(storedBytes);
     output.forEach(CopyingStore::delete);
     output = written;

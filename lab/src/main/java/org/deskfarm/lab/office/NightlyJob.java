@@ -12,8 +12,10 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
 
 /**
@@ -77,8 +79,11 @@ final class NightlyJob {
     reduces = new Reduces(plan, hardware, this::anyWorker);
   }
 
-  long outputBytes() {
-    return (long) (plan.inputBytes * OUTPUT);
+  /** Throws {@link Refused} if there is no room. */
+  void publish() {
+    store.publish(
+        (long) (plan.inputBytes * OUTPUT),
+        plan.oneFloor ? OptionalInt.of(homeFloor) : OptionalInt.empty());
   }
 
   /** What it has waited for longest. */

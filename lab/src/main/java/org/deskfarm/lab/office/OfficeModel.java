@@ -125,7 +125,7 @@ public final class OfficeModel {
 
   private boolean commit(NightlyJob job) {
     try {
-      store.publish(job.outputBytes());
+      job.publish();
       return true;
     } catch (Refused noRoom) {
       timeline.runFor(10 * Clock.MINUTE);

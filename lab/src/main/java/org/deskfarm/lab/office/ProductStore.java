@@ -3,6 +3,7 @@ package org.deskfarm.lab.office;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.ObjectIds;
@@ -49,12 +50,12 @@ final class ProductStore implements Store {
   @Override
   public void put(String path, long storedBytes) {
     if (scenario.policy() == Scenario.Policy.COPIES) {
-      claims.addAll(writeBare(storedBytes));
+      claims.addAll(writeBare(storedBytes, Place.newBuilder()));
       return;
     }
     var begin = BeginPut.newBuilder().setPath(path).setKey(ByteString.copyFrom(new byte[32]));
     int lease = ask(StoreRequest.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
-    List<StoredObject> written = write(lease, storedBytes);
+    List<StoredObject> written = write(lease, storedBytes, Place.newBuilder());
     var add = AddChunks.newBuilder().setLease(lease);
     for (StoredObject stored : written) {
       Chunk chunk = chunk(stored.getObject(), add.getChunksCount());
@@ -69,8 +70,10 @@ final class ProductStore implements Store {
   }
 
   @Override
-  public void publish(long storedBytes) {
-    List<ObjectRef> chunks = writeBare(storedBytes);
+  public void publish(long storedBytes, OptionalInt floor) {
+    var place = Place.newBuilder();
+    floor.ifPresent(number -> place.setFloor(Desk.floorName(number)));
+    List<ObjectRef> chunks = writeBare(storedBytes, place);
     if (scenario.policy() == Scenario.Policy.DESKFARM) {
       var manifest = Manifest.newBuilder().setSize(chunks.size());
       chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
@@ -139,10 +142,10 @@ final class ProductStore implements Store {
   }
 
   /** The store gives uncommitted chunks three copies and repair, but no parity. */
-  private List<ObjectRef> writeBare(long storedBytes) {
+  private List<ObjectRef> writeBare(long storedBytes, Place.Builder place) {
     int lease = catalogue.openLease();
     try {
-      List<StoredObject> written = write(lease, storedBytes);
+      List<StoredObject> written = write(lease, storedBytes, place);
       written.forEach(stored -> catalogue.add(stored, Purpose.FILE));
       return written.stream().map(StoredObject::getObject).toList();
     } finally {
@@ -150,17 +153,17 @@ final class ProductStore implements Store {
     }
   }
 
-  private List<StoredObject> write(int lease, long storedBytes) {
+  private List<StoredObject> write(int lease, long storedBytes, Place.Builder place) {
     var written = new ArrayList<StoredObject>();
     for (int i = 0; i < scenario.chunksIn(storedBytes); i++) {
       var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
-      written.add(write(object.setSize(scenario.chunkBytesIn(storedBytes)).build()));
+      written.add(write(object.setSize(scenario.chunkBytesIn(storedBytes)).build(), place));
     }
     return written;
   }
 
-  private StoredObject write(ObjectRef object) {
-    var place = Place.newBuilder().setCount(1).setSize(object.getSize());
+  private StoredObject write(ObjectRef object, Place.Builder place) {
+    place.setCount(1).setSize(object.getSize());
     var placements = ask(StoreRequest.newBuilder().setPlace(place)).getPlacements();
     var stored = StoredObject.newBuilder().setObject(object);
     for (Contact target : placements.getPlacements(0).getTargetsList()) {

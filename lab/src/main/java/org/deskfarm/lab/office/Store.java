@@ -1,6 +1,7 @@
 package org.deskfarm.lab.office;
 
 import java.util.List;
+import java.util.OptionalInt;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
 
@@ -12,8 +13,12 @@ interface Store {
   /** Throws {@link Refused} if there is no room. */
   void put(String path, long storedBytes);
 
-  /** Replaces last night's output. Throws {@link Refused} if there is no room. */
-  void publish(long storedBytes);
+  /**
+   * Replaces last night's output. Throws {@link Refused} if there is no room.
+   *
+   * @param floor the one that the job kept to, if any
+   */
+  void publish(long storedBytes, OptionalInt floor);
 
   /** Says that a job has begun to read these chunks, or has ended. */
   void reading(List<ObjectRef> chunks, boolean begun);

@@ -42,6 +42,14 @@ class OfficeModelTest {
     assertThat(run(Routine.SAME, 1, DATA, TRUNK / 300).days()).noneMatch(Day::onTime);
   }
 
+  @Test
+  void theStoreCopiesOneFloorsOutputToTheOther() {
+    long afterBoth = run(Routine.CALM, 1, DATA, 1_000 * TRUNK).days().getFirst().copyBytes();
+    long afterOne = run(Routine.CALM, 1, DATA, TRUNK).days().getFirst().copyBytes();
+    // The store also makes other moves, which differ between the two.
+    assertThat((double) afterOne - afterBoth).isGreaterThan(DATA * JobPlan.OUTPUT / 2);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HDFS", "CARBONITE"})
   void copyingAloneMakesAMorningStorm(Policy policy) {
