@@ -6,8 +6,8 @@ public enum Bottleneck {
   DISKS("disks"),
   SWITCHES("ports and uplinks"),
   TRUNK("the trunk"),
-  ABSENT_INPUT("PCs that are away"),
-  ROOM("room for its shuffle");
+  ABSENT_PCS("PCs that are away"),
+  ROOM("room on the disks");
 
   public final String words;
 

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.office;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.lab.office.JobPlan.CROSSING;
 import static org.deskfarm.lab.office.JobPlan.OUTPUT;
 import static org.deskfarm.lab.office.JobPlan.SHUFFLE;
@@ -27,6 +28,7 @@ final class NightlyJob {
   private static final long SHORTEST_STEP_MILLIS = 20;
 
   private static final long LONGEST_STEP_MILLIS = 10_000;
+  private static final long COMMIT_RETRY_MILLIS = 10 * Clock.MINUTE;
 
   private final Office office;
   private final Hardware hardware;
@@ -79,19 +81,12 @@ final class NightlyJob {
     reduces = new Reduces(plan, hardware, this::anyWorker);
   }
 
-  /** Throws {@link Refused} if there is no room. */
-  void publish() {
-    store.publish(
-        (long) (plan.inputBytes * OUTPUT),
-        plan.oneFloor ? OptionalInt.of(homeFloor) : OptionalInt.empty());
-  }
-
   /** What it has waited for longest. */
   Bottleneck bottleneck() {
     return Collections.max(waited.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
-  /** Lets a step's time pass, does its work, and returns whether the job can then commit. */
+  /** Lets a step's time pass, does its work, and returns whether the job has committed. */
   boolean step() {
     long millis = Math.clamp((long) (10 * seconds), SHORTEST_STEP_MILLIS, LONGEST_STEP_MILLIS);
     office.timeline.runFor(millis);
@@ -99,8 +94,25 @@ final class NightlyJob {
     seconds += step;
     followChurn();
     refill();
+    if (workers.isEmpty()) {
+      waited.merge(Bottleneck.ABSENT_PCS, step, Double::sum);
+      return false;
+    }
     waited.merge(reducing ? reduce() : map(), step, Double::sum);
-    return reduces.done() && trunk >= 0;
+    return reduces.done() && trunk >= 0 && commit();
+  }
+
+  private boolean commit() {
+    try {
+      OptionalInt floor = plan.oneFloor ? OptionalInt.of(homeFloor) : OptionalInt.empty();
+      store.publish((long) (plan.inputBytes * OUTPUT), floor);
+      return true;
+    } catch (Refused refused) {
+      Bottleneck cause = office.present < COPIES ? Bottleneck.ABSENT_PCS : Bottleneck.ROOM;
+      waited.merge(cause, COMMIT_RETRY_MILLIS / 1e3, Double::sum);
+      office.timeline.runFor(COMMIT_RETRY_MILLIS);
+      return false;
+    }
   }
 
   /** A PC that leaves takes half-done maps and gathered ranges with it. One that comes is cold. */
@@ -160,7 +172,7 @@ final class NightlyJob {
     }
     ObjectRef next = unmapped.peek();
     boolean absent = disks > 0 && next != null && store.presentHolders(next).isEmpty();
-    return absent ? Bottleneck.ABSENT_INPUT : Bottleneck.DISKS;
+    return absent ? Bottleneck.ABSENT_PCS : Bottleneck.DISKS;
   }
 
   private Bottleneck reduce() {

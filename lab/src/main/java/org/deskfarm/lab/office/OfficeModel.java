@@ -104,7 +104,7 @@ public final class OfficeModel {
   private boolean finish(NightlyJob job, long deadline) {
     boolean committed;
     do {
-      committed = job.step() && commit(job);
+      committed = job.step();
     } while (!committed && timeline.millis() < deadline);
     return committed;
   }
@@ -121,16 +121,6 @@ public final class OfficeModel {
       bytes += input.getLast().getSize() * Scenario.COMPRESSION;
     }
     return input;
-  }
-
-  private boolean commit(NightlyJob job) {
-    try {
-      job.publish();
-      return true;
-    } catch (Refused noRoom) {
-      timeline.runFor(10 * Clock.MINUTE);
-      return false;
-    }
   }
 
   private void measureHourly() {

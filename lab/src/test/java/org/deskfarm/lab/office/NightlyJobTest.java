@@ -95,7 +95,13 @@ class NightlyJobTest {
   void itWaitsForInputThatIsAway() {
     trace = Stream.concat(first(21, 1, Event.LEAVE), first(21, 600, Event.JOIN)).toList();
     assertThat(seconds()).isBetween(600.0, 660.0);
-    assertThat(run().bottleneck()).isEqualTo(Bottleneck.ABSENT_INPUT);
+    assertThat(run().bottleneck()).isEqualTo(Bottleneck.ABSENT_PCS);
+  }
+
+  @Test
+  void anEmptyOfficeIsNotTakenForAFullOne() {
+    trace = first(PEERS, 0, Event.CRASH).toList();
+    assertThat(run().bottleneck()).isEqualTo(Bottleneck.ABSENT_PCS);
   }
 
   @Test
