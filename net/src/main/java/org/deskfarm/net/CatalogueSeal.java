@@ -20,6 +20,7 @@ import javax.crypto.KeyAgreement;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
+import org.deskfarm.format.object.NativeCrypto;
 
 /**
  * Encrypts copies of the catalogue, which holds every file's key, to the cluster's authority. Any
@@ -72,7 +73,7 @@ public final class CatalogueSeal {
 
   private static List<ByteString> transform(int mode, SecretKey key, List<ByteString> parts)
       throws GeneralSecurityException {
-    var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    Cipher cipher = NativeCrypto.aesGcm();
     List<ByteString> result = new ArrayList<>();
     for (ByteString part : parts) {
       // With the part's number and the count in its nonce, none can be moved or left off.

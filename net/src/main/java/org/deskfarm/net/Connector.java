@@ -31,6 +31,8 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.deskfarm.core.env.Identity;
@@ -67,6 +69,9 @@ final class Connector implements AutoCloseable {
   private static final int CONNECT_MILLIS = 5_000;
   private static final int HANDSHAKE_MILLIS = 15_000;
 
+  /** By then, the JDK's checks have cost more than loading {@link NativeTrust} does. */
+  static final int MANY_CALLERS = 100;
+
   static {
     // Netty's leak sampling and flight-recorder events cost time at start and on every buffer.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
@@ -89,6 +94,7 @@ final class Connector implements AutoCloseable {
           context(
               SslContextBuilder.forClient()
                   .keyManager(key)
+                  .trustManager(credentials.authority)
                   // A PC is known by the name in its certificate, whatever its address.
                   .endpointIdentificationAlgorithm(null),
               protocol.id));
@@ -131,11 +137,10 @@ final class Connector implements AutoCloseable {
 
   /** Returns the port, which the system picks if {@code port} is 0. */
   int listen(String host, int port, Acceptor acceptor) throws IOException {
-    SslContext server =
-        context(
-            SslContextBuilder.forServer(key).clientAuth(ClientAuth.REQUIRE),
-            Protocol.CONTROL.id,
-            Protocol.BULK.id);
+    var server =
+        new AtomicReference<>(
+            serverContext(SslContextBuilder.forServer(key).trustManager(credentials.authority)));
+    var callers = new AtomicLong();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(IoThreads.GROUP)
@@ -144,7 +149,12 @@ final class Connector implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new Guard(server, acceptor));
+                    if (callers.incrementAndGet() == MANY_CALLERS) {
+                      IoThreads.HANDSHAKES.execute(() -> checkNatively(server));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(new Guard(Objects.requireNonNull(server.get()), acceptor));
                   }
                 })
             .bind(host, port)
@@ -173,9 +183,23 @@ final class Connector implements AutoCloseable {
     channels.close().awaitUninterruptibly(1_000);
   }
 
+  private void checkNatively(AtomicReference<SslContext> server) {
+    try {
+      server.set(
+          serverContext(
+              SslContextBuilder.forServer(key)
+                  .trustManager(NativeTrust.in(credentials.authority))));
+    } catch (SSLException | GeneralSecurityException e) {
+      log.warn("Certificates will go on being checked slowly", e);
+    }
+  }
+
+  private SslContext serverContext(SslContextBuilder builder) throws SSLException {
+    return context(builder.clientAuth(ClientAuth.REQUIRE), Protocol.CONTROL.id, Protocol.BULK.id);
+  }
+
   private SslContext context(SslContextBuilder builder, String... protocols) throws SSLException {
     return builder
-        .trustManager(credentials.authority)
         .protocols("TLSv1.3")
         .applicationProtocolConfig(
             new ApplicationProtocolConfig(

@@ -147,8 +147,14 @@ class ControlTest {
     assertThat(user.arrivals).isEmpty();
   }
 
-  @Test
-  void anotherClustersCertificateIsRefusedInBothDirections() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2 * Connector.MANY_CALLERS})
+  void anotherClustersCertificateIsRefusedInBothDirections(int earlierCallers) throws Exception {
+    for (int number = 0; number < earlierCallers; number++) {
+      Node caller = office.node(office.authority.issue(new Identity(Role.USER, "u" + number)));
+      caller.transport.to(ann.contact).send(message(number, 0));
+      next(ann.arrivals);
+    }
     Credentials foreign = Authority.create().issue(new Identity(Role.PEER, "eve"));
     // She trusts our authority, so any refusal is ours.
     var trusting =

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
@@ -26,6 +27,9 @@ final class Archivist {
 
   /** Copies are spaced out so as to take about 2 MB/s of the leader's port. */
   private static final long BYTES_PER_MILLI = 2_000;
+
+  /** A new leader has enough to do until a crowd has called on it and been reconciled. */
+  private static final int ARRIVALS_BEFORE_FIRST = 8;
 
   /** After this long, the copy's memory is given back. */
   private static final long OFFER_MILLIS = 120_000;
@@ -48,8 +52,9 @@ final class Archivist {
     this.leading = leading;
   }
 
-  /** Called when this peer begins to lead. */
-  void start() {
+  /** Called when this peer begins to lead so many others. */
+  void start(int peers) {
+    nextAt = Math.max(nextAt, loop.now() + ARRIVALS_BEFORE_FIRST * Timing.arrivalMillis(peers));
     if (!running) {
       running = true;
       loop.after(LEAST_GAP_MILLIS, this::round);

@@ -194,7 +194,7 @@ public final class Seats implements Network.Receiver {
     askers.clear();
     Seat.Lead lead = lead();
     if (lead != null) {
-      archivist.start();
+      archivist.start(directory.size());
       directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
       loop.after(REMINDER_MILLIS, () -> remind(lead));
     }

@@ -9,22 +9,12 @@ import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import org.conscrypt.Conscrypt;
-import org.jspecify.annotations.Nullable;
 
-/**
- * AES-256-GCM on frames. It prefers Conscrypt's BoringSSL, which is fast from the first byte: the
- * JDK's own runs at 35 MB/s until the JIT gets to it, which costs each new process over a second.
- */
+/** AES-256-GCM on frames. */
 final class FrameCipher {
   static final int TAG_BYTES = 16;
 
-  private static final String CIPHER = "AES/GCM/NoPadding";
   private static final String MAC = "HmacSHA256";
-
-  /** Null on a platform that Conscrypt has no library for. */
-  private static final @Nullable Provider NATIVE =
-      Conscrypt.isAvailable() ? Conscrypt.newProvider() : null;
 
   private final Cipher cipher;
   private final Mac mac;
@@ -35,8 +25,9 @@ final class FrameCipher {
 
   FrameCipher() {
     try {
-      cipher = NATIVE == null ? Cipher.getInstance(CIPHER) : Cipher.getInstance(CIPHER, NATIVE);
-      mac = NATIVE == null ? Mac.getInstance(MAC) : Mac.getInstance(MAC, NATIVE);
+      cipher = NativeCrypto.aesGcm();
+      Provider provider = NativeCrypto.PROVIDER;
+      mac = provider == null ? Mac.getInstance(MAC) : Mac.getInstance(MAC, provider);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM or HMAC-SHA-256 is missing", e);
     }

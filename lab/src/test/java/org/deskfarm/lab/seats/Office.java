@@ -33,6 +33,7 @@ final class Office {
   long acknowledged;
 
   int reigns;
+  int snapshots;
 
   /** The founder's disk, from when it was the only seat. */
   final VirtualSeatDisk firstDisk;

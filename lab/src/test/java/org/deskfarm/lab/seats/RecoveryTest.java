@@ -41,6 +41,19 @@ class RecoveryTest {
   }
 
   @Test
+  void aCrowdsNewLeaderMakesItsFirstCopyOnlyAfterTheirCalls() {
+    office.claimedSize = 4_000;
+    office.timeline.runFor(1_000);
+    office.leader().crash();
+    admin.change();
+    int before = office.snapshots;
+    office.timeline.runFor(30_000);
+    assertThat(office.snapshots).isEqualTo(before);
+    office.timeline.runFor(10_000);
+    assertThat(office.snapshots).isGreaterThan(before);
+  }
+
+  @Test
   void aCopyRestoresAllButTheLastSecondsAndTheOldSeatsYieldToIt() {
     admin.change();
     office.timeline.runFor(6_000);

@@ -57,6 +57,7 @@ final class Tally implements Replica {
 
   @Override
   public List<ByteString> snapshot() {
+    office.snapshots++;
     ByteBuffer callers = ByteBuffer.allocate(16 * serials.size());
     serials.forEach((caller, serial) -> callers.putLong(caller).putLong(serial));
     ByteBuffer totals = ByteBuffer.allocate(24).putLong(recoveries).putLong(count).putLong(digest);
