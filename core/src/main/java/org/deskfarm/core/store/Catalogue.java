@@ -191,7 +191,7 @@ public final class Catalogue implements JobStorage {
       file.getManifest().getChunksList().forEach(chunk -> chunks.add(chunk.getObject().getId()));
     }
     chunks.forEach(holdings::hold);
-    holdings.protect(chunks, Kind.OUTPUT);
+    holdings.groups.protect(chunks, Kind.OUTPUT);
     names.publish(path, folder);
   }
 
@@ -203,7 +203,7 @@ public final class Catalogue implements JobStorage {
     boolean tooFew = peers.members() < Layout.FEWEST_PEERS_FOR_PARITY;
     peers.join(info);
     if (tooFew && peers.members() == Layout.FEWEST_PEERS_FOR_PARITY) {
-      holdings.groupLoneChunks();
+      holdings.groups.groupLoneChunks();
     }
   }
 
@@ -214,7 +214,7 @@ public final class Catalogue implements JobStorage {
     trash.expire();
     code.expire();
     puts.expire();
-    holdings.regroup();
-    holdings.widen();
+    holdings.groups.regroup();
+    holdings.groups.widen();
   }
 }

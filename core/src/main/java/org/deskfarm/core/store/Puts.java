@@ -140,7 +140,7 @@ final class Puts {
       code.add(put.path(), node.manifest());
     } else {
       names.attach(put.path(), node);
-      holdings.protect(ids, Kind.PUT);
+      holdings.groups.protect(ids, Kind.PUT);
     }
     for (Put rival : byLease.values()) {
       if (rival.path().equals(put.path())) {

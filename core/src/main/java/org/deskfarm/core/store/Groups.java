@@ -1,0 +1,208 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.wire.GroupFact;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.StoreFact;
+
+/** Which chunks share parity: how groups are planned, planned again and dissolved. */
+final class Groups {
+  private static final int WIDENED_AT_ONCE = 64;
+
+  private final ObjectTable table;
+  private final Peers peers;
+  private final Leases leases;
+  private final LongConsumer changed;
+  private final LongConsumer discard;
+  private final NavigableMap<Long, Group> groups = new TreeMap<>();
+
+  /** Groups with a chunk that nothing holds. It stays for as long as the parity depends on it. */
+  private final NavigableMap<Long, Group> broken = new TreeMap<>();
+
+  /** Groups that a larger cluster would have made wider. */
+  private final NavigableMap<Long, Group> narrow = new TreeMap<>();
+
+  Groups(
+      ObjectTable table, Peers peers, Leases leases, LongConsumer changed, LongConsumer discard) {
+    this.table = table;
+    this.peers = peers;
+    this.leases = leases;
+    this.changed = changed;
+    this.discard = discard;
+  }
+
+  /** Takes the chunks of one put or one job's output as committed, and plans their parity. */
+  void protect(LongList chunks, Kind kind) {
+    var fresh = new LongArrayList();
+    for (long id : chunks.toLongArray()) {
+      if (table.kind(id) == Kind.UNCOMMITTED) {
+        table.setKind(id, kind);
+        fresh.add(id);
+      }
+    }
+    group(fresh);
+  }
+
+  /**
+   * Gives the survivors of broken groups new parity, which frees the dead chunks. A group whose
+   * survivors are short of copies waits, since it may be what can still rebuild them.
+   */
+  void regroup() {
+    replan(
+        broken.values().stream()
+            .filter(group -> survivors(group).allMatch(this::safeWithoutParity))
+            .toList());
+  }
+
+  /**
+   * Regroups what the cluster has outgrown. Chunks have only their copies until the new parity is
+   * built, so it takes a few groups at a time, and none that a job reads or that has holders away.
+   */
+  void widen() {
+    int width = Layout.width(peers.members());
+    List<Group> outgrown =
+        narrow.values().stream()
+            .filter(group -> group.widthLimit < width && group.data().allMatch(this::atRest))
+            .limit(WIDENED_AT_ONCE)
+            .toList();
+    if (!outgrown.isEmpty() && newestParityIsBuilt()) {
+      replan(outgrown);
+    }
+  }
+
+  /** Plans parity for what was committed while the cluster was too small to have any. */
+  void groupLoneChunks() {
+    var byLease = new TreeMap<Integer, LongList>();
+    IntStream.range(0, table.rows())
+        .mapToLong(table::idAt)
+        .filter(id -> id != 0 && table.group(id) == null)
+        .filter(id -> table.kind(id) == Kind.PUT || table.kind(id) == Kind.OUTPUT)
+        .forEach(
+            id -> byLease.computeIfAbsent(ObjectIds.lease(id), _ -> new LongArrayList()).add(id));
+    byLease.values().forEach(this::group);
+  }
+
+  /** One of the group's chunks has lost its last hold. */
+  void released(Group group) {
+    if (group.data().allMatch(chunk -> table.holds(chunk) == 0)) {
+      dissolve(group);
+    } else {
+      broken.put(group.key(), group);
+    }
+  }
+
+  void save(Snapshot.Writer out) {
+    groups.values().forEach(group -> out.add(StoreFact.newBuilder().setGroup(group.toFact())));
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.GROUP)) {
+      var group = new Group(in.next().getGroup());
+      enter(group);
+      if (group.data().anyMatch(id -> table.holds(id) == 0)) {
+        broken.put(group.key(), group);
+      }
+    }
+  }
+
+  /**
+   * Parity enters with no copies, and repair builds it as it would rebuild parity that was lost.
+   */
+  private void group(LongList chunks) {
+    chunks.forEach(changed);
+    if (chunks.size() < 2 || peers.members() < Layout.FEWEST_PEERS_FOR_PARITY) {
+      return;
+    }
+    int width = Layout.width(peers.members());
+    boolean cramped = chunks.size() > width && !Layout.office(peers.members());
+    int lease = leases.open();
+    leases.close(lease);
+    var planned = new ArrayList<Group>();
+    long next = ObjectIds.first(lease);
+    for (LongList data : Grouping.split(table, chunks, width)) {
+      var sizes = data.longStream().map(table::size).summaryStatistics();
+      long paritySize = ObjectWriter.paritySize(sizes.getMax());
+      int count = Layout.parityCount(data.size(), sizes.getSum(), paritySize);
+      var group =
+          new Group(
+              GroupFact.newBuilder()
+                  .addAllData(data)
+                  .setFirstParity(next)
+                  .setParityCount(count)
+                  .setLength(sizes.getMax())
+                  .setCopies(Layout.copies(data.size()))
+                  .setWidthLimit(cramped ? width : 0)
+                  .build());
+      for (int i = 0; i < count; i++) {
+        table.insert(ObjectRef.newBuilder().setId(next++).setSize(paritySize).build(), Kind.PARITY);
+      }
+      enter(group);
+      planned.add(group);
+    }
+    // One group's parity all reads the same few disks, so the groups take turns.
+    for (int turn = 0; turn < width * 3 / 2; turn++) {
+      for (Group group : planned) {
+        group.parity().skip(turn).limit(1).forEach(changed);
+      }
+    }
+  }
+
+  private void replan(List<Group> old) {
+    var survivorsByPlan = new TreeMap<Integer, LongList>();
+    for (Group group : old) {
+      int plan = ObjectIds.lease(group.key());
+      survivors(group)
+          .forEach(survivorsByPlan.computeIfAbsent(plan, _ -> new LongArrayList())::add);
+      dissolve(group);
+    }
+    survivorsByPlan.values().forEach(this::group);
+  }
+
+  private LongStream survivors(Group group) {
+    return group.data().filter(id -> table.holds(id) > 0);
+  }
+
+  private boolean atRest(long id) {
+    return table.holds(id) > 0
+        && !table.pinned(id)
+        && table.holders(id).stream().filter(peer -> !peer.away).count() >= COPIES;
+  }
+
+  private boolean newestParityIsBuilt() {
+    return groups.descendingMap().values().stream()
+        .limit(WIDENED_AT_ONCE)
+        .allMatch(group -> group.parity().allMatch(id -> table.copies(id) > 0));
+  }
+
+  private void enter(Group group) {
+    if (group.widthLimit > 0) {
+      narrow.put(group.key(), group);
+    }
+    groups.put(group.key(), group);
+    group.all().forEach(id -> table.setGroup(id, group));
+  }
+
+  private void dissolve(Group group) {
+    groups.remove(group.key());
+    broken.remove(group.key());
+    narrow.remove(group.key());
+    group.all().forEach(id -> table.setGroup(id, null));
+    group.all().filter(id -> table.holds(id) == 0).forEach(discard);
+  }
+
+  private boolean safeWithoutParity(long id) {
+    return table.copies(id) >= COPIES && table.holders(id).stream().anyMatch(peer -> !peer.away);
+  }
+}
