@@ -75,6 +75,18 @@
                   </excludes>
                 </filter>
                 <filter>
+                  <!-- Only certificates are built with it. Its providers, which the JDK would find and load, cost each process 600 classes. -->
+                  <artifact>org.bouncycastle:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/services/**</exclude>
+                    <exclude>**/jce/provider/**</exclude>
+                    <exclude>**/jcajce/provider/**</exclude>
+                    <exclude>**/pqc/**</exclude>
+                    <exclude>**/crypto/**</exclude>
+                    <exclude>**/oer/**</exclude>
+                  </excludes>
+                </filter>
+                <filter>
                   <!-- Only the generator, for `gen claims`. Example jobs ship through the store. -->
                   <artifact>org.deskfarm:deskfarm-examples</artifact>
                   <includes>

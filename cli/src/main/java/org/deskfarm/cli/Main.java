@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.net.IoThreads;
+import org.deskfarm.peer.owner.Caretaker;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -88,13 +90,28 @@ public final class Main {
       Set.of(
           "ls", "put", "get", "cat", "mv", "rm", "trash", "fsck", "run", "stream", "job", "status");
 
+  /** How the services start a peer. */
+  private static final List<String> SERVICE = List.of("peer", "run", "--folder");
+
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws Exception {
     NativeLibraries.chooseFolder();
+    if (arguments.length == 4 && List.of(arguments).subList(0, 3).equals(SERVICE)) {
+      System.exit(runService(Path.of(arguments[3])));
+    }
     int status = run(Terminal.standard(), arguments);
     IoThreads.stop();
     System.exit(status);
+  }
+
+  /** Does without the parser, whose classes would stay in memory all day. */
+  private static int runService(Path folder) throws Exception {
+    try {
+      return Caretaker.run(folder);
+    } catch (IOException e) {
+      return explainFailure(Terminal.standard(), e);
+    }
   }
 
   static int run(Terminal terminal, String... arguments) {

@@ -21,6 +21,8 @@ public final class Main {
 
   /** Starts this process's peer, which gives notice when the process exits. */
   public static void start(Path folder, Peer.Limits limits) throws InterruptedException {
+    // Netty's pools never shrink: they kept 30 MB after a job, and saved no time over malloc.
+    System.getProperties().putIfAbsent("io.netty.allocator.type", "unpooled");
     try {
       var peer = new Peer(folder, limits);
       HeapSweeper.start();

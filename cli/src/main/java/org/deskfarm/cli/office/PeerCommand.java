@@ -11,7 +11,6 @@ import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Enrolment;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Holder;
-import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Tokens;
 import org.deskfarm.peer.owner.Caretaker;
@@ -62,11 +61,6 @@ public final class PeerCommand extends AccessCommand {
 
   @Command(name = "run", description = "Run this PC's peer until it is stopped or revoked.")
   int run(@Mixin PeerFolder folder) throws IOException, InterruptedException {
-    if (!folder.isEnrolled()) {
-      throw new IOException(folder.path() + " holds no peer; enrol this PC with `peer join`");
-    } else if (PeerConfig.read(folder.path()).founder()) {
-      throw new IOException("`cluster init` didn't finish in " + folder.path() + "; delete it");
-    }
     return Caretaker.run(folder.path());
   }
 

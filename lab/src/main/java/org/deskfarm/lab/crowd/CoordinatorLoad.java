@@ -33,19 +33,23 @@ public final class CoordinatorLoad {
   private final Crowd crowd;
   private final Operator operator;
 
-  private CoordinatorLoad(Path launcher, Path folder, int peers)
+  private CoordinatorLoad(Path launcher, Path folder, int peers, List<String> cores)
       throws IOException, InterruptedException {
     var authority = Authority.create();
-    hosts = new SeatHosts(launcher, folder, authority);
+    hosts = new SeatHosts(launcher, folder, authority, cores);
     Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
     crowd = new Crowd(authority, folder, peers);
     operator = new Operator(authority, hosts.contacts);
   }
 
-  /** Takes deskfarm's launcher, an empty folder, and how many stand-ins, objects and failovers. */
+  /**
+   * Takes deskfarm's launcher, an empty folder, and how many stand-ins, objects and failovers. Any
+   * further arguments are cores, one of which each real peer is held to.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     int peers = Integer.parseInt(arguments[2]);
-    var load = new CoordinatorLoad(Path.of(arguments[0]), Path.of(arguments[1]), peers);
+    List<String> cores = List.of(arguments).subList(5, arguments.length);
+    var load = new CoordinatorLoad(Path.of(arguments[0]), Path.of(arguments[1]), peers, cores);
     load.awaitPresent(0);
     load.operator.keepRenaming();
     System.out.println(

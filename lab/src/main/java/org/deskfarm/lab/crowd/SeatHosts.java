@@ -30,12 +30,15 @@ final class SeatHosts implements AutoCloseable {
           .toList();
   private final Path launcher;
   private final Path root;
+  private final List<String> cores;
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
 
-  SeatHosts(Path launcher, Path root, Authority authority)
+  /** Unless {@code cores} is empty, each host may use only one of them. */
+  SeatHosts(Path launcher, Path root, Authority authority, List<String> cores)
       throws IOException, InterruptedException {
     this.launcher = launcher;
     this.root = root;
+    this.cores = cores;
     for (Contact contact : contacts) {
       Path folder = root.resolve(contact.getName());
       authority.issue(new Identity(Identity.Role.PEER, contact.getName())).write(folder);
@@ -93,8 +96,15 @@ final class SeatHosts implements AutoCloseable {
                 root.resolve(name).toString())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(root.resolve(name + ".log").toFile()));
-    // The JVM would size its thread pools for this machine, and not for a desktop.
-    builder.environment().merge("JAVA_TOOL_OPTIONS", " -XX:ActiveProcessorCount=4", String::concat);
+    if (cores.isEmpty()) {
+      // The JVM would size its thread pools for this machine, and not for a desktop.
+      builder
+          .environment()
+          .merge("JAVA_TOOL_OPTIONS", " -XX:ActiveProcessorCount=4", String::concat);
+    } else {
+      int number = contacts.stream().map(Contact::getName).toList().indexOf(name);
+      builder.command().addAll(0, List.of("taskset", "-c", cores.get(number % cores.size())));
+    }
     processes.put(name, builder.start());
   }
 

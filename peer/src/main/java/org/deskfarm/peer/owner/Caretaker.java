@@ -1,9 +1,11 @@
 package org.deskfarm.peer.owner;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalInt;
+import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.peer.Main;
 import org.deskfarm.peer.Peer;
@@ -34,11 +36,17 @@ public final class Caretaker {
 
   /** Runs the peer in this folder until it stops by itself, and returns a failing exit status. */
   public static int run(Path folder) throws IOException, InterruptedException {
+    if (!Files.exists(folder.resolve(Credentials.FILE))) {
+      throw new IOException(folder + " holds no peer; enrol this PC with `peer join`");
+    }
     // A mistake in the settings should show now, and not tonight.
-    int slots = PeerConfig.read(folder).slots();
+    PeerConfig config = PeerConfig.read(folder);
+    if (config.founder()) {
+      throw new IOException("`cluster init` didn't finish in " + folder + "; delete it");
+    }
     OwnerPolicy policy = OwnerPolicy.read(folder);
     if (!policy.owned()) {
-      Main.start(folder, new Peer.Limits(slots, policy.memoryAllowanceBytes()));
+      Main.start(folder, new Peer.Limits(config.slots(), policy.memoryAllowanceBytes()));
       Thread.currentThread().join();
     }
     var caretaker = new Caretaker(folder, policy);

@@ -2,14 +2,13 @@ package org.deskfarm.peer.owner;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 
 /** What the operating system knows of a PC's use. Where it can't tell, it throws. */
 interface Desk {
   static Desk ofThisPc() {
     return System.getProperty("os.name").startsWith("Windows")
         ? new WindowsDesk()
-        : new LinuxDesk(List.of("loginctl"), Path.of("/sys/class/power_supply"));
+        : new LinuxDesk(Logind.ofThisPc(), Path.of("/sys/class/power_supply"));
   }
 
   /** Whether everyone is logged off or idle. */

@@ -11,7 +11,7 @@ import org.deskfarm.engine.process.ProcessTree;
 /** How a short command ended, and the start of what it printed. */
 record Probe(int status, String output) {
   /** What is left of the owner's two seconds after one pause between looks, and the clearing up. */
-  private static final long LIMIT_MILLIS = 1_000;
+  static final long LIMIT_MILLIS = 1_000;
 
   private static final int OUTPUT_BYTES = 200;
 

@@ -7,51 +7,69 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.peer.owner.Lookout.Duty;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A Linux PC whose {@code loginctl} and power supplies are stand-ins. */
+/** A Linux PC whose logind and power supplies are stand-ins. */
 class LookoutTest {
   private static final Duration LATER = Duration.ofHours(1);
 
   @TempDir private Path folder;
+  private FakeLogind logind;
+
+  @BeforeEach
+  void startLogind() throws Exception {
+    logind = new FakeLogind(folder);
+  }
+
+  @AfterEach
+  void stopLogind() {
+    logind.close();
+  }
 
   @Test
   void workWaitsForAnUnbrokenIdleMinuteAndEndsAtTheFirstLook() throws Exception {
     Lookout lookout = lookout("");
-    logind("echo yes");
+    logind.say("idle");
     assertThat(lookout.look(Duration.ofSeconds(59)).duty()).isEqualTo(Duty.NONE);
     assertThat(lookout.look(Duration.ofSeconds(60)).duty()).isEqualTo(Duty.WORK);
-    logind("echo no");
+    logind.say("busy");
     assertThat(lookout.look(Duration.ofSeconds(61)).duty()).isEqualTo(Duty.NONE);
-    logind("echo yes");
+    logind.say("idle");
     assertThat(lookout.look(Duration.ofMinutes(2)).duty()).isEqualTo(Duty.NONE);
     assertThat(lookout.look(Duration.ofSeconds(121)).duty()).isEqualTo(Duty.WORK);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "echo no bus; exit 1, no bus",
-    "echo yes; exit 1, yes",
-    "true, said",
-    "sleep 30, no answer"
-  })
-  void unknownCountsAsBusy(String script, String reason) throws Exception {
-    logind(script);
+  @CsvSource({"error, errno", "words, errno", "nothing, no answer"})
+  void unknownCountsAsBusy(String answer, String reason) throws Exception {
+    logind.say(answer);
     var verdict = lookout("").look(LATER);
     assertThat(verdict.duty()).isEqualTo(Duty.NONE);
     assertThat(verdict.reason()).contains("can't tell", reason);
   }
 
   @Test
+  void theBusIsFoundAgainAfterARestart() throws Exception {
+    Lookout lookout = lookout("owner_idle_seconds = 0");
+    assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.WORK);
+    logind.close();
+    assertThat(lookout.look(LATER).reason()).contains("can't tell");
+    assertThat(lookout.look(LATER).reason()).contains("can't tell");
+    logind = new FakeLogind(folder);
+    assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.WORK);
+  }
+
+  @Test
   void aBusyPcMayServeButNeverOnItsOwnBattery() throws Exception {
     Lookout lookout = lookout("serve_while_busy = true");
-    logind("echo no");
+    logind.say("busy");
     supply("mouse", "type", "Battery");
     supply("mouse", "scope", "Device");
     assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.SERVE);
@@ -72,7 +90,7 @@ class LookoutTest {
     "/no/such/program, NONE"
   })
   void aSitesCommandIsWordsAndReplacesLogind(String command, Duty duty) throws Exception {
-    logind(duty == Duty.WORK ? "echo no" : "echo yes");
+    logind.say(duty == Duty.WORK ? "busy" : "idle");
     assertThat(lookout("owner_command = " + command).look(LATER).duty()).isEqualTo(duty);
   }
 
@@ -91,13 +109,8 @@ class LookoutTest {
 
   private Lookout lookout(String settings) throws IOException {
     Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\n" + settings);
-    var desk =
-        new LinuxDesk(List.of("sh", folder.resolve("logind").toString()), folder.resolve("power"));
+    var desk = new LinuxDesk(new Logind(logind.address), folder.resolve("power"));
     return new Lookout(OwnerPolicy.read(folder), desk, Duration.ZERO);
-  }
-
-  private void logind(String script) throws IOException {
-    Files.writeString(folder.resolve("logind"), script);
   }
 
   private void supply(String name, String attribute, String value) throws IOException {
