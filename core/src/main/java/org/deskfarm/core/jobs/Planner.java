@@ -187,14 +187,18 @@ final class Planner {
     reruns.clear();
     reruns.addAll(lost);
     stragglers.clear();
-    stopwatch.review(attempts.size(), attempts.stream().filter(each -> contested(each.task)).count() / 2);
+    stopwatch.review(
+        attempts.size(), attempts.stream().filter(each -> contested(each.task)).count() / 2);
     boolean onOnePeer =
         attempts.stream().map(attempt -> attempt.hand).distinct().limit(2).count() == 1;
     for (Attempt attempt : attempts) {
       reruns.remove(attempt.task);
       boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
-      if (wanted && !attempt.reported && !contested(attempt.task) && stopwatch.late(attempt, onOnePeer, excused, now)) {
+      if (wanted
+          && !attempt.reported
+          && !contested(attempt.task)
+          && stopwatch.late(attempt, onOnePeer, excused, now)) {
         stragglers.add(attempt);
       }
     }

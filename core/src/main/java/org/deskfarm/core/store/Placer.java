@@ -91,7 +91,8 @@ final class Placer {
       long now = loop.now();
       Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
       String floor = request.hasFloor() ? request.getFloor() : holders.getFirst().floor();
- targets.addAll(depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing)));
+      targets.addAll(
+          depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing)));
     }
     while (holders.size() + targets.size() < COPIES) {
       // A file's second copy goes to another floor. Every other copy stays where one is already.
