@@ -34,7 +34,7 @@ The first, second and fourth went in together, and the load fell as the third di
 ## Runs with 2 million objects
 
 Each cell has the leader's cores, and the longest wait for a commit. The first column is from before the table's last
-three changes. The second is the one in the manual. The others ran the same jar on a full JDK, so that a profiler
+three changes. The last two ran the same jar on a full JDK, so that a profiler
 could attach. Most of the time two runs shared the machine, with much other work.
 
 | | Before | Final | Final, again | Final, both compilers |
@@ -71,27 +71,75 @@ of the deciding thread's samples were the inspector's, which looks at each objec
 So the optimiser brings the rejoin under one core, but not a failover, and it cost more in the join and in the
 leader's first job. We kept the quick one: the choice is made when the JVM starts, before a peer knows that it will lead.
 
+## One core
+
+Those runs asked how many cores a leader takes when it may have any number. Puts that never pause take what there is, so
+that was the wrong question. `--one-core` holds each seat to one. First we profiled the old code once more, on eight cores
+at a load of 23 to 57. It took 0.94 cores in the puts and 0.99 in the rejoin. After a kill the starved leader got 0.6 cores,
+and needed 70 s to have everyone back. A frozen one cost 3.5 s.
+
+| In the profile | Change |
+|---|---|
+| A handshake took 3 ms on its own threads, and 66% of that was the JDK's check of one signature | From its 100th caller on, a listener has BoringSSL check signatures. The JDK still checks the chain. Loading the library for every idle peer would add to its memory |
+| Five seconds into its term, a leader sealed a copy of the catalogue: 4 CPU-seconds of the JDK's AES-GCM, amid the handshakes | BoringSSL again, and the first copy waits |
+| The count of peers was published every 30 s, and an earlier first join had dropped 1,522 sessions meanwhile | At once, on a change of a quarter. Each seating goes to every peer, so not at every hundred |
+
+With these, on one core each, everyone was back 8 to 14 s after each of six failovers; [the manual](../docs/coordinator.md#4000-peers)
+has the run. The changes went in together, and the cores were quiet, so we can't say which did most. The price of one core is
+in the puts: 586 s, against 386. Unpinned, the deciding thread took 0.6 of a core there, 45% of it in placement.
+
+## A frozen leader
+
+A crowd's seats waited 8 times the leader's longest recent gap between beats. A full collection takes 0.3 to 0.45 s at this size, and
+a snapshot about as long, so one ordinary pause bought a leader 3 to 4 s. The rule had been meant for [a swamped leader](fleet.md),
+which is late again and again. So the factor now applies to the mean gap over about 8 s, each gap weighted by its length, and
+one pause gets twice its length, up to 2 s, as in a small office. `SeatsTest` has both cases: a freeze just after a pause, and a
+leader whose pauses grow from 0.5 s to over 7 s, which keeps its place.
+
 ## What is still wrong
 
-- One core is missed, narrowly in a rejoin and widely for the 10 to 13 s after a failover. Not tried: checking
-  certificates in native code, and giving inspection and repair a share of the time instead of a count for each tick.
-- The published count of peers lags by up to 30 s, so a first join of thousands meets a small office's patience.
+- A leader that freezes while it is slow, or within 20 s of replacing a silent one, takes up to 16 s to replace. That is the
+  price of not deposing one swamped leader after another.
 - Only the 12 real peers may hold a seat here. A leader that sorts 4,000 candidates has not been measured.
 
 ## The idle peer
 
-Resident memory of a laptop peer a minute after its start, one sample each:
+We had expected the start-up cache to save memory, as it does when peers share a machine. Alone, a peer touches 46 MB
+of it: 125 MB resident, against 95 without. Without it a start took 0.6 s longer.
 
-| | MB |
+That left 93 MB at the start and 142 after a job, or 128 and 161 on a desktop. Native memory tracking and a log of loaded classes found:
+
+| What | Change |
 |---|---|
-| With the start-up cache, `-Xms24m` | 132 |
-| With it, `-Xms8m` | 125 |
-| With it, interpreter only | 118 |
-| Without it, `-Xms24m` | 100 |
-| **Without it, `-Xms8m`** | 95 |
-| The same, without the command line's classes | 90 |
+| 600 of 4,800 classes were BouncyCastle's providers, which the JDK finds in the jar and builds at the first use of TLS | They are left out of the jar, whose directory is in the heap too |
+| The command line's parser stayed, in the peer or in the caretaker | `peer run --folder DIR` does without it |
+| Verifying a class loads others that never run | An installed peer, which loads no job's code, doesn't verify |
+| After a job, 27 MB were Netty's pooled buffers | A peer's buffers come from `malloc`, which is trimmed |
+| Each look for the owner started `loginctl`: 10 ms, or 2.5% of a core. The bench had hidden that by running `true` in its place | One lasting connection to logind. The caretaker takes 0.2% |
 
-We had expected the cache to save memory, as it does when peers share a machine. Alone, a peer touches 46 MB
-of it. Without it a start took 0.6 s longer. What is left is 27 MB of metaspace, 17 of heap, 7 each of symbols
-and code, and 22 of mapped files, so 80 MB needs fewer classes. We didn't find where the 49 MB that stay after
-a job are.
+Three clusters of three peers ran side by side, and then two, to choose the allocator:
+
+| | Anonymous MB, after puts, gets and jobs | Peers' CPU-seconds in 12 jobs |
+|---|---|---|
+| Netty's adaptive pool, the default | 93, 107 | 15.9 |
+| Its older pool, with chunks of 512 KB | 79, 80 | Not run |
+| **No pool** | 64, 66 | 16.0 |
+
+### Why it still misses
+
+After a job a peer has about 27 MB of class metadata, 6 of symbols, 7 of heap, 5 of compiled code and 3 of stacks. The rest of its 65
+anonymous MB is the JVM's and the libraries' own. Mapped code adds 20, of which 16.5 are the JVM's. The caretaker is a second JVM: one that
+only starts `true` in a loop has 15 MB of its own, and ours has 30, with 1,860 classes.
+
+| Also tried | Result |
+|---|---|
+| A class archive of just what a peer loads | The file is 44 MB, and a peer touched 41. Anonymous memory fell by about 15 MB, and PSS rose |
+| The JDK's base archive, shared by caretaker and peer | On a desktop after a job, 113 MB against 118, and 83 anonymous against 98. But a server, or a caretaker alone while its owner works, would map all 16 MB to save 7 |
+| One `malloc` arena | 1.5 MB less, but jobs would inherit the setting |
+| Compiling later, on one thread | No less |
+
+Not built: watching for the owner inside the peer. It can do no better than the server's 85 MB, and nothing would then
+kill a peer that is stuck when its owner returns. Unmapping clean pages at rest would lower PSS and free nothing.
+
+Of a peer's 0.3% of a core, 0.12 is its heartbeat on the I/O thread and 0.10 the deciding thread's six wakings a second. The compiler is
+most of the rest, in the first minutes. An `owner_command` costs a process at each look; looking less often would spend the owner's two seconds.

@@ -72,6 +72,7 @@ more than 13 peers; files over 60 MB; and every figure of speed.
 At a852f86, `parity` killed a chunk's four holders. Three were seats, of seven, and one was a standby. The four other seats ran
 and never had a leader again, while `status` said that it waited for four. The four disks were then wiped, so only
 `admin recover` was left. The logs showed an uncommitted entry that made the dead standby an eighth voter. [Seat moves](seat-moves.md#vacate-first-or-promote-first) has the fix.
+`status` had counted the seven published seats. It now counts the voters in the newest log that answers.
 
 `minority` was then written to aim at it: it kills as many seats as may go, and a standby.
 

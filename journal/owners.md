@@ -13,8 +13,8 @@ of their return, the tasks are gone and their memory is free.
 | Freezing the tasks, as HTCondor's desktop policy does | Keeps their progress | Frees no memory. A task takes seconds, and a backup would have finished it anyway. |
 | **A caretaker, with the peer as its child** | The end of a process frees everything. Leaving and returning are the paths that every fault test already runs. | A second JVM, and a cold peer at each return |
 
-Only the last was built, so the other two have no figures. The caretaker costs 47 MB of its own (108 MB
-resident, with the mapped files that it shares), and 0.02 CPU-seconds in 10 s while the PC is in use.
+Only the last was built, so the other two have no figures. The caretaker cost 47 MB of its own, and is now
+[smaller](crowds.md#the-idle-peer).
 
 The child runs until its standard input closes. On Windows, Java can only kill a process outright,
 which would skip the notice; and a closed pipe also ends the peer if the caretaker is killed.
