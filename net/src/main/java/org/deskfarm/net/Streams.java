@@ -58,6 +58,11 @@ public final class Streams {
     handshakePatience = patience;
   }
 
+  /** Starts to connect, if there is no connection yet, and doesn't wait. */
+  public void prepare(Contact peer) {
+    var _ = connectionTo(address(peer));
+  }
+
   /** Whether a stream to this peer would need no handshake of its own. */
   public synchronized boolean connectedTo(Contact peer) {
     return outgoing.containsKey(address(peer));

@@ -43,6 +43,9 @@ final class Fetch<T> {
   /** More would only crowd a full trunk, until some stood still for seconds on lost packets. */
   private static final int MOST_FAR_STREAMS = 4;
 
+  /** A crowd's reads are small and from many holders, so most of their time goes in waiting. */
+  private static final int CROWD_WIDTH = 4;
+
   private static final int MOST_REBUILDS = 2;
   private static final int MOST_PER_LOCATE = 10_000;
 
@@ -56,8 +59,8 @@ final class Fetch<T> {
   private final Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
   private final Destination<T> destination;
   private final LongConsumer progress;
-  private final Semaphore nearStreams = new Semaphore(MOST_STREAMS);
-  private final Semaphore farStreams = new Semaphore(MOST_FAR_STREAMS);
+  private final Semaphore nearStreams;
+  private final Semaphore farStreams;
   private final Semaphore rebuilds = new Semaphore(MOST_REBUILDS);
   private final Map<Long, Map<Piece, T>> found = new ConcurrentHashMap<>();
 
@@ -80,6 +83,9 @@ final class Fetch<T> {
       LongConsumer progress) {
     this.holders = holders;
     this.requests = requests;
+    int width = holders.crowded() ? CROWD_WIDTH : 1;
+    nearStreams = new Semaphore(width * MOST_STREAMS);
+    farStreams = new Semaphore(width * MOST_FAR_STREAMS);
     for (Piece piece : pieces) {
       wanted.computeIfAbsent(piece.object(), _ -> new ArrayList<>()).add(piece);
     }
@@ -98,7 +104,7 @@ final class Fetch<T> {
     }
     pending.removeIf(found::containsKey);
     // Locations in hand may be old, so a suspect among them isn't worth waiting for.
-    use(known, pending, mayAsk ? holders.suspects().names() : Set.of());
+    use(known, pending, holders.suspects().latest());
     rebuild(known, pending);
     // The first question avoids nobody, since a failure so far may be due to an old address.
     failed.clear();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class Holders {
   private static final Duration CROWD_PATIENCE = Duration.ofMillis(3750);
 
   /** Hundreds may call on one holder at once, and it lets them in one by one. */
-  private static final Duration CROWD_HANDSHAKE = Duration.ofSeconds(10);
+  private static final Duration CROWD_HANDSHAKE = Duration.ofSeconds(8);
 
   private final Streams streams;
   private final String floor;
@@ -160,6 +161,11 @@ public final class Holders {
 
   Suspects suspects() {
     return suspects;
+  }
+
+  /** Lets the handshakes with peers that are about to be asked in turn run side by side. */
+  void prepare(Collection<Contact> peers) {
+    peers.forEach(streams::prepare);
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request) throws IOException {

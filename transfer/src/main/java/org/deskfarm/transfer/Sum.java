@@ -98,7 +98,9 @@ final class Sum implements Bytes {
         throw new IOException("a recipe names object " + ObjectIds.name(id) + " twice");
       }
     }
-    for (Map.Entry<Contact, List<Term>> share : share(elsewhere).entrySet()) {
+    Map<Contact, List<Term>> shares = share(elsewhere);
+    holders.prepare(shares.keySet());
+    for (Map.Entry<Contact, List<Term>> share : shares.entrySet()) {
       summands.add(new RemoteSum(holders, share.getKey(), share.getValue(), length));
     }
   }

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Peers that failed a moment ago, so that each call needn't find that out for itself. */
 final class Suspects {
@@ -26,5 +27,14 @@ final class Suspects {
     long now = System.nanoTime();
     failedAt.values().removeIf(time -> now - time > leniency * MEMORY_NANOS);
     return Set.copyOf(failedAt.keySet());
+  }
+
+  /** In a crowd, suspects are remembered for longer than they are worth refusing. */
+  Set<String> latest() {
+    long now = System.nanoTime();
+    return failedAt.entrySet().stream()
+        .filter(failure -> now - failure.getValue() <= MEMORY_NANOS)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -17,6 +17,8 @@ final class Losses {
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
 
+  private static final int MAPS_SURVEYED_PER_MILLI = 10;
+
   private static final class Loss {
     final Winner winner;
     long since;
@@ -35,6 +37,7 @@ final class Losses {
   private final Map<Long, Loss> losses = new LinkedHashMap<>();
 
   private boolean surveyDue = true;
+  private long nextSurveyAt = Long.MIN_VALUE;
 
   Losses(Job job, Whereabouts store) {
     this.job = job;
@@ -66,8 +69,9 @@ final class Losses {
   }
 
   void review(long now) {
-    if (surveyDue) {
+    if (surveyDue && now >= nextSurveyAt) {
       surveyDue = false;
+      nextSurveyAt = now + job.winners.maps().size() / MAPS_SURVEYED_PER_MILLI;
       job.winners.maps().stream()
           .filter(map -> map.getOutput().hasMap() && !readable(map))
           .forEach(map -> lose(map, now));

@@ -17,9 +17,10 @@ public final class Timing {
 
   private Timing() {}
 
-  /** A leader hears about 4,000 beats a second at most, until they are as slow as idle ones. */
+  /** A leader hears about 1,000 beats a second at most, until they are as slow as idle ones. */
   public static long busyBeatMillis(int peers) {
-    return Math.clamp(peers / 1_000 * BUSY_BEAT_MILLIS, BUSY_BEAT_MILLIS, IDLE_BEAT_MILLIS);
+    return Math.clamp(
+        peers / BUSY_BEAT_MILLIS * BUSY_BEAT_MILLIS, BUSY_BEAT_MILLIS, IDLE_BEAT_MILLIS);
   }
 
   /** Idle beats are most of a calm leader's work, so from 2,000 peers on they are rarer. */

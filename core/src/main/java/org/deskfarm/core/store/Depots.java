@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,17 +32,21 @@ final class Depots {
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
 
+  private static final int OUTPUTS_OF_VETERAN = 24;
+
   private static final class Pair {
     final List<Member> members = new ArrayList<>();
     long bytes;
   }
 
+  private final ObjectTable table;
   private final Members members;
   private final Predicate<Member> spared;
   private final Map<String, List<Pair>> byFloor = new HashMap<>();
   private final Map<String, Pair> byWriter = new HashMap<>();
 
-  Depots(Members members, Predicate<Member> spared) {
+  Depots(ObjectTable table, Members members, Predicate<Member> spared) {
+    this.table = table;
     this.members = members;
     this.spared = spared;
   }
@@ -59,25 +64,24 @@ final class Depots {
         pair ->
             pair.members.size() == 2
                 && pair.members.stream()
-                    .allMatch(each -> fit.test(each) && taken.onMachine(each.peer) == 0);
-    List<Pair> pairs = on(floor);
-    Comparator<Pair> exposure =
-        Comparator.comparingInt(
-            pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
-    Pair pair =
-        pairs.stream()
-            .filter(usable)
-            .min(exposure.thenComparingLong(each -> each.bytes))
-            .orElse(null);
-    if (pair == null) {
+                    .allMatch(
+                        each ->
+                            each.reconciled && fit.test(each) && taken.onMachine(each.peer) == 0);
+    if (members.reconciledOn(floor) <= Members.SMALL_FLOOR) {
       return List.of();
     }
-    Pair usual = byWriter.get(writer.name());
-    if (usual != null
-        && pairs.contains(usual)
-        && usable.test(usual)
-        && usual.bytes <= LOPSIDED * pair.bytes + OUTPUTS_OF_LEEWAY * size) {
-      pair = usual;
+    List<Pair> pairs = byFloor.computeIfAbsent(floor, _ -> new ArrayList<>());
+    long least = pairs.stream().mapToLong(each -> each.bytes).min().orElse(0);
+    Pair pair = byWriter.get(writer.name());
+    if (pair == null
+        || !pairs.contains(pair)
+        || !usable.test(pair)
+        || pair.bytes > Math.min(FULL_BYTES, LOPSIDED * least + OUTPUTS_OF_LEEWAY * size)) {
+      mend(floor, pairs);
+      pair = choose(floor, pairs, usable, taken, size);
+    }
+    if (pair == null) {
+      return List.of();
     }
     byWriter.put(writer.name(), pair);
     pair.bytes += size;
@@ -94,26 +98,48 @@ final class Depots {
     byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));
   }
 
-  private List<Pair> on(String floor) {
-    int peers = members.reconciledOn(floor);
-    if (peers <= Members.SMALL_FLOOR) {
-      return List.of();
-    }
-    List<Pair> pairs = byFloor.computeIfAbsent(floor, _ -> new ArrayList<>());
+  /** A pair that has lost one peer gets another, since readers may be connected to the first. */
+  private void mend(String floor, List<Pair> pairs) {
     pairs.forEach(pair -> pair.members.removeIf(member -> !member.reconciled));
-    pairs.removeIf(pair -> pair.bytes > FULL_BYTES);
-    while (pairs.size() < Math.clamp(peers / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS)) {
-      pairs.add(new Pair());
+    pairs.removeIf(pair -> pair.bytes > FULL_BYTES || pair.members.isEmpty());
+    pairs.forEach(pair -> fill(floor, pair, pairs));
+  }
+
+  /** Every reader connects to each new pair, so one is opened only when the others have work. */
+  private @Nullable Pair choose(
+      String floor, List<Pair> pairs, Predicate<Pair> usable, Spread taken, long size) {
+    Comparator<Pair> exposure =
+        Comparator.comparingInt(
+            pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
+    Comparator<Pair> order = exposure.thenComparingLong(each -> each.bytes);
+    int most = Math.clamp(members.reconciledOn(floor) / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS);
+    Pair best = pairs.stream().filter(usable).min(order).orElse(null);
+    if (pairs.size() < most && (best == null || best.bytes >= PEERS_PER_PAIR * size)) {
+      var opened = new Pair();
+      pairs.add(opened);
+      fill(floor, opened, pairs);
+      return pairs.stream().filter(usable).min(order).orElse(null);
     }
-    for (Pair pair : pairs) {
-      for (int vacant = 2 - pair.members.size(); vacant > 0; vacant--) {
-        Member recruit = recruit(floor, pair, pairs);
-        if (recruit != null) {
-          pair.members.add(recruit);
-        }
+    return best;
+  }
+
+  private void fill(String floor, Pair pair, List<Pair> pairs) {
+    for (int vacant = 2 - pair.members.size(); vacant > 0; vacant--) {
+      Member recruit = recruit(floor, pair, pairs);
+      if (recruit != null) {
+        pair.members.add(recruit);
       }
     }
-    return pairs;
+  }
+
+  /** Whether it holds what only an earlier leader's depot would, so that readers know it. */
+  private boolean veteran(Member member) {
+    long[] outputs =
+        Arrays.stream(table.objectsOf(member.peer))
+            .filter(id -> table.kind(id) == Kind.MAP_OUTPUT)
+            .toArray();
+    return outputs.length > OUTPUTS_OF_VETERAN
+        && Arrays.stream(outputs).map(table::size).sum() < FULL_BYTES / 2;
   }
 
   /** A peer apart from its partner, and on a machine and a switch with few depots. */
@@ -130,6 +156,7 @@ final class Depots {
                 each ->
                     Spread.rank(
                         partner.onSwitch(each.peer),
+                        veteran(each) ? 0 : 1,
                         all.onMachine(each.peer),
                         all.onSwitch(each.peer))))
         .orElse(null);

@@ -62,6 +62,10 @@ final class RepairQueue {
       if (copies < wanted) {
         return protectionOf(kind);
       }
+      if (kind == Kind.MAP_OUTPUT) {
+        // It goes with its job, and until then a reduce may be reading any copy in place.
+        return null;
+      }
       // One copy that came back is kept, so that the same absence needs no repair a second time.
       return present > Math.max(wanted, COPIES + 1) ? Need.SURPLUS : null;
     }

@@ -57,7 +57,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     recorder = new Recorder(loop, log);
     members = new Members(loop, roster);
     locator = new Locator(loop, catalogue.objects, members);
-    var depots = new Depots(members, peer -> spared(peer.session));
+    var depots = new Depots(catalogue.objects, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
     inquiries = new Inquiries(loop, catalogue, roster, members, locator, placer);
     custody =
