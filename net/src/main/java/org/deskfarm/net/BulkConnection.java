@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.deskfarm.core.env.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private static final int IDLE_MILLIS = 10 * 60_000;
 
   private final Identity remote;
+  private final Supplier<Duration> usualPatience;
   private final @Nullable Consumer<BulkStream> server;
   private final Consumer<BulkConnection> onFailure;
   private final AtomicLong reads = new AtomicLong();
@@ -67,8 +69,12 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
 
   /** {@code server} takes the streams that the other end opens, and is null if this end opens. */
   BulkConnection(
-      Identity remote, @Nullable Consumer<BulkStream> server, Consumer<BulkConnection> onFailure) {
+      Identity remote,
+      Supplier<Duration> usualPatience,
+      @Nullable Consumer<BulkStream> server,
+      Consumer<BulkConnection> onFailure) {
     this.remote = remote;
+    this.usualPatience = usualPatience;
     this.server = server;
     this.onFailure = onFailure;
   }
@@ -88,7 +94,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     return failure == null;
   }
 
-  BulkStream open(Duration patience, Duration handshakePatience) throws IOException {
+  BulkStream open(Duration patience) throws IOException {
     BulkStream stream;
     synchronized (this) {
       if (streams.size() >= MAX_STREAMS) {
@@ -104,7 +110,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       }
     }
     try {
-      stream.awaitConnection(handshakePatience);
+      stream.awaitConnection();
       return stream;
     } catch (IOException e) {
       stream.close();
@@ -250,7 +256,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
           throw new CorruptedFrameException(remote.name() + " may not open stream " + id);
         }
         if (failure == null) {
-          BulkStream opened = register(id, BulkStream.PATIENCE);
+          BulkStream opened = register(id, usualPatience.get());
           opened.connected();
           server.accept(opened);
         }

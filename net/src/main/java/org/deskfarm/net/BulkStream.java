@@ -188,8 +188,8 @@ public final class BulkStream implements Closeable {
     change(() -> connected = true);
   }
 
-  void awaitConnection(Duration atLeast) throws IOException {
-    await(atLeast.compareTo(patience) > 0 ? atLeast : patience, () -> connected, () -> true);
+  void awaitConnection() throws IOException {
+    await(() -> connected, () -> true);
   }
 
   void arrived(ByteBuf piece) {
@@ -217,7 +217,6 @@ public final class BulkStream implements Closeable {
   private int reserve(long wanted) throws IOException {
     int size = (int) Math.min(wanted, BODY_BYTES);
     return await(
-        patience,
         () -> ended == null && maySend >= size,
         () -> {
           maySend -= size;
@@ -227,7 +226,6 @@ public final class BulkStream implements Closeable {
 
   private ByteBuf take(long most) throws IOException {
     return await(
-        patience,
         () -> !inbox.isEmpty(),
         () ->
             inbox.element().readableBytes() <= most
@@ -256,14 +254,13 @@ public final class BulkStream implements Closeable {
   }
 
   /** Counts ticks, not time, so that a process that was itself asleep blames nobody. */
-  private <T> T await(Duration silence, BooleanSupplier ready, Supplier<T> then)
-      throws IOException {
+  private <T> T await(BooleanSupplier ready, Supplier<T> then) throws IOException {
     long reads = connection.reads();
     int silent = 0;
     try {
       lock.lockInterruptibly();
       try {
-        for (int ticks = 0; silent < silence.toMillis() / TICK_MILLIS; ) {
+        for (int ticks = 0; silent < patience.toMillis() / TICK_MILLIS; ) {
           if (ready.getAsBoolean()) {
             return then.get();
           }

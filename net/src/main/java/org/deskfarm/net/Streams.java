@@ -29,7 +29,7 @@ public final class Streams {
   private final Map<Contact, BulkConnection> outgoing = new HashMap<>();
   private final Set<BulkConnection> all = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Handler handler;
-  private volatile Duration handshakePatience = Duration.ZERO;
+  private volatile Duration usualPatience = BulkStream.PATIENCE;
 
   Streams(Connector connector) {
     this.connector = connector;
@@ -42,7 +42,7 @@ public final class Streams {
 
   /** Waits for a connection if there is none yet, and fails if the peer is gone or silent. */
   public BulkStream open(Contact peer) throws IOException {
-    return open(peer, BulkStream.PATIENCE);
+    return open(peer, usualPatience);
   }
 
   /**
@@ -50,12 +50,12 @@ public final class Streams {
    * which should span at least two of the half-second pings. The connection's other streams go on.
    */
   public BulkStream open(Contact peer, Duration patience) throws IOException {
-    return connectionTo(address(peer)).open(patience, handshakePatience);
+    return connectionTo(address(peer)).open(patience);
   }
 
-  /** From now on, a stream waits at least this long for a new connection to be ready. */
-  public void awaitHandshakes(Duration patience) {
-    handshakePatience = patience;
+  /** From now on, new streams in either direction bear this many times the usual silence. */
+  public void bePatient(int times) {
+    usualPatience = BulkStream.PATIENCE.multipliedBy(times);
   }
 
   /** Starts to connect, if there is no connection yet, and doesn't wait. */
@@ -79,7 +79,7 @@ public final class Streams {
   }
 
   BulkConnection accept(Identity remote) {
-    var connection = new BulkConnection(remote, this::serve, all::remove);
+    var connection = new BulkConnection(remote, () -> usualPatience, this::serve, all::remove);
     all.add(connection);
     return connection;
   }
@@ -88,7 +88,8 @@ public final class Streams {
     BulkConnection connection = outgoing.get(address);
     if (connection == null || !connection.reserve()) {
       var remote = new Identity(Identity.Role.PEER, address.getName());
-      connection = new BulkConnection(remote, null, ended -> forget(address, ended));
+      connection =
+          new BulkConnection(remote, () -> usualPatience, null, ended -> forget(address, ended));
       outgoing.put(address, connection);
       all.add(connection);
       connector.connect(address, Protocol.BULK, connection, connection::fail);

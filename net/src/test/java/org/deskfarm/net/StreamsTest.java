@@ -24,9 +24,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Message;
@@ -176,6 +178,22 @@ class StreamsTest {
   }
 
   @Test
+  void patientEndsOutlastASilenceThatWouldEndTheirConnection() throws Exception {
+    ann.transport.streams().bePatient(4);
+    bob.transport.streams().bePatient(4);
+    try (BulkStream stream = open()) {
+      stream.sendMessage(HELLO);
+      assertThat(stream.receiveMessage()).isEqualTo(HELLO);
+    }
+    try (BulkStream stream = open()) {
+      cable.silent = true;
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS).execute(() -> cable.silent = false);
+      stream.sendMessage(HELLO);
+      assertThat(stream.receiveMessage()).isEqualTo(HELLO);
+    }
+  }
+
+  @Test
   void anImpatientStreamGivesUpAlone() throws Exception {
     try (BulkStream patient = open();
         BulkStream hasty = ann.transport.streams().open(cable.contact, Duration.ofSeconds(1))) {
@@ -234,7 +252,11 @@ class StreamsTest {
     List<BulkStream> opened = new ArrayList<>();
     var channel =
         new EmbeddedChannel(
-            new BulkConnection(new Identity(Identity.Role.USER, "u"), opened::add, _ -> {}));
+            new BulkConnection(
+                new Identity(Identity.Role.USER, "u"),
+                () -> BulkStream.PATIENCE,
+                opened::add,
+                _ -> {}));
     var bytes =
         Unpooled.copiedBuffer(
             HexFormat.of().parseHex("000000000100000000" + hex), new byte[BulkStream.WINDOW_BYTES]);

@@ -44,7 +44,7 @@ final class Fetch<T> {
   private static final int MOST_FAR_STREAMS = 4;
 
   /** A crowd's reads are small and from many holders, so most of their time goes in waiting. */
-  private static final int CROWD_WIDTH = 4;
+  private static final int CROWD_WIDTH = 2;
 
   private static final int MOST_REBUILDS = 2;
   private static final int MOST_PER_LOCATE = 10_000;

@@ -41,11 +41,8 @@ public final class Holders {
   /** Three missed pings. A peer that is only slow may miss them too, so this is never final. */
   private static final Duration HASTY_PATIENCE = Duration.ofMillis(1500);
 
-  /** Just short of the silence that ends a connection. */
-  private static final Duration CROWD_PATIENCE = Duration.ofMillis(3750);
-
-  /** Hundreds may call on one holder at once, and it lets them in one by one. */
-  private static final Duration CROWD_HANDSHAKE = Duration.ofSeconds(8);
+  /** For a crowd's suspects: just short of the silence that ends a connection. */
+  private static final Duration SUSPECT_PATIENCE = Duration.ofMillis(3750);
 
   private final Streams streams;
   private final String floor;
@@ -116,11 +113,14 @@ public final class Holders {
     return Cover.of(choices, floor, streams::connectedTo, ThreadLocalRandom.current());
   }
 
-  /** In a crowd, a reader that gave up early would mostly trade a pause for more handshakes. */
+  /**
+   * In a crowd, a holder that seems silent is usually busy with handshakes, and its callers would
+   * only take theirs to the next. So they wait, unless the leader tells them that it is silent.
+   */
   public void officeHas(int peers) {
     crowded = peers >= Timing.CROWD;
     suspects.remember(Timing.leniency(peers));
-    streams.awaitHandshakes(crowded ? CROWD_HANDSHAKE : Duration.ZERO);
+    streams.bePatient(Timing.leniency(peers));
   }
 
   boolean crowded() {
@@ -173,8 +173,11 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
-    Duration hastyPatience = crowded ? CROWD_PATIENCE : HASTY_PATIENCE;
-    BulkStream stream = hasty ? streams.open(peer, hastyPatience) : streams.open(peer);
+    boolean impatient = crowded ? suspects.contains(peer.getName()) : hasty;
+    BulkStream stream =
+        impatient
+            ? streams.open(peer, crowded ? SUSPECT_PATIENCE : HASTY_PATIENCE)
+            : streams.open(peer);
     try {
       stream.sendMessage(request.build().toByteArray());
       return stream;

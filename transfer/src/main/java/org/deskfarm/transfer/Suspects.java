@@ -23,6 +23,11 @@ final class Suspects {
     failedAt.put(peer, System.nanoTime());
   }
 
+  boolean contains(String peer) {
+    Long time = failedAt.get(peer);
+    return time != null && System.nanoTime() - time <= leniency * MEMORY_NANOS;
+  }
+
   Set<String> names() {
     long now = System.nanoTime();
     failedAt.values().removeIf(time -> now - time > leniency * MEMORY_NANOS);

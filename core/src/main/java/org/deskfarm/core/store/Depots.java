@@ -78,7 +78,7 @@ final class Depots {
         || !usable.test(pair)
         || pair.bytes > Math.min(FULL_BYTES, LOPSIDED * least + OUTPUTS_OF_LEEWAY * size)) {
       mend(floor, pairs);
-      pair = choose(floor, pairs, usable, taken, size);
+      pair = choose(floor, pairs, usable, holders, size);
     }
     if (pair == null) {
       return List.of();
@@ -102,12 +102,13 @@ final class Depots {
   private void mend(String floor, List<Pair> pairs) {
     pairs.forEach(pair -> pair.members.removeIf(member -> !member.reconciled));
     pairs.removeIf(pair -> pair.bytes > FULL_BYTES || pair.members.isEmpty());
-    pairs.forEach(pair -> fill(floor, pair, pairs));
+    pairs.forEach(pair -> fill(floor, pair, pairs, List.of()));
   }
 
   /** Every reader connects to each new pair, so one is opened only when the others have work. */
   private @Nullable Pair choose(
-      String floor, List<Pair> pairs, Predicate<Pair> usable, Spread taken, long size) {
+      String floor, List<Pair> pairs, Predicate<Pair> usable, List<Peer> holders, long size) {
+    var taken = new Spread(holders);
     Comparator<Pair> exposure =
         Comparator.comparingInt(
             pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
@@ -117,15 +118,15 @@ final class Depots {
     if (pairs.size() < most && (best == null || best.bytes >= PEERS_PER_PAIR * size)) {
       var opened = new Pair();
       pairs.add(opened);
-      fill(floor, opened, pairs);
+      fill(floor, opened, pairs, holders);
       return pairs.stream().filter(usable).min(order).orElse(null);
     }
     return best;
   }
 
-  private void fill(String floor, Pair pair, List<Pair> pairs) {
+  private void fill(String floor, Pair pair, List<Pair> pairs, List<Peer> holders) {
     for (int vacant = 2 - pair.members.size(); vacant > 0; vacant--) {
-      Member recruit = recruit(floor, pair, pairs);
+      Member recruit = recruit(floor, pair, pairs, holders);
       if (recruit != null) {
         pair.members.add(recruit);
       }
@@ -142,9 +143,13 @@ final class Depots {
         && Arrays.stream(outputs).map(table::size).sum() < FULL_BYTES / 2;
   }
 
-  /** A peer apart from its partner, and on a machine and a switch with few depots. */
-  private @Nullable Member recruit(String floor, Pair pair, List<Pair> pairs) {
+  /**
+   * A peer apart from its partner and from these holders, and on a machine and a switch with few
+   * depots.
+   */
+  private @Nullable Member recruit(String floor, Pair pair, List<Pair> pairs, List<Peer> holders) {
     var partner = new Spread(pair.members.stream().map(each -> each.peer).toList());
+    holders.forEach(partner::add);
     var all =
         new Spread(
             pairs.stream().flatMap(each -> each.members.stream()).map(each -> each.peer).toList());

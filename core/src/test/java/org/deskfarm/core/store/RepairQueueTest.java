@@ -21,6 +21,7 @@ class RepairQueueTest {
     "PUT, 3, 3, false, PROTECTION",
     "OUTPUT, 3, 3, false, OUTPUT_PROTECTION",
     "PUT, 5, 5, false, SURPLUS",
+    "MAP_OUTPUT, 5, 5, false,",
     "PUT, 4, 6, false,",
     "PUT, 2, 4, false,",
     "PUT, 0, 4, true,",

@@ -8,7 +8,10 @@ final class HeapCap {
   /** For the worker's own objects, and for garbage made since the collection. */
   private static final long SLACK_BYTES = 32 << 20;
 
+  private static final long MOST_GARBAGE_BYTES = 256 << 20;
+
   private volatile long allowedBytes;
+  private long keptBytes;
   private long nextCheckNanos = System.nanoTime();
 
   /** Never lowers the cap, since a task's buffers stay with the worker for the next one. */
@@ -27,6 +30,17 @@ final class HeapCap {
         throw new OutOfMemoryError("the tasks hold more than their cap");
       }
       nextCheckNanos = start + 10 * (System.nanoTime() - start);
+    }
+  }
+
+  /**
+   * For a worker with nothing to do. The serial collector would keep each large task's garbage
+   * until the heap is at its limit.
+   */
+  synchronized void tidy() {
+    if (usedBytes() > 2 * keptBytes + MOST_GARBAGE_BYTES) {
+      System.gc();
+      keptBytes = usedBytes();
     }
   }
 

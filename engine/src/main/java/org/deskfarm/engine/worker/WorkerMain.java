@@ -99,6 +99,9 @@ public final class WorkerMain {
           TaskResult result = task.run(runner);
           running.remove(attempt);
           send(WorkerReport.newBuilder().setAttempt(attempt).setResult(result).build());
+          if (running.isEmpty()) {
+            heapCap.tidy();
+          }
         });
   }
 
