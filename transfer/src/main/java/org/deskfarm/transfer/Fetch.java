@@ -56,6 +56,8 @@ final class Fetch<T> {
 
   private final Holders holders;
   private final Requests requests;
+  private final boolean mayAsk;
+  private final long startedAt = System.nanoTime();
   private final Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
   private final Destination<T> destination;
   private final LongConsumer progress;
@@ -75,14 +77,20 @@ final class Fetch<T> {
   /** Peers to tell the coordinator about, so that it offers recipes that do without them. */
   private final Set<String> failed = ConcurrentHashMap.newKeySet();
 
+  /**
+   * Unless it {@code mayAsk} the coordinator, it tries only the holders that are known, and each
+   * only once.
+   */
   Fetch(
       Holders holders,
       Requests requests,
+      boolean mayAsk,
       Collection<Piece> pieces,
       Destination<T> destination,
       LongConsumer progress) {
     this.holders = holders;
     this.requests = requests;
+    this.mayAsk = mayAsk;
     int width = holders.crowded() ? CROWD_WIDTH : 1;
     nearStreams = new Semaphore(width * MOST_STREAMS);
     farStreams = new Semaphore(width * MOST_FAR_STREAMS);
@@ -93,8 +101,7 @@ final class Fetch<T> {
     this.progress = progress;
   }
 
-  /** Unless it {@code mayAsk} the coordinator, it tries only the holders that are known. */
-  Fetched<T> run(Locations known, boolean mayAsk) throws IOException, InterruptedException {
+  Fetched<T> run(Locations known) throws IOException, InterruptedException {
     Set<Long> pending = new LinkedHashSet<>(wanted.keySet());
     for (long id : pending) {
       Map<Piece, T> local = destination.local(id, piecesOf(id));
@@ -104,7 +111,7 @@ final class Fetch<T> {
     }
     pending.removeIf(found::containsKey);
     // Locations in hand may be old, so a suspect among them isn't worth waiting for.
-    use(known, pending, holders.suspects().latest());
+    use(known, pending, holders.suspects().names());
     rebuild(known, pending);
     // The first question avoids nobody, since a failure so far may be due to an old address.
     failed.clear();
@@ -165,12 +172,13 @@ final class Fetch<T> {
     for (long id : objects) {
       List<Contact> untried =
           present.getOrDefault(id, List.of()).stream()
-              .filter(peer -> !unreachable.contains(peer))
+              .filter(this::worthTrying)
               .filter(peer -> !lacked.contains(new Lacked(id, peer.getName())))
               .toList();
       List<Contact> trusted =
           untried.stream()
               .filter(peer -> !suspects.contains(peer.getName()) && !doubted.contains(peer))
+              .filter(peer -> mayAsk || !holders.suspects().ever(peer.getName()))
               .toList();
       choices.put(id, trusted.isEmpty() ? untried : trusted);
       if (trusted.isEmpty() || untried.size() == 1) {
@@ -188,7 +196,7 @@ final class Fetch<T> {
           holders.meter().reads(far, 1);
           try {
             // Another share may have found it silent while this one waited its turn.
-            if (!unreachable.contains(holder) && !(hasty && doubted.contains(holder))) {
+            if (worthTrying(holder) && !(hasty && doubted.contains(holder))) {
               readFrom(holder, share.getValue(), hasty);
             }
           } finally {
@@ -200,6 +208,12 @@ final class Fetch<T> {
             read(rest, present);
           }
         });
+  }
+
+  /** One who can't ask does better to end soon, and hear from the feed where else to look. */
+  private boolean worthTrying(Contact peer) {
+    return !unreachable.contains(peer)
+        && (mayAsk || !holders.suspects().since(peer.getName(), startedAt));
   }
 
   private void readFrom(Contact holder, List<Long> objects, boolean hasty) throws IOException {

@@ -119,7 +119,6 @@ public final class Holders {
    */
   public void officeHas(int peers) {
     crowded = peers >= Timing.CROWD;
-    suspects.remember(Timing.leniency(peers));
     streams.bePatient(Timing.leniency(peers));
   }
 
@@ -173,7 +172,7 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
-    boolean impatient = crowded ? suspects.contains(peer.getName()) : hasty;
+    boolean impatient = crowded ? suspects.ever(peer.getName()) : hasty;
     BulkStream stream =
         impatient
             ? streams.open(peer, crowded ? SUSPECT_PATIENCE : HASTY_PATIENCE)

@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
@@ -25,6 +27,11 @@ final class Replicator {
   /** An object that this many peers fail to take is unlikely to be their fault. */
   private static final int MOST_FAILURES = 16;
 
+  private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  private record Sending(List<Contact> targets, long since) {}
+
+  private final Map<Write, Sending> underway = new ConcurrentHashMap<>();
   private final Holders holders;
   private final Placer placer;
 
@@ -57,6 +64,16 @@ final class Replicator {
       }
       return write.complete();
     }
+  }
+
+  /** In a crowd, the targets that are still busy with a much earlier write from here. */
+  private List<String> laggards() {
+    long now = System.nanoTime();
+    return underway.values().stream()
+        .filter(sending -> holders.crowded() && now - sending.since > LAG_NANOS)
+        .flatMap(sending -> sending.targets.stream().map(Contact::getName))
+        .distinct()
+        .toList();
   }
 
   private static WriteOutcome adopt(LocalStore local, ObjectRef object, Path file)
@@ -113,10 +130,14 @@ final class Replicator {
 
     private WriteOutcome send(Set<String> have, Set<String> failed, boolean hasty)
         throws IOException, InterruptedException {
-      List<Contact> targets = placer.targets(wish, object.getSize(), have, failed);
+      Place wary = hasty ? wish.toBuilder().addAllAvoid(laggards()).build() : wish;
+      List<Contact> targets = placer.targets(wary, object.getSize(), have, failed);
+      underway.put(this, new Sending(targets, System.nanoTime()));
       try (var chain = new Chain(holders, object, targets, hasty)) {
         chain.send(content);
         return chain.outcome();
+      } finally {
+        underway.remove(this);
       }
     }
 

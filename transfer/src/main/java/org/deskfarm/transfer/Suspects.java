@@ -1,45 +1,40 @@
 package org.deskfarm.transfer;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** Peers that failed a moment ago, so that each call needn't find that out for itself. */
 final class Suspects {
   /** Long enough for the coordinator to notice a silent peer and stop naming it. */
-  private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MOMENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A crowd's gatherers go by what the coordinator said much longer ago. */
+  private static final long MEMORY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
-  private volatile int leniency = 1;
-
-  /** The coordinator waits this many times longer than it does in a small office. */
-  void remember(int times) {
-    leniency = times;
-  }
 
   void add(String peer) {
     failedAt.put(peer, System.nanoTime());
   }
 
-  boolean contains(String peer) {
-    Long time = failedAt.get(peer);
-    return time != null && System.nanoTime() - time <= leniency * MEMORY_NANOS;
-  }
-
   Set<String> names() {
     long now = System.nanoTime();
-    failedAt.values().removeIf(time -> now - time > leniency * MEMORY_NANOS);
-    return Set.copyOf(failedAt.keySet());
+    failedAt.values().removeIf(time -> now - time > MEMORY_NANOS);
+    return failedAt.keySet().stream().filter(peer -> since(peer, now)).collect(toUnmodifiableSet());
   }
 
-  /** In a crowd, suspects are remembered for longer than they are worth refusing. */
-  Set<String> latest() {
-    long now = System.nanoTime();
-    return failedAt.entrySet().stream()
-        .filter(failure -> now - failure.getValue() <= MEMORY_NANOS)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toUnmodifiableSet());
+  /** Whether the peer has been a suspect at any time from {@code nanos} on. */
+  boolean since(String peer, long nanos) {
+    Long time = failedAt.get(peer);
+    return time != null && nanos - time <= MOMENT_NANOS;
+  }
+
+  /** Whether the peer has failed within memory. */
+  boolean ever(String peer) {
+    return since(peer, System.nanoTime() - MEMORY_NANOS);
   }
 }

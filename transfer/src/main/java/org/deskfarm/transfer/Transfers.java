@@ -155,8 +155,8 @@ public final class Transfers {
       Destination<T> destination,
       LongConsumer progress)
       throws IOException, InterruptedException {
-    var fetch = new Fetch<>(holders, requests, pieces, destination, progress);
-    return interruptibly(() -> fetch.run(known, mayAsk));
+    var fetch = new Fetch<>(holders, requests, mayAsk, pieces, destination, progress);
+    return interruptibly(() -> fetch.run(known));
   }
 
   private interface Call<T> {

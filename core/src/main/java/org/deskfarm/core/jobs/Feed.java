@@ -142,10 +142,14 @@ public final class Feed {
     winners(wanted).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
     objects.removeIf(object -> !office.store.readable(object));
     maps.forEach(map -> objects.add(map.getObject()));
+    // An output that has lost its depots is about to be copied to another. Until reduces wait for
+    // it, that is better than every reader connecting to its mapper.
+    boolean depotsOnly = crowded() && !complete;
     return MapOutputs.newBuilder()
         .addAllMaps(maps)
         .setComplete(complete)
-        .setLocations(office.store.locate(objects, ""))
+        .setLocations(
+            depotsOnly ? office.store.locateInDepots(objects) : office.store.locate(objects, ""))
         .build()
         .toByteString();
   }

@@ -188,7 +188,9 @@ final class Planner {
     reruns.addAll(lost);
     stragglers.clear();
     stopwatch.review(
-        attempts.size(), attempts.stream().filter(each -> contested(each.task)).count() / 2);
+        attempts.size(),
+        attempts.stream().filter(each -> contested(each.task)).count() / 2,
+        office.roster.crowded());
     boolean onOnePeer =
         attempts.stream().map(attempt -> attempt.hand).distinct().limit(2).count() == 1;
     for (Attempt attempt : attempts) {

@@ -7,12 +7,14 @@ import org.deskfarm.format.wire.TaskTimes;
 /** Times one job's tasks, and says which attempts are late enough to deserve a backup. */
 final class Stopwatch {
   private static final long SHORT_TASK_MILLIS = 1_000;
+  private static final long LONG_GATHER_MILLIS = 10_000;
 
   final Pace maps = new Pace();
   final Pace reduces = new Pace();
 
   private final Job job;
   private final Backlog backlog;
+  private boolean crowded;
   private long backupsLeft;
   private long stuckLeft;
 
@@ -30,7 +32,8 @@ final class Stopwatch {
   }
 
   /** Starts a look at all of the job's attempts, of which {@code backups} are backups already. */
-  void review(int attempts, long backups) {
+  void review(int attempts, long backups, boolean inCrowd) {
+    crowded = inCrowd;
     backupsLeft = (job.winners.mapsComplete() ? reduces : maps).backups(attempts) - backups;
     stuckLeft = Pace.backupsOfStuck(attempts) - backups;
   }
@@ -46,7 +49,17 @@ final class Stopwatch {
     return attempt.hand.session.quiet(now)
         || (onOnePeer && pace.deservesComparison(attempt, now))
         || (!excused && Pace.stuckInTransfer(attempt, now) && stuckLeft-- > 0)
-        || (!excused && slow(attempt, now) && backupsLeft-- > 0);
+        || (((!excused && slow(attempt, now)) || gathersTooLong(attempt, now))
+            && backupsLeft-- > 0);
+  }
+
+  /** In a crowd that is mostly idle by now, the cause is more often its PC than the network. */
+  private boolean gathersTooLong(Attempt attempt, long now) {
+    return crowded
+        && attempt.task.hasRange()
+        && attempt.stage == Stage.FETCHING
+        && reduces.known()
+        && now - attempt.stageSince > Math.max(LONG_GATHER_MILLIS, 2 * reduces.meanMillis());
   }
 
   private boolean slow(Attempt attempt, long now) {

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.deskfarm.core.env.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,18 +37,30 @@ final class Depots {
 
   private static final int OUTPUTS_OF_VETERAN = 24;
 
+  private static final long STOCK_MILLIS = 10_000;
+
+  /** A slow pair has been given least, so it would otherwise be everybody's next choice. */
+  private static final long SHUNNED_MILLIS = 15_000;
+
+  private record Stock(int outputs, long bytes, long countedAt) {}
+
   private static final class Pair {
     final List<Member> members = new ArrayList<>();
     long bytes;
+    long shunnedUntil = Long.MIN_VALUE;
   }
 
+  private final Loop loop;
   private final ObjectTable table;
   private final Members members;
   private final Predicate<Member> spared;
   private final Map<String, List<Pair>> byFloor = new HashMap<>();
   private final Map<String, Pair> byWriter = new HashMap<>();
+  private final Set<String> recruited = new HashSet<>();
+  private final Map<String, Stock> stocks = new HashMap<>();
 
-  Depots(ObjectTable table, Members members, Predicate<Member> spared) {
+  Depots(Loop loop, ObjectTable table, Members members, Predicate<Member> spared) {
+    this.loop = loop;
     this.table = table;
     this.members = members;
     this.spared = spared;
@@ -71,8 +86,17 @@ final class Depots {
       return List.of();
     }
     List<Pair> pairs = byFloor.computeIfAbsent(floor, _ -> new ArrayList<>());
-    long least = pairs.stream().mapToLong(each -> each.bytes).min().orElse(0);
+    long now = loop.now();
+    long least =
+        pairs.stream()
+            .filter(each -> each.shunnedUntil <= now)
+            .mapToLong(each -> each.bytes)
+            .min()
+            .orElse(0);
     Pair pair = byWriter.get(writer.name());
+    if (pair != null && !pair.members.stream().allMatch(fit)) {
+      pair.shunnedUntil = now + SHUNNED_MILLIS;
+    }
     if (pair == null
         || !pairs.contains(pair)
         || !usable.test(pair)
@@ -88,14 +112,24 @@ final class Depots {
     return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
   }
 
+  /** Whether the peer is a depot, or holds enough map output to repay a connection anyway. */
   boolean includes(Member member) {
-    return byFloor.getOrDefault(member.floor(), List.of()).stream()
-        .anyMatch(pair -> pair.members.contains(member));
+    if (members.reconciledOn(member.floor()) <= Members.SMALL_FLOOR
+        || recruited.contains(member.name())) {
+      return true;
+    }
+    Stock stock = stock(member);
+    return stock.outputs > OUTPUTS_OF_VETERAN || stock.bytes > FULL_BYTES / 10;
   }
 
   /** No job has map output any more. The pairs stay, since their connections are still open. */
   void emptied() {
     byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));
+    stocks.clear();
+    recruited.clear();
+    byFloor.values().stream()
+        .flatMap(List::stream)
+        .forEach(pair -> pair.members.forEach(member -> recruited.add(member.name())));
   }
 
   /** A pair that has lost one peer gets another, since readers may be connected to the first. */
@@ -112,7 +146,11 @@ final class Depots {
     Comparator<Pair> exposure =
         Comparator.comparingInt(
             pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
-    Comparator<Pair> order = exposure.thenComparingLong(each -> each.bytes);
+    long now = loop.now();
+    Comparator<Pair> order =
+        exposure
+            .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
+            .thenComparingLong(each -> each.bytes);
     int most = Math.clamp(members.reconciledOn(floor) / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS);
     Pair best = pairs.stream().filter(usable).min(order).orElse(null);
     if (pairs.size() < most && (best == null || best.bytes >= PEERS_PER_PAIR * size)) {
@@ -129,18 +167,29 @@ final class Depots {
       Member recruit = recruit(floor, pair, pairs, holders);
       if (recruit != null) {
         pair.members.add(recruit);
+        recruited.add(recruit.name());
       }
     }
   }
 
-  /** Whether it holds what only an earlier leader's depot would, so that readers know it. */
+  /** Whether readers know it already, as an earlier leader's depot that still has room. */
   private boolean veteran(Member member) {
-    long[] outputs =
-        Arrays.stream(table.objectsOf(member.peer))
-            .filter(id -> table.kind(id) == Kind.MAP_OUTPUT)
-            .toArray();
-    return outputs.length > OUTPUTS_OF_VETERAN
-        && Arrays.stream(outputs).map(table::size).sum() < FULL_BYTES / 2;
+    Stock stock = stock(member);
+    return stock.outputs > OUTPUTS_OF_VETERAN && stock.bytes < FULL_BYTES / 2;
+  }
+
+  private Stock stock(Member member) {
+    Stock stock = stocks.get(member.name());
+    if (stock == null || loop.now() - stock.countedAt > STOCK_MILLIS) {
+      long[] sizes =
+          Arrays.stream(table.objectsOf(member.peer))
+              .filter(id -> table.kind(id) == Kind.MAP_OUTPUT)
+              .map(table::size)
+              .toArray();
+      stock = new Stock(sizes.length, Arrays.stream(sizes).sum(), loop.now());
+      stocks.put(member.name(), stock);
+    }
+    return stock;
   }
 
   /**

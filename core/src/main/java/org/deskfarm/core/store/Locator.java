@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
@@ -129,6 +130,10 @@ final class Locator {
   }
 
   Locations locate(List<Long> objects, Reader reader) {
+    return locate(objects, reader, _ -> true);
+  }
+
+  Locations locate(List<Long> objects, Reader reader, Predicate<Member> named) {
     var locations = Locations.newBuilder();
     var numbers = new HashMap<String, Integer>();
     ToIntFunction<Contact> number =
@@ -142,7 +147,9 @@ final class Locator {
       var location = Location.newBuilder().setObject(table.ref(id));
       List<Peer> away = table.holders(id);
       for (Member holder : nearest(id, reader)) {
-        location.addPresent(number.applyAsInt(holder.contact()));
+        if (named.test(holder)) {
+          location.addPresent(number.applyAsInt(holder.contact()));
+        }
         away.remove(holder.peer);
       }
       away.forEach(peer -> location.addAway(number.applyAsInt(peer.info.getContact())));

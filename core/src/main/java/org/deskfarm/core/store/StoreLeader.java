@@ -6,6 +6,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -57,7 +58,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     recorder = new Recorder(loop, log);
     members = new Members(loop, roster);
     locator = new Locator(loop, catalogue.objects, members);
-    var depots = new Depots(catalogue.objects, members, peer -> spared(peer.session));
+    var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
     inquiries = new Inquiries(loop, catalogue, roster, members, locator, placer);
     custody =
@@ -206,6 +207,15 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   @Override
   public Locations locate(List<Long> objects, String readerFloor) {
     return locator.locate(objects, new Locator.Reader("", readerFloor, Set.of()));
+  }
+
+  @Override
+  public Locations locateInDepots(List<Long> outputs) {
+    Predicate<Member> depot = placer.depots::includes;
+    return locator.locate(
+        outputs.stream().filter(id -> locator.present(id).stream().anyMatch(depot)).toList(),
+        new Locator.Reader("", "", Set.of()),
+        depot);
   }
 
   @Override

@@ -18,6 +18,9 @@ public interface Whereabouts {
   /** Recipes are made of what is on the reader's floor, as far as they can be. */
   Locations locate(List<Long> objects, String readerFloor);
 
+  /** Names only the holders that have many map outputs, and leaves out what none of those has. */
+  Locations locateInDepots(List<Long> outputs);
+
   /** Whether a narrow group of parity can give the object from what is on this floor. */
   boolean rebuildableOn(long object, String floor);
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -53,11 +55,20 @@ class PlacementTest {
   @Test
   void aLargeFloorKeepsSmallMapOutputsOnAFewPeersAndSpreadsLargeOnes() {
     var office = new FakeOffice(200, 4);
-    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setCount(500).addHolders("1");
-    List<List<FakePeer>> small = office.place(request.setSize(3_000_000));
-    assertThat(small.subList(0, 16).stream().distinct()).hasSize(1);
-    assertThat(small.stream().distinct()).hasSizeBetween(4, 16);
-    assertThat(small.stream().distinct().flatMap(List::stream)).doesNotHaveDuplicates();
+    var request =
+        Place.newBuilder()
+            .setPurpose(Purpose.MAP_OUTPUT)
+            .setSize(3_000_000)
+            .setCount(5)
+            .addHolders("");
+    Set<List<FakePeer>> pairs = new HashSet<>();
+    for (int writer = 0; writer < 100; writer++) {
+      var own = Set.copyOf(office.place(request.setHolders(0, "" + writer)));
+      assertThat(own).hasSize(1);
+      pairs.addAll(own);
+    }
+    assertThat(pairs).hasSize(16);
+    assertThat(pairs.stream().flatMap(List::stream)).doesNotHaveDuplicates();
     request.setSize(300_000_000).setCount(200);
     assertThat(
             Stream.of("1", "2", "3")
@@ -65,6 +76,23 @@ class PlacementTest {
                 .flatMap(List::stream)
                 .distinct())
         .hasSizeGreaterThan(60);
+  }
+
+  @Test
+  void depotsThatOneWriterAvoidsAreNotOfferedToTheNext() {
+    var office = new FakeOffice(200, 4);
+    var request =
+        Place.newBuilder()
+            .setPurpose(Purpose.MAP_OUTPUT)
+            .setSize(3_000_000)
+            .setCount(1)
+            .addHolders("1");
+    List<FakePeer> slow = office.place(request).getFirst();
+    List<FakePeer> other =
+        office.place(request.addAvoid(slow.getFirst().name).setCount(3)).getFirst();
+
+    assertThat(other).doesNotContainAnyElementsOf(slow);
+    assertThat(office.place(request.clearAvoid().setHolders(0, "4"))).containsOnly(other);
   }
 
   @Test

@@ -87,6 +87,31 @@ class ReadingTest extends OfficeTest {
   }
 
   @Test
+  void aCrowdsGathererFallsOverWithoutAskingTheCoordinator() throws Exception {
+    open("aaba");
+    Sample told = Sample.of(10_000);
+    Sample untold = Sample.of(10_000);
+    office.putOn(told, 0, 1, 2);
+    office.putOn(untold, 0, 1, 2);
+    Locations known = office.client.locate(List.of(told.id()));
+    peer(0).close();
+    peer(1).close();
+    peer(3).storage.officeHas(1_000);
+    office.requests.set(0);
+
+    Path file = peer(3).fileOf(told.id()).getParent().resolveSibling("gathered");
+    Fetched<Extent> fetched =
+        peer(3)
+            .storage
+            .transfers(office)
+            .gather(List.of(told.piece(0), untold.piece(0)), known, _ -> file, _ -> {});
+
+    told.assertInFiles(fetched, 0);
+    assertThat(fetched.missing()).containsExactly(untold.id());
+    assertThat(office.requests).hasValue(0);
+  }
+
+  @Test
   void aReadFallsOverFromGoneAndSilentHolders() throws Exception {
     open("aaba");
     Sample sample = Sample.of(4_000_000);
