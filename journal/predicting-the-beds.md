@@ -58,3 +58,18 @@ they could only have been fitted to the one run that they would then explain.
 The office's median went from 47 to about 20 minutes in `2fbacf8`. That was the model alone. It had 400
 reducers of one core each and made maps wait for the trunk. It now has the scheduler's 2,000 key ranges,
 and lets maps run ahead of the shuffle. Given the misses above, the older figure may be nearer the truth.
+
+## Predictions for the release's runs
+
+`4d31d1c` priced the job by its causes. These figures come from that model, as of `58e09cd`, and were
+committed before the release's runs of Two floors and the Fleet were made. `bench/predict` has the options.
+
+| Bed | Core speed | Cold, s | Warm, s | Storms, s |
+|---|---|---|---|---|
+| Two floors, 16 GB | 1.31 | 17.0 | 11.3 | Two jobs, span 26.6 s, seeds 1 to 9: 44.8, 49.2, 30.5, 39.1, 28.2, 24.8, 46.9, 33.9, 25.0 |
+| Fleet, 100 peers | 0.74 | 83.9 | 38.5 | |
+| Fleet, 300 peers | 0.74 | 83.9 | 38.7 | Span 40 s, early, mid and late: 151.0, 115.4, 83.1 |
+| Fleet, 1,000 peers | 0.74 | 86.5 | 40.2 | The same: 155.5, 127.5, 96.5 |
+
+The hosts' speed drifts. So the runs will be judged twice: against these figures, and against the same model
+with the cores' speed set again from one run, Open warm or the smallest Fleet warm, and the storms' real spans.

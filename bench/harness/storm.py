@@ -35,8 +35,10 @@ class Storm:
         if not self.events:
             raise SystemExit(f"bench/storms has no trace for {peers} peers with seed {seed}.")
 
-    def csv(self) -> str:
-        return "at_s,peer,event\n" + "".join(f"{at:.1f},{peer},{what}\n" for at, peer, what in self.events)
+    def csv(self, since: float = 0) -> str:
+        """What came before `since` happens at once."""
+        rows = (f"{max(0, at - since):.1f},{peer},{what}\n" for at, peer, what in self.events)
+        return "at_s,peer,event\n" + "".join(rows)
 
     def exodus(self) -> dict[int, float]:
         """When each peer that stays away until morning goes."""
