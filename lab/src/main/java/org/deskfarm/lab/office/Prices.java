@@ -2,7 +2,7 @@ package org.deskfarm.lab.office;
 
 /**
  * What the product's work costs, in CPU seconds of a standard core: one on which a GB of the warm
- * risk job takes 9. docs/office-model.md says how each was measured.
+ * risk job takes 9. docs/office-model.md says where each comes from.
  */
 final class Prices {
   /** The share of a job's CPU time that comes before its reduces: the maps and the shuffle. */
