@@ -24,6 +24,8 @@ final class NativeTrust {
     parameters.setRevocationEnabled(false);
     Provider provider = NativeCrypto.PROVIDER;
     if (provider != null) {
+      // A library that loads but can't check a signature would shut every caller out.
+      authority.verify(authority.getPublicKey(), provider);
       // It can be chosen only by name. It goes last, so nothing else changes provider.
       Security.addProvider(provider);
       parameters.setSigProvider(provider.getName());

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class Transport implements Network, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
 
+  final Connector connector;
   private final Loop loop;
-  private final Connector connector;
   private final Streams streams;
   private final Gossip gossip;
   private final Receiver sorter = new Sorter();
@@ -58,7 +58,7 @@ public final class Transport implements Network, AutoCloseable {
 
   /** New connections show this certificate, which must be for the same key. */
   public void renew(Credentials renewed) {
-    connector.key.renew(renewed);
+    connector.tls.key.renew(renewed);
   }
 
   @Override

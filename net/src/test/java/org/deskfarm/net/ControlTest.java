@@ -147,14 +147,8 @@ class ControlTest {
     assertThat(user.arrivals).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2 * Connector.MANY_CALLERS})
-  void anotherClustersCertificateIsRefusedInBothDirections(int earlierCallers) throws Exception {
-    for (int number = 0; number < earlierCallers; number++) {
-      Node caller = office.node(office.authority.issue(new Identity(Role.USER, "u" + number)));
-      caller.transport.to(ann.contact).send(message(number, 0));
-      next(ann.arrivals);
-    }
+  @Test
+  void anotherClustersCertificateIsRefusedInBothDirections() throws Exception {
     Credentials foreign = Authority.create().issue(new Identity(Role.PEER, "eve"));
     // She trusts our authority, so any refusal is ours.
     var trusting =

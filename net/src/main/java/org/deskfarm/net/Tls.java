@@ -1,0 +1,94 @@
+package org.deskfarm.net;
+
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
+import org.deskfarm.net.Connector.Protocol;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A process's settings for TLS 1.3, with a certificate from each end. BoringSSL does the work where
+ * Netty has a build of it for the platform, and the JDK elsewhere.
+ */
+final class Tls {
+  /** By then, the JDK's checks have cost more than loading {@link NativeTrust} does. */
+  static final int MANY_CALLERS = 100;
+
+  private static final Logger log = LoggerFactory.getLogger(Tls.class);
+
+  final OneKey key;
+  private final X509Certificate authority;
+  private final Map<Protocol, SslContext> clients = new EnumMap<>(Protocol.class);
+  private final AtomicLong callers = new AtomicLong();
+  private volatile @Nullable SslContext server;
+
+  Tls(Credentials credentials) throws SSLException {
+    key = new OneKey(credentials);
+    authority = credentials.authority;
+    for (Protocol protocol : Protocol.values()) {
+      clients.put(
+          protocol,
+          context(
+              SslContextBuilder.forClient()
+                  .keyManager(key)
+                  .trustManager(authority)
+                  // A PC is known by the name in its certificate, whatever its address.
+                  .endpointIdentificationAlgorithm(null),
+              protocol.id));
+    }
+  }
+
+  SslContext toCall(Protocol protocol) {
+    return Objects.requireNonNull(clients.get(protocol));
+  }
+
+  /** Must come before the first caller. A process that never listens is spared it. */
+  void prepareToAnswer() throws SSLException {
+    answerWith(SslContextBuilder.forServer(key).trustManager(authority));
+  }
+
+  SslContext toAnswerCaller() {
+    if (callers.incrementAndGet() == MANY_CALLERS) {
+      IoThreads.HANDSHAKES.execute(this::checkNatively);
+    }
+    return Objects.requireNonNull(server);
+  }
+
+  /** Returns false if callers go on being checked as before. */
+  boolean checkNatively() {
+    try {
+      answerWith(SslContextBuilder.forServer(key).trustManager(NativeTrust.in(authority)));
+      return true;
+    } catch (SSLException | GeneralSecurityException | RuntimeException | LinkageError e) {
+      log.warn("Certificates will go on being checked slowly", e);
+      return false;
+    }
+  }
+
+  private void answerWith(SslContextBuilder builder) throws SSLException {
+    server = context(builder.clientAuth(ClientAuth.REQUIRE), Protocol.CONTROL.id, Protocol.BULK.id);
+  }
+
+  private static SslContext context(SslContextBuilder builder, String... protocols)
+      throws SSLException {
+    return builder
+        .protocols("TLSv1.3")
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                protocols))
+        .build();
+  }
+}
