@@ -18,7 +18,9 @@ public interface Row extends InputRecord {
   boolean has(Column column);
 
   /** Whether the value is empty. */
-  boolean isEmpty(Column column);
+  default boolean isEmpty(Column column) {
+    return getText(column).isEmpty();
+  }
 
   /** The value without its quotes. Each column has its own view, valid until the next row. */
   Text getText(Column column);

@@ -106,11 +106,6 @@ public final class RowReader extends RecordReader implements Row {
   }
 
   @Override
-  public boolean isEmpty(Column column) {
-    return getText(column).isEmpty();
-  }
-
-  @Override
   public Text getText(Column column) {
     return field(places.of(column));
   }

@@ -88,11 +88,6 @@ public final class TableRows implements Row {
   }
 
   @Override
-  public boolean isEmpty(Column column) {
-    return getText(column).isEmpty();
-  }
-
-  @Override
   public Text getText(Column column) {
     int place = places.of(column);
     Cells cells = textColumns[place] != null ? textColumns[place] : findText(place);
