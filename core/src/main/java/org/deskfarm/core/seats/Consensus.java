@@ -2,7 +2,6 @@ package org.deskfarm.core.seats;
 
 import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
-import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
@@ -10,13 +9,9 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderBackoffResetTask;
-import io.microraft.model.message.RaftMessage;
-import io.microraft.transport.Transport;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -33,26 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One MicroRaft node, run on the loop. The library replicates, votes and commits; when to hold an
- * election is left to {@link Elections}, and what has reached the disk to {@link Journal}. That
- * takes some of the library's inner classes, and nothing outside this package's Raft files sees
- * them.
+ * election is left to {@link Elections}, what has reached the disk to {@link Journal}, and when a
+ * message may leave to {@link Outbox}. That takes some of the library's inner classes, and nothing
+ * outside this package's Raft files sees them.
  */
 final class Consensus {
-  /** Where a member's messages go. */
-  interface Sender {
-    void send(Member to, SeatMessage.Builder message);
-  }
-
-  private record Outgoing(Member to, SeatMessage.Builder message) {}
-
-  /** The library takes a snapshot at each multiple of this, and keeps a tenth as many entries. */
-  private static final int MOST_ENTRIES_PER_SNAPSHOT = 32_768;
-
-  /**
-   * Of two snapshots that are closer than that tenth, the second would corrupt the library's log.
-   */
-  private static final int FEWEST_ENTRIES_PER_SNAPSHOT = 4_096;
-
   /** How long the library stands by a leader, unless {@link #forgetLeader} cuts it short. */
   private static final int LOYALTY_SECONDS = 3_600;
 
@@ -60,12 +40,11 @@ final class Consensus {
   private final SeatCharter charter;
   private final Machine machine;
   private final Journal journal;
-  private final Sender sender;
+  private final Outbox outbox;
   private final Runnable changed;
   private final RaftNodeImpl node;
   private final RaftState state;
   private final FirstCommit firstCommit;
-  private final List<Outgoing> outbox = new ArrayList<>();
 
   /** The library's clock. It moves only when we have given up on a leader. */
   private long clockMillis;
@@ -78,15 +57,14 @@ final class Consensus {
       SeatDisk disk,
       StoredSeat stored,
       Machine machine,
-      Sender sender,
+      Outbox.Sender sender,
       Runnable changed) {
     this.loop = loop;
     this.machine = machine;
-    this.sender = sender;
     this.changed = changed;
     charter = stored.charter();
     journal = new Journal(loop, disk, stored);
-    var surroundings = new Surroundings();
+    outbox = new Outbox(journal, sender, this::lastIndex);
     InstantSource clock = () -> Instant.ofEpochMilli(clockMillis);
     node =
         (RaftNodeImpl)
@@ -96,8 +74,8 @@ final class Consensus {
                 .setRestoredState(RaftModels.restore(stored))
                 .setStateMachine(machine)
                 .setStore(journal)
-                .setExecutor(surroundings)
-                .setTransport(surroundings)
+                .setExecutor(new OnLoop())
+                .setTransport(outbox)
                 .setRandom(Random.from(loop.random()))
                 .setClock(clock.withZone(ZoneOffset.UTC))
                 .build();
@@ -106,7 +84,7 @@ final class Consensus {
     node.start().join();
     forgetLeader();
     // It starts with a pre-vote of its own accord.
-    outbox.clear();
+    outbox.discard();
     state.toFollower(state.term());
   }
 
@@ -118,7 +96,7 @@ final class Consensus {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(LOYALTY_SECONDS)
-        .setCommitCountToTakeSnapshot(MOST_ENTRIES_PER_SNAPSHOT)
+        .setCommitCountToTakeSnapshot(SnapshotSpacing.MOST_ENTRIES)
         .setMaxPendingLogEntryCount(
             RaftConfig.DEFAULT_MAX_PENDING_LOG_ENTRY_COUNT + stored.entries().size())
         .setTransferSnapshotsFromFollowersEnabled(false)
@@ -305,44 +283,17 @@ final class Consensus {
     }
     long logEnd = lastIndex();
     action.run();
-    if (snapshotDue()) {
+    if (SnapshotSpacing.allowsOne(state) && machine.worthASnapshot() && !candidate()) {
       var _ = node.takeSnapshot();
     }
     journal.saveSnapshot(state, snapshotArriving);
-    List<Outgoing> messages = List.copyOf(outbox);
-    outbox.clear();
-    messages.forEach(this::dispatch);
+    outbox.flush();
     if (leading() && lastIndex() > logEnd) {
       int term = term();
       long index = lastIndex();
       journal.whenSynced(() -> countOwnCopy(term, index));
     }
     changed.run();
-  }
-
-  private boolean snapshotDue() {
-    long applied = state.lastApplied();
-    return applied - state.log().snapshotIndex() >= FEWEST_ENTRIES_PER_SNAPSHOT
-        && Math.floorMod(-applied, MOST_ENTRIES_PER_SNAPSHOT) >= FEWEST_ENTRIES_PER_SNAPSHOT
-        && machine.worthASnapshot()
-        && !candidate();
-  }
-
-  /**
-   * Answers and ballots are promises about the disk, so they wait for it. A leader's entries are
-   * not: they travel while it syncs them, and its own copy counts only afterwards.
-   */
-  private void dispatch(Outgoing outgoing) {
-    SeatMessage.Builder message = outgoing.message();
-    boolean promise =
-        message.hasAppended()
-            || (message.hasBallot() && !message.getBallot().getTrial())
-            || (message.hasVote() && !message.getVote().getTrial());
-    if (promise) {
-      journal.whenSynced(() -> sender.send(outgoing.to(), message));
-    } else {
-      sender.send(outgoing.to(), message);
-    }
   }
 
   private void countOwnCopy(int term, long index) {
@@ -355,7 +306,7 @@ final class Consensus {
     }
   }
 
-  private final class Surroundings implements RaftNodeExecutor, Transport {
+  private final class OnLoop implements RaftNodeExecutor {
     @Override
     public void execute(Runnable task) {
       task.run();
@@ -371,17 +322,6 @@ final class Consensus {
       if (task instanceof LeaderBackoffResetTask) {
         loop.after(unit.toMillis(delay), () -> step(task));
       }
-    }
-
-    @Override
-    public void send(RaftEndpoint target, RaftMessage message) {
-      outbox.add(
-          new Outgoing(RaftModels.member(target), RaftMessages.encode(message, lastIndex())));
-    }
-
-    @Override
-    public boolean isReachable(RaftEndpoint endpoint) {
-      return true;
     }
   }
 }
