@@ -1,11 +1,9 @@
 """Checks an answer that is too large to compare whole: by its totals, and by a sample of its lines."""
 
 import json
-import os
 import subprocess
 import tempfile
 from argparse import Namespace
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import oracle
@@ -31,25 +29,36 @@ def expect(options: Namespace) -> None:
     print(json.dumps({"totals": totals([sums]), "sample": sorted(lines)}))
 
 
-def add_up(options: Namespace, parts: list[str]) -> list[str]:
-    with subprocess.Popen([*layout.as_admin(options), "cat", *parts], stdout=subprocess.PIPE) as cat:
+def parts(options: Namespace) -> range:
+    return range(round(client.REDUCERS_PER_GB * options.gb))
+
+
+def read(options: Namespace, share: range) -> list[str]:
+    files = [f"/{options.name}/part-{part:05}" for part in share]
+    with subprocess.Popen([*layout.as_admin(options), "cat", *files], stdout=subprocess.PIPE) as cat:
         printed = subprocess.check_output([*adder(options), "answer"], stdin=cat.stdout, text=True)
     if cat.returncode != 0:
         raise SystemExit("the answer can't be read")
     return printed.splitlines()
 
 
+def add_up(options: Namespace) -> None:
+    """One reader would take minutes, so each machine reads a share of the parts."""
+    machines = list(layout.floors(options))
+    if share := parts(options)[machines.index(options.host) :: len(machines)]:
+        *sample, sums = read(options, share)
+        record = {"run": options.name, "parts": list(share), "sums": sums, "sample": sample}
+        layout.note(options.records / "shares.jsonl", record)
+
+
 def check(options: Namespace) -> None:
-    parts = [f"/{options.name}/part-{part:05}" for part in range(round(client.REDUCERS_PER_GB * options.gb))]
-    readers = min(len(parts), len(os.sched_getaffinity(0)))
-    with ThreadPoolExecutor(readers) as pool:
-        printed = list(pool.map(lambda first: add_up(options, parts[first::readers]), range(readers)))
-    sample = sorted(line for lines in printed for line in lines[:-1])
-    sums = totals([lines[-1] for lines in printed])
+    shares = [each for each in layout.notes(options.records, "shares.jsonl") if each["run"] == options.name]
+    if sorted(part for each in shares for part in each["parts"]) != list(parts(options)):
+        raise SystemExit(f"the records don't have each part of {options.name} once")
+    sample = sorted(line for each in shares for line in each["sample"])
+    sums = totals([each["sums"] for each in shares])
     right = {"totals": sums, "sample": sample} == json.loads(options.expected.read_text())
     layout.note(options.records / "checks.jsonl", {"run": options.name, "right": right})
     if not right:
         raise SystemExit(f"{options.name} gave a wrong answer: totals {sums}, {len(sample)} sampled lines")
     print(f"{options.name} is right: {sums[0]} rows, {len(sample)} sampled lines")
-    layout.ask(options, "rm", "-r", f"/{options.name}")
-    layout.ask(options, "trash", "empty")

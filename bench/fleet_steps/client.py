@@ -77,3 +77,8 @@ def run(options: Namespace) -> float:
     layout.note(options.records / "runs.jsonl", report)
     print(f"{options.name} took {report['seconds']:.1f} s", flush=True)
     return float(report["seconds"])
+
+
+def remove(options: Namespace) -> None:
+    layout.ask(options, "rm", "-r", f"/{options.name}")
+    layout.ask(options, "trash", "empty")

@@ -1,5 +1,6 @@
 """The whole bed on one computer, with a network namespace and two cores standing in for each machine."""
 
+import shutil
 import signal
 import subprocess
 import sys
@@ -30,20 +31,25 @@ class Bed:
         self.trunk = TRUNK_BITS_PER_PEER * layout.peer_count(options)
         self.token = self.office.scratch / "token"
         self.token.write_text(client.token(options))
+        for pc in self.office.pcs:
+            shutil.copytree(options.folder / "admin", self.office.scratch / f"pc{pc}" / "admin")
         self.meters: dict[int, subprocess.Popen[bytes]] = {}
 
     def begin(self, pc: int, *step: object) -> subprocess.Popen[bytes]:
         records = self.options.records / f"pc{pc}"
         records.mkdir(exist_ok=True)
         place = ("--host", f"pc{pc}", "--folder", self.office.scratch / f"pc{pc}", "--records", records)
-        fleet = ("--package", self.options.package, "--machines", self.options.machines)
+        fleet = ("--package", self.options.package, "--machines", self.options.machines, "--gb", self.options.gb)
         words = (sys.executable, ROOT / "bench/fleet", *place, *fleet, "--peers-each", self.options.peers_each, *step)
         return subprocess.Popen([*self.office.on(pc), *map(str, words)])
 
+    def everywhere(self, *step: object) -> None:
+        begun = [self.begin(pc, *step) for pc in self.office.pcs]
+        if any([each.wait() for each in begun]):
+            raise SystemExit(f"a machine's step {step[0]} failed")
+
     def start(self) -> None:
-        steps = [self.begin(pc, "start", "--token", self.token, "--trunk", self.trunk) for pc in self.office.pcs]
-        if any([step.wait() for step in steps]):
-            raise SystemExit("a machine's peers did not start")
+        self.everywhere("start", "--token", self.token, "--trunk", self.trunk)
         for pc in self.office.pcs:
             if pc not in self.meters or self.meters[pc].poll() is not None:
                 self.meters[pc] = self.begin(pc, "meter")
@@ -56,7 +62,10 @@ class Bed:
         trouble(self.options.at)
         seconds = client.run(self.options)
         self.start()
+        client.await_everyone(self.options)
+        self.everywhere("add-up", name)
         answer.check(self.options)
+        client.remove(self.options)
         return seconds
 
     def storm(self, seed: int, span: float) -> None:
