@@ -177,7 +177,7 @@ final class Desk implements Link {
       millis =
           Math.max(millis, office.cabling.carry(List.of(this), target, object.getSize(), true));
     }
-    office.coordinator.ordered(sources.stream().anyMatch(source -> source.floor != floor));
+    office.coordinator.ticker.ordered(sources.stream().anyMatch(source -> source.floor != floor));
     office.count(
         order.getParity(), (sources.size() + order.getDeliveriesCount()) * object.getSize());
     inThisSession(

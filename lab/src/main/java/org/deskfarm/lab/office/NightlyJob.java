@@ -35,6 +35,7 @@ final class NightlyJob {
   private final Store store;
   private final JobPlan plan;
   private final Reduces reduces;
+  private final Capacity capacity;
   private final int homeFloor;
   private final Deque<ObjectRef> unmapped = new ArrayDeque<>();
   private final Map<Bottleneck, Double> waited = new EnumMap<>(Bottleneck.class);
@@ -48,23 +49,12 @@ final class NightlyJob {
   private double mappedBytes;
   private double seconds;
   private double step;
-  private long uplinkBytesSeen;
-  private long trunkBytesSeen;
-
-  /** What is left of this step's capacity. A debt is carried into the next step. */
-  private double cpu;
-
-  private double disks;
-  private double uplinks;
-  private double trunk;
 
   NightlyJob(Office office, Scenario scenario, Store store, List<ObjectRef> input) {
     this.office = office;
     this.store = store;
     hardware = scenario.hardware();
     readingUntil = new double[hardware.peers()];
-    uplinkBytesSeen = office.cabling.uplinkBytes;
-    trunkBytesSeen = office.cabling.trunkBytes;
     input.stream()
         .collect(
             Collectors.groupingBy(
@@ -77,6 +67,7 @@ final class NightlyJob {
     double inputBytes = input.stream().mapToLong(ObjectRef::getSize).sum() * COMPRESSION;
     int onFloor = Math.max(lower, office.present - lower);
     plan = new JobPlan(scenario, inputBytes, office.present, onFloor);
+    capacity = new Capacity(office, hardware, plan);
     workers = presentWorkers();
     reduces = new Reduces(plan, hardware, this::anyWorker);
   }
@@ -92,14 +83,15 @@ final class NightlyJob {
     office.timeline.runFor(millis);
     step = millis / 1e3;
     seconds += step;
+    capacity.dropUnused();
     followChurn();
-    refill();
+    capacity.refill(step, workers.size());
     if (workers.isEmpty()) {
       waited.merge(Bottleneck.ABSENT_PCS, step, Double::sum);
       return false;
     }
     waited.merge(reducing ? reduce() : map(), step, Double::sum);
-    return reduces.done() && trunk >= 0 && commit();
+    return reduces.done() && capacity.trunk >= 0 && commit();
   }
 
   private boolean commit() {
@@ -121,26 +113,11 @@ final class NightlyJob {
     workers = presentWorkers();
     long left = before.stream().filter(pc -> !pc.present()).count();
     double lostInput = left * hardware.processor().slots() * plan.mapBytes / 2;
-    cpu = Math.min(cpu, 0) - (unmapped.isEmpty() ? 0 : lostInput * plan.mapCpu);
-    cpu -= (workers.size() - before.size() + left) * plan.newcomerCpu;
+    capacity.cpu -= unmapped.isEmpty() ? 0 : lostInput * plan.mapCpu;
+    capacity.cpu -= (workers.size() - before.size() + left) * plan.newcomerCpu;
     double refetched = reduces.followDepartures(step, mappedBytes / plan.inputBytes);
-    disks = Math.min(disks, 0);
-    uplinks = Math.min(uplinks, 0);
-    trunk = Math.min(trunk, 0) - (plan.oneFloor ? 0 : refetched * CROSSING);
-    send(refetched);
-  }
-
-  /** The store's own transfers come first. */
-  private void refill() {
-    Cabling cabling = office.cabling;
-    cpu += step * workers.size() * hardware.processor().cores() * Prices.BUSY;
-    disks += step * workers.size() * hardware.diskBytesPerSecond();
-    uplinks += step * floorShare() * hardware.networkBytesPerSecond(office.present);
-    trunk += step * hardware.trunkBytesPerSecond() * Hardware.PAYLOAD;
-    send(floorShare() * (cabling.uplinkBytes - uplinkBytesSeen));
-    trunk -= (cabling.trunkBytes - trunkBytesSeen) / 2.0;
-    uplinkBytesSeen = cabling.uplinkBytes;
-    trunkBytesSeen = cabling.trunkBytes;
+    capacity.trunk -= plan.oneFloor ? 0 : refetched * CROSSING;
+    capacity.send(refetched);
   }
 
   private Bottleneck map() {
@@ -148,41 +125,37 @@ final class NightlyJob {
     if (!hasRoom) {
       return Bottleneck.ROOM;
     }
-    for (int left = unmapped.size(); left > 0 && hasCapacity(); left--) {
+    for (int left = unmapped.size(); left > 0 && capacity.canMap(); left--) {
       ObjectRef chunk = unmapped.remove();
       if (!map(chunk)) {
         unmapped.add(chunk);
       }
     }
-    reducing = unmapped.isEmpty() && hasCapacity() && trunk >= 0;
+    reducing = unmapped.isEmpty() && capacity.canMap() && capacity.trunk >= 0;
     if (reducing && !plan.oneFloor) {
       // While the reducers run, one copy of their output crosses: half of it each way.
-      trunk -= plan.inputBytes * OUTPUT / 2;
+      capacity.trunk -= plan.inputBytes * OUTPUT / 2;
     }
     return mapsWaitFor();
   }
 
   private Bottleneck mapsWaitFor() {
-    if (cpu <= 0) {
+    if (capacity.cpu <= 0) {
       return Bottleneck.CORES;
-    } else if (uplinks <= 0) {
+    } else if (capacity.uplinks <= 0) {
       return Bottleneck.SWITCHES;
-    } else if (disks > 0 && trunk < 0) {
+    } else if (capacity.disks > 0 && capacity.trunk < 0) {
       return Bottleneck.TRUNK;
     }
     ObjectRef next = unmapped.peek();
-    boolean absent = disks > 0 && next != null && store.presentHolders(next).isEmpty();
+    boolean absent = capacity.disks > 0 && next != null && store.presentHolders(next).isEmpty();
     return absent ? Bottleneck.ABSENT_PCS : Bottleneck.DISKS;
   }
 
   private Bottleneck reduce() {
     return reduces.done()
         ? Bottleneck.TRUNK
-        : reduces.advance(step, Math.max(0, cpu), workers.size());
-  }
-
-  private boolean hasCapacity() {
-    return cpu > 0 && disks > 0 && uplinks > 0;
+        : reduces.advance(step, Math.max(0, capacity.cpu), workers.size());
   }
 
   private boolean map(ObjectRef chunk) {
@@ -195,13 +168,13 @@ final class NightlyJob {
     }
     double raw = chunk.getSize() * COMPRESSION;
     mappedBytes += raw;
-    cpu -= raw * plan.mapCpu;
-    disks -= raw * JobPlan.SHUFFLE_ON_DISKS;
-    uplinks -= raw * JobPlan.SHUFFLE_SENT;
+    capacity.cpu -= raw * plan.mapCpu;
+    capacity.disks -= raw * JobPlan.SHUFFLE_ON_DISKS;
+    capacity.uplinks -= raw * JobPlan.SHUFFLE_SENT;
     if (!plan.oneFloor) {
-      trunk -= raw * SHUFFLE * CROSSING;
+      capacity.trunk -= raw * SHUFFLE * CROSSING;
     } else if (working.isEmpty() && !rebuilt) {
-      trunk -= raw * SHUFFLE;
+      capacity.trunk -= raw * SHUFFLE;
     }
     return true;
   }
@@ -216,7 +189,7 @@ final class NightlyJob {
     }
     double start = Math.max(readingUntil[holder], seconds - step);
     readingUntil[holder] = start + (double) chunk.getSize() / hardware.diskBytesPerSecond();
-    disks -= chunk.getSize();
+    capacity.disks -= chunk.getSize();
     return true;
   }
 
@@ -225,28 +198,17 @@ final class NightlyJob {
     Desk reader = anyWorker();
     List<Desk> sources = store.rebuild(chunk, reader);
     office.rebuildBytes += sources.size() * chunk.getSize();
-    send((double) sources.stream().filter(this::works).count() * chunk.getSize());
+    capacity.send((double) sources.stream().filter(this::works).count() * chunk.getSize());
     if (sources.stream().anyMatch(source -> source.floor != reader.floor)) {
-      trunk -= chunk.getSize() / (plan.oneFloor ? 1.0 : 2.0);
+      capacity.trunk -= chunk.getSize() / (plan.oneFloor ? 1.0 : 2.0);
     }
     return !sources.isEmpty();
-  }
-
-  /** Charges for bytes that one working PC reads and another writes. */
-  private void send(double bytes) {
-    cpu -= bytes * plan.movingCpu;
-    disks -= 2 * bytes;
-    uplinks -= bytes;
   }
 
   private double spareBytes() {
     return workers.stream()
         .mapToDouble(pc -> (double) hardware.diskBytes() - store.usedBytes(pc))
         .sum();
-  }
-
-  private double floorShare() {
-    return plan.oneFloor ? 0.5 : 1;
   }
 
   private boolean works(Desk desk) {

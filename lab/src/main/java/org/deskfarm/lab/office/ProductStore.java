@@ -78,8 +78,8 @@ final class ProductStore implements Store {
       var manifest = Manifest.newBuilder().setSize(chunks.size());
       chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
       var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest).build();
-      catalogue.reserve(OUTPUT, ModelCoordinator.USER, true);
-      catalogue.publish(OUTPUT, ModelCoordinator.USER.name(), List.of(part));
+      catalogue.reserve(OUTPUT, ModelLog.USER, true);
+      catalogue.publish(OUTPUT, ModelLog.USER.name(), List.of(part));
       chunks.forEach(object -> catalogue.release(object.getId()));
     } else {
       bareOutput.forEach(object -> catalogue.release(object.getId()));

@@ -1,0 +1,74 @@
+package org.deskfarm.cli.lab;
+
+import com.google.gson.JsonObject;
+import java.util.List;
+import java.util.Locale;
+import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.lab.office.Forecast;
+import org.deskfarm.lab.office.Forecast.Day;
+
+/** What {@code deskfarm sim} prints. */
+final class SimReport {
+  private static final double TERABYTE = 1e12;
+
+  private SimReport() {}
+
+  static String line(int night, Day day) {
+    return String.format(
+        Locale.ROOT,
+        "night %d: %s, held back by %s; %.2f copies; %s in the background",
+        night,
+        day.onTime() ? hours(day.jobHours()) : "missed",
+        day.bottleneck().words,
+        day.copies(),
+        Units.bytes(day.backgroundBytes()));
+  }
+
+  static JsonObject json(Forecast forecast) {
+    var json = new JsonObject();
+    List<Day> days = forecast.days();
+    json.addProperty("nights", days.size());
+    json.addProperty("nights_on_time", forecast.nightsOnTime());
+    json.addProperty("job_hours_median", forecast.jobHours(50));
+    json.addProperty("job_hours_p95", forecast.jobHours(95));
+    json.addProperty("bottleneck", forecast.bottleneck().name().toLowerCase(Locale.ROOT));
+    json.addProperty("copies", forecast.copies());
+    json.addProperty("fullest_disk", days.getLast().fullestDisk());
+    json.addProperty("background_tb_per_day", forecast.perDay(Day::backgroundBytes) / TERABYTE);
+    json.addProperty("copying_tb_per_day", forecast.perDay(Day::copyBytes) / TERABYTE);
+    json.addProperty("parity_tb_per_day", forecast.perDay(Day::parityBytes) / TERABYTE);
+    json.addProperty("rebuilding_tb_per_day", forecast.perDay(Day::rebuildBytes) / TERABYTE);
+    json.addProperty("morning_tb_per_day", forecast.perDay(Day::morningBytes) / TERABYTE);
+    json.addProperty("first_day_tb", days.getFirst().backgroundBytes() / TERABYTE);
+    json.addProperty("promise_violations", forecast.violations());
+    return json;
+  }
+
+  static Table text(Forecast forecast) {
+    List<Day> days = forecast.days();
+    var table = new Table("lr");
+    table.row("Nights committed by 07:00", forecast.nightsOnTime() + " of " + days.size());
+    table.row("Job time, median", hours(forecast.jobHours(50)));
+    table.row("Job time, p95", hours(forecast.jobHours(95)));
+    table.row("The slowest night waited for", forecast.bottleneck().words);
+    table.row("Copies on disk, at most", String.format(Locale.ROOT, "%.2f", forecast.copies()));
+    table.row("Fullest disk, at the end", Units.percent(days.getLast().fullestDisk()));
+    table.row("Background traffic a day", bytes(forecast.perDay(Day::backgroundBytes)));
+    table.row("  repairing and moving copies", bytes(forecast.perDay(Day::copyBytes)));
+    table.row("  building parity", bytes(forecast.perDay(Day::parityBytes)));
+    table.row("  rebuilding chunks for the job", bytes(forecast.perDay(Day::rebuildBytes)));
+    table.row("Of that, from 08:00 to noon", bytes(forecast.perDay(Day::morningBytes)));
+    table.row("The first day's alone", Units.bytes(days.getFirst().backgroundBytes()));
+    table.row("Promises broken", forecast.violations());
+    return table;
+  }
+
+  private static String hours(double hours) {
+    return Units.duration(Math.round(hours * 3_600_000));
+  }
+
+  private static String bytes(double bytes) {
+    return Units.bytes(Math.round(bytes));
+  }
+}

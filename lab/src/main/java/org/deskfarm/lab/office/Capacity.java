@@ -1,0 +1,58 @@
+package org.deskfarm.lab.office;
+
+/** What a modelled job may still use in this step. A debt is carried into the next step. */
+final class Capacity {
+  /** In seconds of a core. The others are in bytes, and the trunk's are for each way. */
+  double cpu;
+
+  double disks;
+  double uplinks;
+  double trunk;
+
+  private final Office office;
+  private final Hardware hardware;
+  private final JobPlan plan;
+  private long uplinkBytesSeen;
+  private long trunkBytesSeen;
+
+  Capacity(Office office, Hardware hardware, JobPlan plan) {
+    this.office = office;
+    this.hardware = hardware;
+    this.plan = plan;
+    uplinkBytesSeen = office.cabling.uplinkBytes;
+    trunkBytesSeen = office.cabling.trunkBytes;
+  }
+
+  /** Maps may run ahead of the trunk. */
+  boolean canMap() {
+    return cpu > 0 && disks > 0 && uplinks > 0;
+  }
+
+  void dropUnused() {
+    cpu = Math.min(cpu, 0);
+    disks = Math.min(disks, 0);
+    uplinks = Math.min(uplinks, 0);
+    trunk = Math.min(trunk, 0);
+  }
+
+  /** The store's own transfers come first. */
+  void refill(double seconds, int workers) {
+    Cabling cabling = office.cabling;
+    double floorShare = plan.oneFloor ? 0.5 : 1;
+    cpu += seconds * workers * hardware.processor().cores() * Prices.BUSY;
+    disks += seconds * workers * hardware.diskBytesPerSecond();
+    uplinks += seconds * floorShare * hardware.networkBytesPerSecond(office.present);
+    trunk += seconds * hardware.trunkBytesPerSecond() * Hardware.PAYLOAD;
+    send(floorShare * (cabling.uplinkBytes - uplinkBytesSeen));
+    trunk -= (cabling.trunkBytes - trunkBytesSeen) / 2.0;
+    uplinkBytesSeen = cabling.uplinkBytes;
+    trunkBytesSeen = cabling.trunkBytes;
+  }
+
+  /** Charges for bytes that one working PC reads and another writes. */
+  void send(double bytes) {
+    cpu -= bytes * plan.movingCpu;
+    disks -= 2 * bytes;
+    uplinks -= bytes;
+  }
+}
