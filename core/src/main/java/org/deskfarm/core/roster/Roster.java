@@ -64,6 +64,7 @@ public final class Roster {
   private long tickedAt;
   private int arrived;
   private long arrivingUntil = Long.MIN_VALUE;
+  private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   long leniency = 1;
 
   public Roster(Loop loop, Replica.Log log, Listener listener) {
@@ -182,12 +183,16 @@ public final class Roster {
     }
     tickedAt = now;
     leniency = Timing.leniency(log.seating().getSize());
+    busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
     int silentCalls = 0;
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + leniency * Timing.PATIENCE_MILLIS) {
         evict(session, "it was silent for " + silence + " ms");
-      } else if (!session.calledSilent
+        if (silentCalls++ < SILENT_CALLS_PER_TICK) {
+          callSilent(session);
+        }
+      } else if (now >= session.nextSilentCallAt
           && session.quiet(now)
           && settled()
           && silentCalls++ < SILENT_CALLS_PER_TICK) {
@@ -203,6 +208,11 @@ public final class Roster {
     present.values().forEach(session -> dismiss(session.link, session.boot, session.number, ""));
     present.clear();
     unflushed.clear();
+  }
+
+  /** A peer that is given an attempt reports at once, however slow its idle beat was. */
+  void expectReport(Session session) {
+    session.dueAt = Math.min(session.dueAt, loop.now() + busyBeatMillis);
   }
 
   void flushSoon(Session session) {
@@ -223,21 +233,23 @@ public final class Roster {
 
   private void accept(Session session, Report report) {
     session.nextReport++;
-    session.calledSilent = false;
+    session.nextSilentCallAt = Long.MIN_VALUE;
     session.heardAt = loop.now();
     session.disk = report.getDisk();
     session.busy = report.getBusyBeatMillis() > 0;
     session.beatMillis =
         session.busy ? report.getBusyBeatMillis() : Timing.idleBeatMillis(log.seating().getSize());
+    session.dueAt = session.heardAt + session.beatMillis;
     listener.reported(session, report);
   }
 
   /**
    * Spares the peers that run tasks the several seconds that a transfer waits by itself. A crowd
-   * hears of it with its next beat.
+   * hears of it with its next beat. The call is repeated until the peer has left, since a reader
+   * with no other holder tries the same one again.
    */
   private void callSilent(Session silent) {
-    silent.calledSilent = true;
+    silent.nextSilentCallAt = loop.now() + leniency * busyBeatMillis;
     for (Session other : present.values()) {
       if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.equals(silent)) {
         other.silentPeers.add(silent.name());

@@ -24,10 +24,11 @@ public final class Session {
   final long number;
   long nextReport;
   long heardAt;
+  long dueAt;
   long sentAt;
   long beatMillis;
   boolean busy;
-  boolean calledSilent;
+  long nextSilentCallAt;
   DiskState disk;
   final List<String> silentPeers = new ArrayList<>();
 
@@ -66,7 +67,7 @@ public final class Session {
 
   /** Whether it has missed two heartbeats: it may be asleep, though it still counts as present. */
   public boolean quiet(long now) {
-    return now - heardAt > beatMillis + roster.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
+    return now - dueAt > roster.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
   }
 
   public void order(StoreOrder order) {
@@ -76,6 +77,9 @@ public final class Session {
 
   public void order(JobOrder order) {
     jobOrders.add(order);
+    if (order.hasStart()) {
+      roster.expectReport(this);
+    }
     roster.flushSoon(this);
   }
 

@@ -1,13 +1,12 @@
-package org.deskfarm.core.store;
+package org.deskfarm.core.env;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.deskfarm.core.env.Loop;
 
 /** A loop whose time passes only when a test says so. */
-final class FakeLoop implements Loop {
+public final class FakeLoop implements Loop {
   private record Timer(long at, long order, Runnable action) {}
 
   private final PriorityQueue<Timer> timers =
@@ -15,13 +14,13 @@ final class FakeLoop implements Loop {
   private final RandomGenerator random;
   private long now;
   private long scheduled;
-  long wallClockError;
+  public long wallClockError;
 
-  FakeLoop(long seed) {
+  public FakeLoop(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  void run(long millis) {
+  public void run(long millis) {
     long end = now + millis;
     while (!timers.isEmpty() && timers.element().at <= end) {
       Timer timer = timers.remove();
@@ -31,7 +30,7 @@ final class FakeLoop implements Loop {
     now = end;
   }
 
-  void every(long millis, Runnable action) {
+  public void every(long millis, Runnable action) {
     after(
         millis,
         () -> {
