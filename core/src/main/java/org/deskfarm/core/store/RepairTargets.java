@@ -77,8 +77,8 @@ final class RepairTargets {
             Spread.rank(
                 holders.onMachine(member.peer),
                 floorCost.applyAsInt(member.peer),
-                mapOutput && !placer.depots.includes(member) ? 1 : 0,
                 holders.onSwitch(member.peer),
+                mapOutput && !placer.depots.includes(member) ? 1 : 0,
                 !mapOutput && balance.avoided(member) ? 1 : 0,
                 ready.test(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
