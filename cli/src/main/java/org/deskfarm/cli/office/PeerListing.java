@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.core.env.Identity.Role;
@@ -37,7 +38,7 @@ record PeerListing(ClusterStatus status, List<Holder> admitted) {
 
   /** A PC that joined while its owner was at it has yet to report, and only its name is known. */
   private List<PeerStatus> peers() {
-    Map<String, PeerStatus> peers = new LinkedHashMap<>();
+    Map<String, PeerStatus> peers = new TreeMap<>();
     status.getPeersList().forEach(peer -> peers.put(peer.getInfo().getContact().getName(), peer));
     for (Holder holder : admitted) {
       if (holder.getRole().equals(Role.PEER.name())) {

@@ -2,6 +2,7 @@ package org.deskfarm.peer.owner;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -54,7 +55,8 @@ final class Logind {
     } catch (TimeoutException e) {
       throw new IOException("logind gave no answer in " + Probe.LIMIT_MILLIS + " ms", e);
     } catch (ExecutionException e) {
-      throw new IOException("asking logind failed: " + e.getCause(), e);
+      String cause = requireNonNull(e.getCause()).getMessage();
+      throw new IOException("logind can't be asked at " + address + ": " + cause, e);
     }
   }
 

@@ -61,7 +61,7 @@ class LookoutTest {
     assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.WORK);
     logind.close();
     assertThat(lookout.look(LATER).reason()).contains("can't tell");
-    assertThat(lookout.look(LATER).reason()).contains("can't tell");
+    assertThat(lookout.look(LATER).reason()).contains("can't tell", logind.address);
     logind = new FakeLogind(folder);
     assertThat(lookout.look(LATER).duty()).isEqualTo(Duty.WORK);
   }
