@@ -2,7 +2,7 @@
 
 Tests show that the code works when its libraries behave as its author believed. So the transport, the
 object codec, the disk and the running of scripts were read again, asking of each call what it really
-does. The Raft library is [covered elsewhere](driving-microraft.md#a-second-reading), and Windows not here.
+does. The Raft library is [covered elsewhere](driving-microraft.md#a-second-reading), and so is [Windows](rollout.md).
 
 Sources read: `hadoop-streaming` 3.4.2, zstd-jni's loader, and Netty's `ByteToMessageDecoder` and
 `SslHandler`. Netty's were other revisions than ours, since no source jar of ours could be had. Everything
@@ -53,3 +53,54 @@ else was checked against the documented behaviour, or tried.
   failure aborts the journal, so the second fails too. Other file systems were not studied.
 - A control message of over 256 MB is dropped and logged, and its sender only sees a time-out. That is a
   listing of some millions of files or chunks.
+
+## A second reading, from 395c49b to 0608963
+
+The changes in between were read for lost data, wrong answers, stalls and wrongly admitted peers. None was
+found. No library source was read this time: each assumption was tried instead.
+
+### Certificates checked natively
+
+After its 100th caller, a peer has Conscrypt check certificates' signatures (d70119c). Only that arithmetic
+moved: the JDK still builds the chain and checks dates and rights, and roles, names and revocations are
+checked afterwards. Outgoing connections never switch. Two things were weak, and 8cc7efb changed them.
+
+| We assumed | In fact | Now |
+|---|---|---|
+| The test of another cluster's certificate covered it | That chain's names are wrong, so it is refused before any signature is looked at | `CallersTest` forges chains whose names are all right. It also tries expired and revoked certificates, a member as signer, an issuer's administrator and a guest, on both kinds of connection, with each checker |
+| A library that loads can check a signature | If one couldn't, a peer would refuse everyone from then on. Not seen | It must first verify the authority's own certificate, or the JDK goes on checking |
+
+`CallersTest` and `IssuerTest` also passed with the JDK's TLS in place of BoringSSL's, and with both Windows
+libraries under Wine 8, on Java 24 with [the same two stand-ins](rollout.md). Real Windows was not tried.
+
+### Sound
+
+| Assumption | How it was checked |
+|---|---|
+| Unpooled buffers are all released | Seven peers ran seven jobs, twice, under crashes, cuts and sleeps with Netty's paranoid leak detection. It reported nothing |
+| BouncyCastle builds certificates without its providers | The package founded a cluster and enrolled PCs and people. It also made a certificate that ends in 2060, since dates from 2050 on are encoded by other classes |
+| The stricter decoders refuse nothing that a writer makes | Each bound was read against its writer. The jobs below read 120 MB of awkward files |
+| A merge's bound may lie inside a block | By reading: the batch's last row is still its largest, and no undecoded block holds a smaller one. A job with `--maps 1500 --reducers 1` checked its own order |
+| An edition that is held back can't hold a rerun back for good | By reading: once the maps are done, every review publishes |
+| A crowd's gatherers can do without asking the leader | 104 peers on 8 cores, with a crash, leave, sleep or cut every 2 s for 170 s, the leader among them, and 25 at once. `deskfarm audit` found no violation in 6,351 calls and 140 jobs, and 18 larger jobs were right. One of those ran 2 finished maps again, at about the time that the 25 went |
+| `peer run` still exits after a bug, now that it skips the parser | By reading: its lasting threads are daemons |
+
+Not checked: the calls to logind have met only a stand-in, on a real bus.
+
+### As a new user
+
+In a fresh clone at d4f5267, the README's commands worked as written. A Java job and a Python job, written from
+the manual, agreed with totals that were kept while their input was made: 17 files with byte order marks, three
+kinds of line end, quoted line breaks, 360 kB fields, no last newline, odd names, UTF-16, gzip, or nothing in
+them. They agreed again from the package, with confined jobs and an owner who returned.
+
+| Stumble | Change |
+|---|---|
+| The package's manual runs examples and links to a journal that the package lacked | It has both |
+| The manual didn't give `LocalJob`'s package, or a jar that has it | It does |
+| One job gave 18 part files, and then 12 while PCs were away | The default follows the slots present, which `--reducers` now says |
+| `peer list` was in no order | By name |
+| With no system bus, the log said only `sd_bus_start gave errno 2` | It names the address |
+
+`RowReader` and `TableRows` still share three one-line methods. A common parent would put a call with two
+targets into the hottest loop. A search for unused methods, constants and message fields found none.
