@@ -1,9 +1,9 @@
 """Who holds what, as the peers' disks show it. The layout is that of docs/formats/objects.md."""
 import os
+import threading
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from faults import Outage
 from office import Office
 
 
@@ -53,17 +53,9 @@ class Watcher:
             if len(self.seen[name].first_holders) < 3:
                 self.seen[name].first_holders |= peers
 
+    def watch(self, stop: threading.Event) -> None:
+        while not stop.wait(0.15):
+            self.look()
+
     def outputs(self, ranges: range, start: float, end: float) -> list[Sighting]:
-        """One job's map outputs. Jobs that run at the same time must differ in their number of ranges."""
         return [each for each in list(self.seen.values()) if each.sections in ranges and start <= each.time <= end]
-
-
-def times_stranded(output: Sighting, outages: list[Outage], end: float) -> int:
-    """How often three of its first holders were out at once."""
-    count = 0
-    during = [outage for outage in outages if outage.end >= output.time and outage.start <= end]
-    for latest in during:
-        out = {peer for outage in during if outage.start <= latest.start
-               for peer in (outage.peers if outage.end >= latest.start else outage.lost_disks)}
-        count += bool(output.first_holders & latest.peers) and len(output.first_holders & out) >= 3
-    return count

@@ -1,4 +1,4 @@
-"""Faults, as steady churn or in spells. After a spell every peer must return, and a lost disk be repaired."""
+"""Steady churn, exoduses and spells. After a spell every peer must return, and a lost disk be repaired."""
 import random
 import shutil
 import signal
@@ -6,8 +6,10 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
-from office import Office, system, wait_until
+from client import wait_until
+from office import Office, system
 
+ABSENCES = ["crash", "leave", "sleep", "power", "unplug"]
 KINDS = ["crash", "leave", "sleep", "cut", "one-way cut", "power", "blackout", "empty disk", "old disk",
          "blackout and empty disk", "blackout and old disk"]
 
@@ -64,9 +66,27 @@ class Weather:
                     absences.pop(peer).result()
                 if len(absences) < most:
                     peer = self.draw.choice([peer for peer in self.office.peers if peer not in absences])
-                    kind = self.draw.choice(["crash", "leave", "sleep", "power"])
+                    kind = self.draw.choice(ABSENCES)
                     absences[peer] = pool.submit(self.absence, peer, kind, self.draw.choice([0.1, 1, 3, 8]))
+        for absence in absences.values():
+            absence.result()
         await_recovery(self.office)
+
+    def exoduses(self, seconds: float) -> None:
+        """30% go at once, each in its own way and for its own time. Every other time the leader is among them."""
+        office, end, with_leader = self.office, self.office.now() + seconds, False
+        while office.now() < end:
+            time.sleep(self.draw.uniform(5, 15))
+            victims = self.draw.sample(office.peers, round(0.3 * len(office.peers)))
+            leader = office.status().get("leader")
+            if with_leader and leader and int(leader) not in victims:
+                victims[0] = int(leader)
+            with_leader = not with_leader
+            with ThreadPoolExecutor(len(victims)) as pool:
+                for absence in [pool.submit(self.absence, peer, self.draw.choice(ABSENCES), self.draw.uniform(10, 35))
+                                for peer in victims]:
+                    absence.result()
+        await_recovery(office)
 
     def absence(self, peer: int, kind: str, pause: float) -> None:
         outage = Outage(self.office.now(), {peer}, set())
@@ -127,11 +147,10 @@ class Weather:
         time.sleep(pause)
 
     def cut(self, victims: list[int], others: list[int], both_ways: bool, pause: float) -> None:
-        links = [(victim, other) for victim in victims for other in others]
-        links += [(other, victim) for victim, other in links if both_ways]
+        links = [(victim, others) for victim in victims] + [(other, victims) for other in others if both_ways]
         for working in (False, True):
-            for sender, receiver in links:
-                self.office.set_link(sender, receiver, working)
+            for sender, receivers in links:
+                self.office.set_links(sender, receivers, working)
             time.sleep(0 if working else pause)
 
     def take_away(self, kind: str, down: list[int], victims: list[int], pause: float) -> None:
@@ -139,6 +158,12 @@ class Weather:
         if kind == "sleep":
             self.signal(down, signal.SIGSTOP, pause + 1)
             self.signal(down, signal.SIGCONT, 0)
+            return
+        if kind == "unplug":
+            for connected in (False, True):
+                for peer in down:
+                    office.plug(peer, connected)
+                time.sleep(0 if connected else pause + 1)
             return
         if kind == "leave":
             self.signal(down, signal.SIGTERM, 2)

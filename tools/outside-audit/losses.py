@@ -1,11 +1,14 @@
 """Faults that are aimed at one thing: an object's holders, a copy's bytes, or the disk that a get wrote to."""
 import random
+import re
 import signal
 import time
 
+import risk
+from client import wait_until
 from copies import holders, sections
 from faults import await_recovery, await_repair, cut_power, empty_disk
-from office import Office, wait_until
+from office import Office
 from samples import echoed, expect, fetch, lines, read, table, tiny_files, write
 from storm import MAPPER, REDUCER
 
@@ -131,3 +134,63 @@ def minority(office: Office, draw: random.Random) -> None:
                      f"killed {victims}; {office.call('status').out.decode()}")
         office.start(victims)
         await_recovery(office)
+
+
+def floor(office: Office, draw: random.Random) -> None:
+    """The floor with fewer seats loses its power, once a put and a job's output are protected."""
+    claims = office.folder / "local" / "claims"
+    office.must("gen", "claims", claims, "--size", "80MB", "--seed", draw.randrange(10**6))
+    office.must("put", claims, "/floor/claims", "--chunk-size", "1MB")
+    job = ("run", "risk", "--input", "/floor/claims", "--reducers", 30, "--output")
+    office.must(*job, "/floor/before")
+    office.check("1: protection is restored", wait_until(120, office.protected), "not after 120 s")
+    lopsided = {name: peers for name, peers in holders(office).items() if len(set(map(office.floor, peers))) < 2
+                and sections(office.copy(min(peers), name)) == 2}
+    office.check("a protected chunk has a copy on each floor", not lopsided, lopsided)
+    dark = min((0, 1), key=[office.floor(int(seat)) for seat in office.status()["seats"]].count)
+    victims = [peer for peer in office.peers if office.floor(peer) == dark]
+    office.note("fault a floor loses its power", victims)
+    cut_power(office, victims)
+    expect(office, "one floor is enough", "/floor/claims", read(claims))
+    office.must(*job, "/floor/after")
+    answer = risk.answer(claims)
+    for name in ("/floor/before", "/floor/after"):
+        office.check("one floor is enough", lines(fetch(office, name)[1]) == answer, name)
+    office.start(victims)
+    await_recovery(office)
+
+
+def stall(office: Office, draw: random.Random) -> None:
+    """Every holder of a one-chunk put, which has no parity, is away. Needs twelve peers or more."""
+    tree = {"rare": b"".join(b"%d\n" % draw.getrandbits(60) for _ in range(9000))}
+    local = write(office.folder / "local" / "stall", tree)
+    for number in range(50):
+        earlier, remote = holders(office).keys(), f"/stall{number}"
+        office.must("put", local, remote)
+        (chunk,) = [name for name in holders(office) if name not in earlier]
+        office.check("1: protection is restored", wait_until(120, office.protected), "not after 120 s")
+        victims, seats = holders(office)[chunk], {int(seat) for seat in office.status()["seats"]}
+        if 2 * len(victims & seats) < len(seats):
+            break
+    office.check("a put of one chunk gets five copies", len(victims) >= 5, victims)
+    office.note("fault all holders away", victims)
+    cut_power(office, sorted(victims))
+
+    def explains(message: str) -> bool:
+        return f"{remote}/rare" in message and bool(victims & set(map(int, re.findall(r"\b[0-9]+\b", message))))
+    answer, _ = fetch(office, remote)
+    office.check("1: a read that fails names the file and its PCs", answer.status == 1 and explains(answer.error),
+                 answer)
+    office.check("fsck reports what is out of reach", office.call("fsck", remote, "--quick").status == 1, remote)
+    job = office.must("stream", "--mapper", "cat", "--input", remote, "--output", "/waited",
+                      "--detach").out.decode().strip()
+    time.sleep(15)
+    report = office.must("job", "status", job, "--json").json()
+    office.check("5: a job waits, and names the file and its PCs",
+                 report["state"] == "running" and explains(str(report["stall"])), report)
+    office.check("3: no output before the commit", office.call("ls", "/waited").status == 1, "/waited")
+    office.start([victims.pop()])
+    office.must("job", "wait", job)
+    office.check("5: it carries on when one holder returns", echoed(office, "/waited") == lines(tree), "/waited")
+    office.start(sorted(victims))
+    await_recovery(office)

@@ -3,7 +3,8 @@ import random
 import signal
 import time
 
-from office import Office, wait_until
+from client import wait_until
+from office import Office
 from samples import Tree, echoed, expect, joined, lines, table, tiny_files, write
 
 

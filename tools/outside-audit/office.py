@@ -1,17 +1,14 @@
-"""A cluster whose peers each have a network namespace and a file system, and the record of what its clients saw."""
-import collections
+"""A cluster whose peers each have a network namespace and a file system."""
 import fcntl
-import json
 import os
 import shutil
 import signal
 import struct
 import subprocess
 import threading
-import time
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable
+
+from client import Client, wait_until
 
 # Stops a file system without writing its journal or its dirty pages.
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH, LOOP_DEVICE = 0x8004587D, 2, 7
@@ -21,39 +18,15 @@ def system(*words: object) -> None:
     subprocess.run([str(word) for word in words], check=True, stdout=subprocess.DEVNULL)
 
 
-def wait_until(seconds: float, condition: Callable[[], object]) -> bool:
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.5)
-    return True
-
-
-@dataclass
-class Answer:
-    status: int
-    out: bytes
-    error: str
-    start: float
-    end: float
-
-    def json(self) -> Any:
-        return json.loads(self.out)
-
-
-class Office:
+class Office(Client):
     """Must be made inside new network and mount namespaces, which then act as the switch and the clients' PC."""
 
     def __init__(self, command: Path, folder: Path, size: int):
-        self.command, self.folder, self.peers = command, folder, list(range(size))
-        self.farm = folder / "farm"
-        self.counts: collections.Counter[str] = collections.Counter()
-        self.violations: list[str] = []
-        self.lock = threading.Lock()
-        self.began = time.monotonic()
-        self.farm.mkdir(parents=True)
-        self.history = open(folder / "history.txt", "w", buffering=1)
+        super().__init__(command, folder, folder / "farm" / "profile")
+        self.farm, self.peers = folder / "farm", list(range(size))
+        self.farm.mkdir()
+        self.asking = threading.Lock()
+        self.asked_at, self.last_present = 0.0, set[int]()
 
     def open(self, trunk: int) -> None:
         """A local cluster is founded in an empty folder, so its peers move to their own disks afterwards."""
@@ -67,60 +40,21 @@ class Office:
             self.restore(peer)
         self.must(*up)
 
-    def now(self) -> float:
-        return time.monotonic() - self.began
-
-    def note(self, kind: str, text: object = "") -> None:
-        with self.lock:
-            self.counts[kind] += 1
-            self.history.write(f"{time.strftime('%T')} {self.now():8.2f} {kind}: {text}\n")
-
-    def check(self, promise: str, kept: object, evidence: object) -> bool:
-        self.note(f"check {promise}", "kept" if kept else f"VIOLATION {evidence}")
-        if not kept:
-            self.violations.append(f"{promise}: {evidence}")
-            print(f"VIOLATION at {self.now():.0f} s of {promise}: {str(evidence)[:900]}", flush=True)
-        return bool(kept)
-
-    def launch(self, *words: object) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([str(word) for word in (self.command, *words)], stdin=subprocess.DEVNULL,
-                                stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                                env={**os.environ, "DESKFARM_PROFILE": str(self.farm / "profile")})
-
-    def call(self, *words: object) -> Answer:
-        start = self.now()
-        process = self.launch(*words)
-        try:
-            out, error = process.communicate(timeout=400)
-        except subprocess.TimeoutExpired:
-            process.kill()
-            out, error = process.communicate()
-            self.check("every command ends", False, words)
-        answer = Answer(process.returncode, out, error.decode(errors="replace"), start, self.now())
-        self.note(f"call {words[0]} -> {answer.status}",
-                  f"from {start:.2f} {' '.join(map(str, words))} | {len(out)} bytes | {answer.error[-400:]!r}")
-        return answer
-
-    def must(self, *words: object) -> Answer:
-        answer = self.call(*words)
-        self.check("a sound request succeeds", answer.status == 0, f"{words} {answer.error[-600:]}")
-        return answer
-
-    def status(self) -> Any:
-        answer = self.call("status", "--json")
-        return answer.json() if answer.out else {}
+    def floor(self, peer: int) -> int:
+        return 2 * peer // len(self.peers)
 
     def present(self) -> set[int]:
-        status = self.status()
-        peers = status["peers"] if status.get("quorum") else []
-        return {int(peer["name"]) for peer in peers if peer["state"] == "present"}
+        """Callers that wait together share one answer, since each costs a JVM."""
+        wanted_at = self.now()
+        with self.asking:
+            if self.asked_at < wanted_at:
+                self.asked_at, status = self.now(), self.status()
+                peers = status["peers"] if status.get("quorum") else []
+                self.last_present = {int(peer["name"]) for peer in peers if peer["state"] == "present"}
+            return self.last_present
 
     def all_present(self) -> bool:
         return self.present() == set(self.peers)
-
-    def protected(self) -> bool:
-        answer = self.call("fsck", "--quick", "--json")
-        return answer.status == 0 and not answer.json()["under_replicated"] and not answer.json()["unprotected"]
 
     def wire(self, trunk: int) -> None:
         Path("/run/netns").mkdir(exist_ok=True)
@@ -136,11 +70,14 @@ class Office:
             tuning += [f"{peer}.prefix = nsenter --net=/run/netns/pc{peer}", f"{peer}.host = 10.9.0.{peer + 10}"]
         (self.farm / "tuning.properties").write_text("\n".join(tuning) + "\n")
 
-    def set_link(self, sender: int, receiver: int, working: bool) -> None:
+    def set_links(self, sender: int, receivers: list[int], working: bool) -> None:
         """A wrong hardware address loses packets in silence, and in one direction only."""
-        entry = [f"10.9.0.{receiver + 10}", "dev", "eth0"]
-        change = ["del", *entry] if working else ["replace", *entry, "lladdr", "02:00:00:00:00:ff", "nud", "permanent"]
-        system("ip", "-n", f"pc{sender}", "neigh", *change)
+        line = "neigh del {} dev eth0" if working else "neigh replace {} dev eth0 lladdr 02:0:0:0:0:ff nud permanent"
+        subprocess.run(["ip", "-n", f"pc{sender}", "-batch", "-"], check=True, text=True,
+                       input="".join(line.format(f"10.9.0.{receiver + 10}") + "\n" for receiver in receivers))
+
+    def plug(self, peer: int, connected: bool) -> None:
+        system("ip", "link", "set", f"v{peer}", *(["master", "hub"] if connected else ["nomaster"]))
 
     def disk(self, peer: int) -> Path:
         return self.farm / "peers" / str(peer)

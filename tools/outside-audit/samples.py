@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 from typing import Callable
 
-from office import Answer, Office
+from client import Answer, Client
 
 Tree = dict[str, bytes]
 
@@ -79,20 +79,20 @@ def read(folder: Path) -> Tree:
     return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
-def fetch(office: Office, remote: str, *options: str) -> tuple[Answer, Tree]:
-    local = office.folder / "local" / f"got-{random.getrandbits(60)}"
+def fetch(client: Client, remote: str, *options: str) -> tuple[Answer, Tree]:
+    local = client.folder / "local" / f"got-{random.getrandbits(60)}"
     local.parent.mkdir(exist_ok=True)
-    answer = office.call("get", remote, local, *options)
-    office.check("a failed get leaves nothing", answer.status == 0 or not local.exists(), remote)
+    answer = client.call("get", remote, local, *options)
+    client.check("a failed get leaves nothing", answer.status == 0 or not local.exists(), remote)
     tree = read(local)
     shutil.rmtree(local, ignore_errors=True)
     return answer, tree
 
 
-def expect(office: Office, promise: str, remote: str, tree: Tree) -> None:
-    answer, got = fetch(office, remote)
+def expect(client: Client, promise: str, remote: str, tree: Tree) -> None:
+    answer, got = fetch(client, remote)
     wrong = sorted(name for name in tree.keys() | got.keys() if tree.get(name) != got.get(name))
-    office.check(promise, not wrong, f"{remote}: {len(wrong)} files differ, as {wrong[:3]}; {answer.error[-400:]}")
+    client.check(promise, not wrong, f"{remote}: {len(wrong)} files differ, as {wrong[:3]}; {answer.error[-400:]}")
 
 
 def joined(tree: Tree) -> bytes:
@@ -103,6 +103,6 @@ def lines(tree: Tree) -> list[bytes]:
     return sorted(line for content in tree.values() for line in content.removeprefix(b"\xef\xbb\xbf").splitlines())
 
 
-def echoed(office: Office, remote: str) -> list[bytes]:
+def echoed(client: Client, remote: str) -> list[bytes]:
     """The lines that a script copied, less the tab that each has gained."""
-    return [line.removesuffix(b"\t") for line in lines(fetch(office, remote)[1])]
+    return [line.removesuffix(b"\t") for line in lines(fetch(client, remote)[1])]

@@ -3,12 +3,10 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import Callable
+from typing import Any, Callable
 
 import risk
-from copies import Watcher, times_stranded
-from faults import Weather
-from office import Office, wait_until
+from client import Client, wait_until
 from samples import Tree, expect, fetch, lines, table, tiny_files, write
 
 UNKNOWN = 3
@@ -32,49 +30,57 @@ class Folder:
     former_names: set[str]
 
 
+@dataclass
+class Job:
+    """A committed job. Those that run at the same time differ in their number of ranges."""
+    ranges: range
+    start: float
+    end: float
+    report: dict[str, Any]
+
+
 class Storm:
-    def __init__(self, office: Office, draw: random.Random):
-        self.office, self.draw, self.raging = office, draw, True
+    def __init__(self, client: Client, draw: random.Random, peers: int):
+        self.client, self.draw, self.raging = client, draw, True
+        self.maps = max(30, peers)
         self.top = f"/storm{draw.getrandbits(20)}"
-        self.local = office.folder / "local" / self.top[1:]
-        self.weather, self.watcher = Weather(office, random.Random(draw.random())), Watcher(office)
+        self.local = client.folder / "local" / self.top[1:]
+        self.jobs: list[Job] = []
         self.folders: list[Folder] = []
         self.submitted = self.committed = 0
         ledger = {**tiny_files(draw, 40, "n"), "big": b"".join(b"%d\n" % number for number in range(150_000))}
         self.records = lines(ledger)
-        office.must("put", write(self.local / "ledger", ledger), f"{self.top}/ledger", "--chunk-size", "100KB")
+        client.must("put", write(self.local / "ledger", ledger), f"{self.top}/ledger", "--chunk-size", "100KB")
         write(self.local / "code", {"map.py": MAPPER.encode(), "reduce.py": REDUCER.encode()})
-        office.must("gen", "claims", self.local / "claims", "--size", "60MB", "--seed", draw.randrange(10**6))
-        office.must("put", self.local / "claims", f"{self.top}/claims", "--chunk-size", "2MB")
+        client.must("gen", "claims", self.local / "claims", "--size", "60MB", "--seed", draw.randrange(10**6))
+        client.must("put", self.local / "claims", f"{self.top}/claims", "--chunk-size", "2MB")
         self.risk = risk.answer(self.local / "claims")
 
-    def run(self, faults: Callable[[Weather], None]) -> None:
-        clients: list[Callable[[random.Random], None]] = [
-            self.keep_folder, self.keep_folder, self.race, self.run_ledger, self.read_ledger, self.run_risk, self.watch]
-        with ThreadPoolExecutor(len(clients)) as pool:
-            work = [pool.submit(self.repeat, client, random.Random(self.draw.random())) for client in clients]
+    def run(self, faults: Callable[[], object]) -> None:
+        roles: list[Callable[[random.Random], object]] = [
+            self.keep_folder, self.keep_folder, self.race, self.run_ledger, self.read_ledger, self.run_risk]
+        with ThreadPoolExecutor(len(roles)) as pool:
+            work = [pool.submit(self.repeat, role, random.Random(self.draw.random())) for role in roles]
             try:
-                faults(self.weather)
+                faults()
             finally:
                 self.raging = False
             for each in work:
                 each.result()
-        self.office.check("1: protection is restored", wait_until(120, self.office.protected), "not after 120 s")
-        self.office.must("fsck")
+        self.client.check("1: protection is restored", wait_until(120, self.client.protected), "not after 120 s")
+        self.client.must("fsck")
+        self.client.check("1, 5: both jobs have committed, and their output lasts",
+                          self.read_ledger(self.draw) and self.read_risk(), self.top)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self.read_at_last, self.folders))
 
-    def repeat(self, client: Callable[[random.Random], None], draw: random.Random) -> None:
+    def repeat(self, role: Callable[[random.Random], object], draw: random.Random) -> None:
         while self.raging:
-            client(draw)
-
-    def watch(self, _: random.Random) -> None:
-        self.watcher.look()
-        time.sleep(0.15)
+            role(draw)
 
     def change(self, folder: Folder, place: str | None, draw: random.Random, *words: object) -> bool:
-        status = self.office.call(*words, "--timeout", draw.choice(["1s", "30s"])).status
-        self.office.check("an acknowledged name can be moved, removed and restored",
+        status = self.client.call(*words, "--timeout", draw.choice(["1s", "30s"])).status
+        self.client.check("an acknowledged name can be moved, removed and restored",
                           status in (0, UNKNOWN) or words[0] == "put", words)
         folder.former_names |= {place} if place else set()
         if status in (0, UNKNOWN):
@@ -90,9 +96,9 @@ class Storm:
         if not self.change(folder, name, draw, "put", write(self.local / label, tree), name,
                            "--chunk-size", draw.choice(["100KB", "400KB", "22MB"])):
             return
-        answer, got = fetch(self.office, name)
-        self.office.check("1: an acknowledged put reads back identical",
-                          got == tree if answer.status == 0 else self.office.call("ls", name).status != 1, name)
+        answer, got = fetch(self.client, name)
+        self.client.check("1: an acknowledged put reads back identical",
+                          got == tree if answer.status == 0 else self.client.call("ls", name).status != 1, name)
         choice = draw.randrange(5)
         if choice == 0:
             self.change(folder, f"{name}-moved", draw, "mv", name, f"{name}-moved")
@@ -101,7 +107,7 @@ class Storm:
         elif choice == 2 and self.change(folder, None, draw, "rm", "-r", name):
             self.change(folder, name, draw, "trash", "restore", name)
         elif choice == 3:
-            while self.office.call("rm", "-r", "--purge", f"{name}/d0").status == UNKNOWN:
+            while self.client.call("rm", "-r", "--purge", f"{name}/d0").status == UNKNOWN:
                 pass
             folder.tree = {path: content for path, content in tree.items() if not path.startswith("d0/")}
 
@@ -110,69 +116,68 @@ class Storm:
         name, trees = f"{self.top}/{label}", [{"a": draw.randbytes(9), "b": draw.randbytes(99999)} for _ in range(2)]
         sources = [write(self.local / f"{label}-{number}", tree) for number, tree in enumerate(trees)]
         with ThreadPoolExecutor() as pool:
-            statuses = list(pool.map(lambda source: self.office.call("put", source, name).status, sources))
-        self.office.check("of two puts to one name, one wins", statuses != [0, 0], name)
+            statuses = list(pool.map(lambda source: self.client.call("put", source, name).status, sources))
+        self.client.check("of two puts to one name, one wins", statuses != [0, 0], name)
         if 0 in statuses:
             self.folders.append(Folder(trees[statuses.index(0)], {name}, {name}))
         time.sleep(4)
 
     def read_at_last(self, folder: Folder) -> None:
-        found = [name for name in folder.former_names if self.office.call("ls", name).status == 0]
-        self.office.check("1, 3: answered changes last, and refused ones leave nothing",
+        statuses = {name: self.client.call("ls", name).status for name in folder.former_names}
+        self.client.check("the cluster answers after the faults", UNKNOWN not in statuses.values(), statuses)
+        found = [name for name, status in statuses.items() if status == 0]
+        self.client.check("1, 3: answered changes last, and refused ones leave nothing",
                           len(found) < 2 and (found[0] if found else None) in folder.places, (found, folder.places))
         for name in found:
-            expect(self.office, "1: an acknowledged put reads back identical", name, folder.tree)
+            expect(self.client, "1: an acknowledged put reads back identical", name, folder.tree)
 
     def job(self, ranges: range, token: str, *words: object) -> bool:
         """Submits until it is answered, as a nightly script would."""
-        start = self.office.now()
+        start = self.client.now()
         while True:
-            answer = self.office.call(*words, "--replace", "--token", token, "--json")
+            answer = self.client.call(*words, "--replace", "--token", token, "--json")
             if answer.out:
                 break
             if not self.raging:
                 return False
         report = answer.json()
-        if not self.office.check("5: a job outlasts every fault", report["state"] == "committed", report):
+        if not self.client.check("5: a job outlasts every fault", report["state"] == "committed", report):
             return False
-        reruns = report["finished_maps_rerun"]
-        outputs = self.watcher.outputs(ranges, start, answer.end)
-        stranded = sum(times_stranded(output, self.weather.outages, answer.end) for output in outputs)
-        floors = {2 * peer // len(self.office.peers) for output in outputs for peer in output.first_holders}
-        self.office.counts["jobs that kept to one floor"] += len(floors) == 1
-        self.office.counts.update({"finished maps run again": reruns, "map outputs with all holders out": stranded,
-                                   "finished reduces run again": report["finished_reduces_rerun"]})
-        self.office.check("4: a map runs again only if its three holders were out together", reruns <= stranded,
-                          f"job {report['id']}, from {start:.0f} s: {reruns} ran again, {stranded} were stranded")
+        self.jobs.append(Job(ranges, start, answer.end, report))
         return True
 
     def run_ledger(self, _: random.Random) -> None:
         self.submitted += 1
         if self.job(range(LEDGER_PARTS, LEDGER_PARTS + 1), f"{self.top}{self.submitted}", "stream", "--combine-files",
                     "--files", f"{self.local}/code/map.py,{self.local}/code/reduce.py", "--mapper", "map.py",
-                    "--reducer", f"reduce.py {self.submitted}", "--maps", 24, "--reducers", LEDGER_PARTS,
+                    "--reducer", f"reduce.py {self.submitted}", "--maps", self.maps, "--reducers", LEDGER_PARTS,
                     "--input", f"{self.top}/ledger", "--output", f"{self.top}/latest"):
             self.committed = self.submitted
 
-    def read_ledger(self, _: random.Random) -> None:
+    def read_ledger(self, _: random.Random) -> bool:
         oldest = self.committed
-        answer, tree = fetch(self.office, f"{self.top}/latest")
+        answer, tree = fetch(self.client, f"{self.top}/latest")
         if answer.status == 0:
             pairs = [line.split(b"\t") for line in lines(tree)]
             jobs = {int(pair[1]) for pair in pairs}
-            self.office.check("2: each record is in the output once", sorted(pair[0] for pair in pairs) == self.records,
+            self.client.check("2: each record is in the output once", sorted(pair[0] for pair in pairs) == self.records,
                               f"jobs {jobs}: {len(pairs)} of {len(self.records)}")
-            self.office.check("3: output is whole, of one job, and never older than the last one seen",
+            self.client.check("3: output is whole, of one job, and never older than the last one seen",
                               len(tree) == LEDGER_PARTS + 1 and len(jobs) == 1 and min(jobs) >= oldest, (jobs, oldest))
             self.committed = max([self.committed, *jobs])
         elif oldest:
-            self.office.check("3: a replaced output is never missing",
-                              self.office.call("ls", f"{self.top}/latest").status != 1, oldest)
+            self.client.check("3: a replaced output is never missing",
+                              self.client.call("ls", f"{self.top}/latest").status != 1, oldest)
         time.sleep(1.5)
+        return answer.status == 0
 
     def run_risk(self, draw: random.Random) -> None:
-        if self.job(range(RISK_PARTS, 10**6), str(draw.random()), "run", "risk", "--maps", 30, "--reducers", RISK_PARTS,
-                    "--input", f"{self.top}/claims/*", "--output", f"{self.top}/risk"):
-            answer, tree = fetch(self.office, f"{self.top}/risk")
-            if answer.status == 0:
-                self.office.check("5: the risk job's answer is exact", lines(tree) == self.risk, answer)
+        if self.job(range(RISK_PARTS, 10**6), str(draw.random()), "run", "risk", "--maps", self.maps,
+                    "--reducers", RISK_PARTS, "--input", f"{self.top}/claims/*", "--output", f"{self.top}/risk"):
+            self.read_risk()
+
+    def read_risk(self) -> bool:
+        answer, tree = fetch(self.client, f"{self.top}/risk")
+        if answer.status == 0:
+            self.client.check("5: the risk job's answer is exact", lines(tree) == self.risk, answer)
+        return answer.status == 0

@@ -1,0 +1,98 @@
+"""The command line, and the record of what it answered."""
+import collections
+import json
+import os
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Callable
+
+
+def wait_until(seconds: float, condition: Callable[[], object]) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.5)
+    return True
+
+
+@dataclass
+class Answer:
+    status: int
+    out: bytes
+    error: str
+    start: float
+    end: float
+
+    def json(self) -> Any:
+        return json.loads(self.out)
+
+
+class Client:
+    def __init__(self, command: Path, folder: Path, profile: Path):
+        self.command, self.folder, self.profile = command, folder, profile
+        self.counts: collections.Counter[str] = collections.Counter()
+        self.violations: list[str] = []
+        self.lock = threading.Lock()
+        self.began = time.monotonic()
+        folder.mkdir(parents=True)
+        self.history = open(folder / "history.txt", "w", buffering=1)
+
+    def now(self) -> float:
+        return time.monotonic() - self.began
+
+    def note(self, kind: str, text: object = "") -> None:
+        with self.lock:
+            self.counts[kind] += 1
+            self.history.write(f"{time.strftime('%T')} {self.now():8.2f} {kind}: {text}\n")
+
+    def check(self, promise: str, kept: object, evidence: object) -> bool:
+        self.note(f"check {promise}", "kept" if kept else f"VIOLATION {evidence}")
+        if not kept:
+            self.violations.append(f"{promise}: {evidence}")
+            print(f"VIOLATION at {self.now():.0f} s of {promise}: {str(evidence)[:900]}", flush=True)
+        return bool(kept)
+
+    def launch(self, *words: object) -> subprocess.Popen[bytes]:
+        return subprocess.Popen([str(word) for word in (self.command, *words)], stdin=subprocess.DEVNULL,
+                                stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                env={**os.environ, "DESKFARM_PROFILE": str(self.profile)})
+
+    def call(self, *words: object) -> Answer:
+        start = self.now()
+        process = self.launch(*words)
+        try:
+            out, error = process.communicate(timeout=400)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            out, error = process.communicate()
+            self.check("every command ends", False, words)
+        answer = Answer(process.returncode, out, error.decode(errors="replace"), start, self.now())
+        self.note(f"call {words[0]} -> {answer.status}",
+                  f"from {start:.2f} {' '.join(map(str, words))} | {len(out)} bytes | {answer.error[-400:]!r}")
+        return answer
+
+    def must(self, *words: object) -> Answer:
+        answer = self.call(*words)
+        self.check("a sound request succeeds", answer.status == 0, f"{words} {answer.error[-600:]}")
+        return answer
+
+    def status(self) -> Any:
+        answer = self.call("status", "--json")
+        return answer.json() if answer.out else {}
+
+    def protected(self) -> bool:
+        answer = self.call("fsck", "--quick", "--json")
+        return answer.status == 0 and not answer.json()["under_replicated"] and not answer.json()["unprotected"]
+
+    def sum_up(self) -> int:
+        """Prints the counts, and returns the exit status."""
+        for kind, count in sorted(self.counts.items()):
+            print(f"{count:8} {kind}")
+        calls = sum(count for kind, count in self.counts.items() if kind.startswith("call"))
+        faults = sum(count for kind, count in self.counts.items() if kind.startswith("fault"))
+        print(f"{self.now():.0f} s, {calls} calls, {faults} faults, {len(self.violations)} violations")
+        return 1 if self.violations else 0
