@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.deskfarm.core.env.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,11 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private static final int IDLE_MILLIS = 10 * 60_000;
 
   private final Identity remote;
-  private final Supplier<Duration> usualPatience;
+  private final Patience patience;
   private final @Nullable Consumer<BulkStream> server;
   private final Consumer<BulkConnection> onFailure;
   private final AtomicLong reads = new AtomicLong();
+  private volatile boolean doubted;
 
   // Guarded by this.
   private final Map<Integer, BulkStream> streams = new HashMap<>();
@@ -70,11 +70,11 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   /** {@code server} takes the streams that the other end opens, and is null if this end opens. */
   BulkConnection(
       Identity remote,
-      Supplier<Duration> usualPatience,
+      Patience patience,
       @Nullable Consumer<BulkStream> server,
       Consumer<BulkConnection> onFailure) {
     this.remote = remote;
-    this.usualPatience = usualPatience;
+    this.patience = patience;
     this.server = server;
     this.onFailure = onFailure;
   }
@@ -86,6 +86,22 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   /** Changes whenever anything arrives. */
   long reads() {
     return reads.get();
+  }
+
+  /** A stream has given up after this much silence. */
+  void wasSilent(Duration silence) {
+    doubted = true;
+    if (silence.compareTo(patience.usual()) >= 0) {
+      fail("it is silent");
+    }
+  }
+
+  private void heard() {
+    reads.incrementAndGet();
+    if (doubted) {
+      doubted = false;
+      patience.falseAlarm();
+    }
   }
 
   /** Whether a stream may be opened. If so, the connection is no longer idle. */
@@ -184,6 +200,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       var _ = context.close();
       return;
     }
+    heard();
     for (BulkStream stream : streams.values()) {
       signal(OPEN, stream.id(), 0);
       stream.connected();
@@ -204,7 +221,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     ByteBuf in = (ByteBuf) bytes;
-    reads.incrementAndGet();
+    heard();
     try {
       while (in.isReadable()) {
         if (bodyLeft > 0) {
@@ -256,7 +273,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
           throw new CorruptedFrameException(remote.name() + " may not open stream " + id);
         }
         if (failure == null) {
-          BulkStream opened = register(id, usualPatience.get());
+          BulkStream opened = register(id, patience.usual());
           opened.connected();
           server.accept(opened);
         }

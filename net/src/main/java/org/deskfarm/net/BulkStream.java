@@ -281,9 +281,7 @@ public final class BulkStream implements Closeable {
       throw new InterruptedIOException("interrupted while waiting for " + remote().name());
     }
     end("it is silent");
-    if (patience.compareTo(PATIENCE) >= 0) {
-      connection.fail("it is silent");
-    }
+    connection.wasSilent(patience);
     throw new Broken(remote(), "it is silent");
   }
 }

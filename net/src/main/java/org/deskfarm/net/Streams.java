@@ -29,7 +29,7 @@ public final class Streams {
   private final Map<Contact, BulkConnection> outgoing = new HashMap<>();
   private final Set<BulkConnection> all = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Handler handler;
-  private volatile Duration usualPatience = BulkStream.PATIENCE;
+  private final Patience patience = new Patience(System::nanoTime);
 
   Streams(Connector connector) {
     this.connector = connector;
@@ -42,7 +42,7 @@ public final class Streams {
 
   /** Waits for a connection if there is none yet, and fails if the peer is gone or silent. */
   public BulkStream open(Contact peer) throws IOException {
-    return open(peer, usualPatience);
+    return open(peer, patience.usual());
   }
 
   /**
@@ -55,7 +55,15 @@ public final class Streams {
 
   /** From now on, new streams in either direction bear this many times the usual silence. */
   public void bePatient(int times) {
-    usualPatience = BulkStream.PATIENCE.multipliedBy(times);
+    patience.stretch(times);
+  }
+
+  /**
+   * How soon silence may be taken for sleep. It grows with each peer that was given up on and then
+   * spoke, so it is long while peers are busy, and short while they answer well.
+   */
+  public Duration learnedPatience() {
+    return patience.learned();
   }
 
   /** Starts to connect, if there is no connection yet, and doesn't wait. */
@@ -79,7 +87,7 @@ public final class Streams {
   }
 
   BulkConnection accept(Identity remote) {
-    var connection = new BulkConnection(remote, () -> usualPatience, this::serve, all::remove);
+    var connection = new BulkConnection(remote, patience, this::serve, all::remove);
     all.add(connection);
     return connection;
   }
@@ -88,8 +96,7 @@ public final class Streams {
     BulkConnection connection = outgoing.get(address);
     if (connection == null || !connection.reserve()) {
       var remote = new Identity(Identity.Role.PEER, address.getName());
-      connection =
-          new BulkConnection(remote, () -> usualPatience, null, ended -> forget(address, ended));
+      connection = new BulkConnection(remote, patience, null, ended -> forget(address, ended));
       outgoing.put(address, connection);
       all.add(connection);
       connector.connect(address, Protocol.BULK, connection, connection::fail);

@@ -254,7 +254,7 @@ class StreamsTest {
         new EmbeddedChannel(
             new BulkConnection(
                 new Identity(Identity.Role.USER, "u"),
-                () -> BulkStream.PATIENCE,
+                new Patience(() -> 0),
                 opened::add,
                 _ -> {}));
     var bytes =

@@ -41,8 +41,7 @@ public final class Holders {
   /** Three missed pings. A peer that is only slow may miss them too, so this is never final. */
   private static final Duration HASTY_PATIENCE = Duration.ofMillis(1500);
 
-  /** For a crowd's suspects: just short of the silence that ends a connection. */
-  private static final Duration SUSPECT_PATIENCE = Duration.ofMillis(3750);
+  private static final int SUSPECTS_OF_A_STORM = 4;
 
   private final Streams streams;
   private final String floor;
@@ -113,10 +112,6 @@ public final class Holders {
     return Cover.of(choices, floor, streams::connectedTo, ThreadLocalRandom.current());
   }
 
-  /**
-   * In a crowd, a holder that seems silent is usually busy with handshakes, and its callers would
-   * only take theirs to the next. So they wait, unless the leader tells them that it is silent.
-   */
   public void officeHas(int peers) {
     crowded = peers >= Timing.CROWD;
     streams.bePatient(Timing.leniency(peers));
@@ -172,11 +167,8 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
-    boolean impatient = crowded ? suspects.ever(peer.getName()) : hasty;
-    BulkStream stream =
-        impatient
-            ? streams.open(peer, crowded ? SUSPECT_PATIENCE : HASTY_PATIENCE)
-            : streams.open(peer);
+    Duration patience = shortPatience(peer, request.hasWrite(), hasty);
+    BulkStream stream = patience == null ? streams.open(peer) : streams.open(peer, patience);
     try {
       stream.sendMessage(request.build().toByteArray());
       return stream;
@@ -184,6 +176,22 @@ public final class Holders {
       stream.close();
       throw e;
     }
+  }
+
+  /**
+   * Null for the usual one. In a crowd, a holder that seems silent is usually only busy, so its
+   * callers wait for the leader to say otherwise. But in a storm a reader meets a sleeper in nearly
+   * every fetch, and has less to lose by a false alarm than a writer has.
+   */
+  private @Nullable Duration shortPatience(Contact peer, boolean writing, boolean hasty) {
+    if (!crowded) {
+      return hasty ? HASTY_PATIENCE : null;
+    }
+    boolean sleepersAbout = suspects.remembered() >= SUSPECTS_OF_A_STORM;
+    if ((writing || !sleepersAbout) && !suspects.ever(peer.getName())) {
+      return null;
+    }
+    return streams.learnedPatience().multipliedBy(hasty && !writing ? 1 : 2);
   }
 
   static long receiveLength(BulkStream stream) throws IOException {

@@ -33,6 +33,11 @@ final class Suspects {
     return time != null && nanos - time <= MOMENT_NANOS;
   }
 
+  /** How many have failed within memory, as of the last call for their names. */
+  int remembered() {
+    return failedAt.size();
+  }
+
   /** Whether the peer has failed within memory. */
   boolean ever(String peer) {
     return since(peer, System.nanoTime() - MEMORY_NANOS);
