@@ -61,7 +61,7 @@ public final class Roster {
   private final Set<Session> unflushed = new LinkedHashSet<>();
   private final long openedAt;
   private long attentiveSince;
-  private long tickedAt;
+  private long awakeAt;
   private int arrived;
   private long arrivingUntil = Long.MIN_VALUE;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
@@ -73,7 +73,7 @@ public final class Roster {
     this.listener = listener;
     openedAt = loop.now();
     attentiveSince = openedAt;
-    tickedAt = openedAt;
+    awakeAt = openedAt;
   }
 
   public Collection<Session> present() {
@@ -87,7 +87,7 @@ public final class Roster {
   /** False while this leader is new, or was itself paused: a peer's absence then proves nothing. */
   public boolean settled() {
     long now = loop.now();
-    return now - tickedAt < PAUSE_MILLIS
+    return now - awakeAt < PAUSE_MILLIS
         && now - attentiveSince >= SETTLING_MILLIS
         && now - openedAt >= SETTLING_MILLIS + arrivalMillis()
         && !crowdArriving();
@@ -178,10 +178,7 @@ public final class Roster {
   /** Sends heartbeats, and ends the sessions of silent peers. */
   public void tick() {
     long now = loop.now();
-    if (now - tickedAt >= PAUSE_MILLIS) {
-      attentiveSince = now;
-    }
-    tickedAt = now;
+    noteAwake(now);
     leniency = Timing.leniency(log.seating().getSize());
     busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
     int silentCalls = 0;
@@ -231,7 +228,19 @@ public final class Roster {
     unflushed.clear();
   }
 
+  private void noteAwake(long now) {
+    if (now - awakeAt >= PAUSE_MILLIS) {
+      attentiveSince = now;
+    }
+    awakeAt = now;
+  }
+
   private void accept(Session session, Report report) {
+    if (crowded()) {
+      // Ticks that wait behind a crowd's reports are no pause. Taken for one, they would stop all
+      // repair and keep sleepers present, for as long as the leader was busy.
+      noteAwake(loop.now());
+    }
     session.nextReport++;
     session.nextSilentCallAt = Long.MIN_VALUE;
     session.heardAt = loop.now();
