@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -174,7 +175,9 @@ final class Backlog {
       // In bit-reversed order, so that the sample is spread over input that is sorted.
       found.sort(Comparator.comparingInt(Integer::reverse));
     }
-    found.sort(Comparator.comparingInt(this::usefulHolders));
+    var rivals = new Int2IntOpenHashMap(found.size());
+    found.forEach((int split) -> rivals.put(split, usefulHolders(split)));
+    found.sort(Comparator.comparingInt((Integer split) -> rivals.get((int) split)));
     if (!found.isEmpty() && job.spec.getMaps() > 0 && weight(found) < mapWeight(slots)) {
       IntList own = new IntArrayList(found);
       found.addAll(nearby(peer, slots, false, split -> !own.contains(split) && wanted.test(split)));

@@ -25,7 +25,7 @@ public final class Feed {
   private static final long EDITION_BYTES_PER_PEER = 4_000_000;
 
   /** How stale a crowd's shared answers may be. */
-  private static final long CROWD_ANSWER_MILLIS = 500;
+  static final long CROWD_ANSWER_MILLIS = 500;
 
   /** A reader that wants more than this part of the maps is told where all that are wanted lie. */
   private static final double FEW_WANTED = 0.2;
@@ -41,6 +41,7 @@ public final class Feed {
   private final Map<Question, ByteString> answers = new HashMap<>();
 
   private int published;
+  private int previous;
   private boolean complete;
   private long publishedBytes;
   private long answeredAt = Long.MIN_VALUE / 2;
@@ -83,7 +84,8 @@ public final class Feed {
   ByteString answer(ListMapOutputs request) {
     publishIfDue();
     int from = Math.clamp(request.getFrom(), 0, published);
-    if (request.getWantedCount() == 0) {
+    // Or a slow leader, whose readers are spread over many editions, would get slower still.
+    if (request.getWantedCount() == 0 || (crowded() && from < previous)) {
       return answers.computeIfAbsent(new Question(from, null), _ -> news(from, List.of()));
     }
     if (!crowded()) {
@@ -119,6 +121,7 @@ public final class Feed {
       double mapped = (double) job.winners.splitsWon() / Math.max(1, job.splits.count());
       int peers = office.hands().size();
       if (urgent || !crowded() || worthAnEdition(bytes - publishedBytes, bytes, mapped, peers)) {
+        previous = published;
         published = won;
         publishedBytes = bytes;
         complete = tiled;

@@ -99,12 +99,13 @@ final class Homes {
     tell(hand);
   }
 
-  /** The peer has left, or is no longer trusted with this job. */
-  void evict(Hand hand) {
-    homeless.addAll(at(hand));
+  /** The peer has left, or is no longer trusted with this job. True if it had any range. */
+  boolean evict(Hand hand) {
+    boolean hadAny = homeless.addAll(at(hand));
     if (homes.remove(hand) != null) {
       tell(hand);
     }
+    return hadAny;
   }
 
   void claim(int range) {
@@ -131,9 +132,11 @@ final class Homes {
    * or whose home seems asleep or is short of slots rather than of bandwidth.
    *
    * @param slow whether a reduce takes so long that even one wave is worth saving
+   * @param anyWillDo whether a range without a home goes to whoever asks first. In a crowd that is
+   *     often a cold newcomer, so it waits a moment to be {@linkplain #settle settled}.
    */
-  @Nullable Integer spare(boolean slow, long now) {
-    List<Integer> longest = waiting(homeless);
+  @Nullable Integer spare(boolean slow, boolean anyWillDo, long now) {
+    List<Integer> longest = anyWillDo ? waiting(homeless) : List.of();
     if (longest.isEmpty() && now != noneSpareAt) {
       for (var home : homes.entrySet()) {
         Hand hand = home.getKey();

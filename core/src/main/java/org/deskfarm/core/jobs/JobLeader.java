@@ -154,10 +154,10 @@ public final class JobLeader implements Roster.Listener {
       throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
     }
     run.feed.noteWanted(request).forEach(winner -> run.losses.needed(winner, office.now()));
+    long crowdHold = request.getComplete() ? Feed.CROWD_ANSWER_MILLIS : LONGEST_HOLD_MILLIS;
+    long wantingHold = run.feed.crowded() ? crowdHold : WANTING_HOLD_MILLIS;
     hold(
-        (request.getWantedCount() > 0 || run.losses.any()) && !run.feed.crowded()
-            ? WANTING_HOLD_MILLIS
-            : LONGEST_HOLD_MILLIS,
+        request.getWantedCount() > 0 || run.losses.any() ? wantingHold : LONGEST_HOLD_MILLIS,
         () -> run.feed.hasNews(request),
         () -> call.answer(reply(JobReply.newBuilder().setMapOutputs(run.feed.answer(request)))));
   }

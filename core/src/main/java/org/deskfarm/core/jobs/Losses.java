@@ -36,6 +36,7 @@ final class Losses {
   /** The outputs that are out of reach, needed or not, by winning attempt. */
   private final Map<Long, Loss> losses = new LinkedHashMap<>();
 
+  private long allNeededUntil = Long.MIN_VALUE;
   private boolean surveyDue = true;
   private long nextSurveyAt = Long.MIN_VALUE;
 
@@ -54,6 +55,11 @@ final class Losses {
     losses.values().forEach(loss -> loss.since = now);
   }
 
+  /** A range is about to be gathered afresh, so it needs every output, and has yet to say so. */
+  void allNeeded(long now) {
+    allNeededUntil = now + NEED_LASTS_MILLIS;
+  }
+
   void needed(Winner winner, long now) {
     if (!readable(winner)) {
       lose(winner, now).neededUntil = now + NEED_LASTS_MILLIS;
@@ -65,7 +71,7 @@ final class Losses {
   }
 
   boolean anyNeeded(long now) {
-    return losses.values().stream().anyMatch(loss -> now < loss.neededUntil);
+    return losses.values().stream().anyMatch(loss -> isNeeded(loss, now));
   }
 
   void review(long now) {
@@ -82,10 +88,14 @@ final class Losses {
   /** The tasks whose output is needed now, and whose grace had ended by {@code asOf}. */
   List<TaskName> due(long now, long asOf) {
     return losses.values().stream()
-        .filter(loss -> now < loss.neededUntil)
+        .filter(loss -> isNeeded(loss, now))
         .filter(loss -> asOf - loss.since >= Math.max(LEAST_GRACE_MILLIS, loss.winner.getMillis()))
         .map(loss -> loss.winner.getTask())
         .toList();
+  }
+
+  private boolean isNeeded(Loss loss, long now) {
+    return now < Math.max(loss.neededUntil, allNeededUntil);
   }
 
   private Loss lose(Winner winner, long now) {

@@ -41,6 +41,7 @@ final class Planner {
   private final HomeFloor floor;
   private final Ferry ferry;
   private final Suspects suspects = new Suspects();
+  private final Veterans veterans = new Veterans();
   private final Stopwatch stopwatch;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
@@ -140,6 +141,7 @@ final class Planner {
     }
     suspects.succeeded(attempt.hand.name());
     backlog.warmedUp(attempt.hand.session);
+    veterans.finished(attempt.hand, attempt.task);
     stopwatch.finished(attempt.task, done.getTimes());
     progressedAt = office.now();
   }
@@ -190,12 +192,14 @@ final class Planner {
     stopwatch.review(
         attempts.size(),
         attempts.stream().filter(each -> contested(each.task)).count() / 2,
-        office.roster.crowded());
+        office.roster.crowded(),
+        office.hands().size());
     boolean onOnePeer =
         attempts.stream().map(attempt -> attempt.hand).distinct().limit(2).count() == 1;
     for (Attempt attempt : attempts) {
       reruns.remove(attempt.task);
-      boolean excused = awaitingOutputs && attempt.stage == Stage.FETCHING;
+      boolean excused =
+          awaitingOutputs && attempt.task.hasRange() && attempt.stage == Stage.FETCHING;
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
       if (wanted
           && !attempt.reported
@@ -203,6 +207,10 @@ final class Planner {
           && stopwatch.late(attempt, onOnePeer, excused, now)) {
         stragglers.add(attempt);
       }
+    }
+    if (office.roster.crowded()) {
+      veterans.offer(
+          Stream.concat(reruns.stream(), stragglers.stream().map(late -> late.task)).toList(), now);
     }
   }
 
@@ -219,6 +227,7 @@ final class Planner {
 
   private @Nullable TaskName urgent(Hand hand, long now) {
     return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
+        .filter(task -> veterans.mayHave(hand, task, now))
         .filter(task -> runnable(task) && leastDoubted(hand, task, now))
         .findFirst()
         .orElse(null);
@@ -304,7 +313,7 @@ final class Planner {
     Integer range =
         switch (search) {
           case LOCAL -> homes.own(hand);
-          case ANYWHERE -> homes.spare(slow, office.now());
+          case ANYWHERE -> homes.spare(slow, !office.roster.crowded(), office.now());
           case AHEAD -> null;
         };
     return range == null ? null : Tasks.reduce(range);
@@ -314,6 +323,7 @@ final class Planner {
     for (Attempt late : stragglers) {
       if (!late.hand.equals(hand)
           && !late.reported
+          && veterans.mayHave(hand, late.task, office.now())
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
           && (smallInput || near(hand, late.task))) {

@@ -167,7 +167,9 @@ final class Run {
 
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(Hand hand) {
-    planner.homes.evict(hand);
+    if (planner.homes.evict(hand) && feed.crowded()) {
+      losses.allNeeded(office.now());
+    }
     for (Attempt attempt : List.copyOf(hand.attempts)) {
       if (attempt.job == job.id() && !attempt.reported) {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
@@ -182,7 +184,7 @@ final class Run {
     if (job.winners.complete()) {
       job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> losses.needed(p, now));
     }
-    if (now - tickedAt >= Losses.LEAST_GRACE_MILLIS) {
+    if (feed.crowded() ? !office.roster.settled() : now - tickedAt >= Losses.LEAST_GRACE_MILLIS) {
       losses.restart(now);
     }
     losses.review(now);

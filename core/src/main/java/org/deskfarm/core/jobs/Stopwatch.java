@@ -8,6 +8,9 @@ import org.deskfarm.format.wire.TaskTimes;
 final class Stopwatch {
   private static final long SHORT_TASK_MILLIS = 1_000;
   private static final long LONG_GATHER_MILLIS = 10_000;
+  private static final long SLOW_TRANSFER_MILLIS = 2_000;
+  private static final int PEERS_PER_DEPARTURE = 12;
+  private static final int PEERS_PER_DOUBLED = 8;
 
   final Pace maps = new Pace();
   final Pace reduces = new Pace();
@@ -15,6 +18,10 @@ final class Stopwatch {
   private final Job job;
   private final Backlog backlog;
   private boolean crowded;
+
+  /** PCs keep leaving and few tasks are left, so one more loss would set the job's time. */
+  private boolean doubling;
+
   private long backupsLeft;
   private long stuckLeft;
 
@@ -32,8 +39,12 @@ final class Stopwatch {
   }
 
   /** Starts a look at all of the job's attempts, of which {@code backups} are backups already. */
-  void review(int attempts, long backups, boolean inCrowd) {
+  void review(int attempts, long backups, boolean inCrowd, int peers) {
     crowded = inCrowd;
+    doubling =
+        crowded
+            && job.story.status().getFigures().getDepartedAttempts() * PEERS_PER_DEPARTURE >= peers
+            && (attempts - backups) * PEERS_PER_DOUBLED <= peers;
     backupsLeft = (job.winners.mapsComplete() ? reduces : maps).backups(attempts) - backups;
     stuckLeft = Pace.backupsOfStuck(attempts) - backups;
   }
@@ -47,10 +58,19 @@ final class Stopwatch {
   boolean late(Attempt attempt, boolean onOnePeer, boolean excused, long now) {
     Pace pace = pace(attempt.task);
     return attempt.hand.session.quiet(now)
+        || (crowded && attempt.replaces != 0 && stuckLeft-- > 0)
+        || (doubling && inTransfer(attempt, now))
         || (onOnePeer && pace.deservesComparison(attempt, now))
         || (!excused && Pace.stuckInTransfer(attempt, now) && stuckLeft-- > 0)
         || (((!excused && slow(attempt, now)) || gathersTooLong(attempt, now))
             && backupsLeft-- > 0);
+  }
+
+  private static boolean inTransfer(Attempt attempt, long now) {
+    if (attempt.task.hasRange() && attempt.stage == Stage.FETCHING) {
+      return true;
+    }
+    return attempt.stage != Stage.COMPUTING && now - attempt.stageSince > SLOW_TRANSFER_MILLIS;
   }
 
   /** In a crowd that is mostly idle by now, the cause is more often its PC than the network. */

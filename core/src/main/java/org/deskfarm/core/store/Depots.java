@@ -2,6 +2,7 @@ package org.deskfarm.core.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,8 @@ final class Depots {
   private static final int OUTPUTS_OF_LEEWAY = 16;
 
   private static final int OUTPUTS_OF_VETERAN = 24;
+
+  private static final int NOMINEES = 12;
 
   private static final long STOCK_MILLIS = 10_000;
 
@@ -110,6 +113,19 @@ final class Depots {
     byWriter.put(writer.name(), pair);
     pair.bytes += size;
     return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
+  }
+
+  /** A few of the floor's depots, so that an output which is copied again is sure to find one. */
+  List<Member> some(String floor) {
+    List<Pair> pairs = byFloor.getOrDefault(floor, List.of());
+    if (pairs.isEmpty()) {
+      return List.of();
+    }
+    mend(floor, pairs);
+    List<Member> all = new ArrayList<>();
+    pairs.forEach(pair -> all.addAll(pair.members));
+    Collections.shuffle(all, loop.random());
+    return all.subList(0, Math.min(all.size(), NOMINEES));
   }
 
   /** Whether the peer is a depot, or holds enough map output to repay a connection anyway. */

@@ -86,6 +86,11 @@ final class Locator {
   List<Member> nearest(long id, Reader reader) {
     var holders = new ArrayList<>(present(id));
     holders.removeIf(holder -> reader.avoid.contains(holder.name()));
+    long now = loop.now();
+    if (members.crowded() && !holders.stream().allMatch(holder -> holder.session.quiet(now))) {
+      // Readers choose by cost and not by order, and one of so many holders is always asleep.
+      holders.removeIf(holder -> holder.session.quiet(now));
+    }
     Collections.shuffle(holders, loop.random());
     holders.sort(nearestTo(reader));
     return holders;
@@ -133,7 +138,8 @@ final class Locator {
     return locate(objects, reader, _ -> true);
   }
 
-  Locations locate(List<Long> objects, Reader reader, Predicate<Member> named) {
+  /** Other holders than the preferred are named only where there is none of those. */
+  Locations locate(List<Long> objects, Reader reader, Predicate<Member> preferred) {
     var locations = Locations.newBuilder();
     var numbers = new HashMap<String, Integer>();
     ToIntFunction<Contact> number =
@@ -146,8 +152,10 @@ final class Locator {
       }
       var location = Location.newBuilder().setObject(table.ref(id));
       List<Peer> away = table.holders(id);
-      for (Member holder : nearest(id, reader)) {
-        if (named.test(holder)) {
+      List<Member> holders = nearest(id, reader);
+      boolean anyPreferred = holders.stream().anyMatch(preferred);
+      for (Member holder : holders) {
+        if (!anyPreferred || preferred.test(holder)) {
           location.addPresent(number.applyAsInt(holder.contact()));
         }
         away.remove(holder.peer);

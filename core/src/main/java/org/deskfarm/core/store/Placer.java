@@ -64,8 +64,20 @@ final class Placer {
    */
   @Nullable Member choose(
       long size, Predicate<Member> eligible, ToLongFunction<Member> rank, Member.Load load) {
+    return choose(size, List.of(), eligible, rank, load);
+  }
+
+  /** The same, with some peers that are sure to be among those that compete. */
+  @Nullable Member choose(
+      long size,
+      List<Member> nominees,
+      Predicate<Member> eligible,
+      ToLongFunction<Member> rank,
+      Member.Load load) {
     Predicate<Member> fits = fits(size, eligible);
-    Member best = best(members.sample(), fits, rank, load);
+    List<Member> candidates = members.sample();
+    candidates.addAll(nominees);
+    Member best = best(candidates, fits, rank, load);
     return best != null ? best : best(members.everyReconciled(), fits, rank, load);
   }
 

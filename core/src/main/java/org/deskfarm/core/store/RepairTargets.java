@@ -67,11 +67,15 @@ final class RepairTargets {
     boolean mapOutput = table.kind(id) == Kind.MAP_OUTPUT;
     var holders = new Spread(table.holders(id));
     var staying = new Spread(balance.staying(id, table.holders(id)));
-    var sources = new Spread(locator.present(id).stream().map(member -> member.peer).toList());
+    List<Member> present = locator.present(id);
+    var sources = new Spread(present.stream().map(member -> member.peer).toList());
     ToIntFunction<Peer> floorCost =
         rescue || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : staying::onFloor;
     return placer.choose(
         table.size(id),
+        mapOutput && !present.isEmpty()
+            ? placer.depots.some(present.getFirst().floor())
+            : List.of(),
         member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
         member ->
             Spread.rank(

@@ -125,6 +125,9 @@ final class Repairer {
       if (need == RepairQueue.Need.OUTPUT_PROTECTION && !outputMayBeProtected()) {
         continue;
       }
+      if (need == RepairQueue.Need.COVERED_LAST_COPY && mapOutputsCantWait()) {
+        continue;
+      }
       if (need == RepairQueue.Need.PROTECTION && protectionYields()) {
         continue;
       }
@@ -132,7 +135,10 @@ final class Repairer {
         continue;
       }
       int waits = 0;
-      for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < WAITS; tries--) {
+      // A depot's outputs all wait for one source, and would hide those of the next depot.
+      int mostWaits =
+          need == RepairQueue.Need.LAST_MAP_OUTPUT && members.crowded() ? 4 * WAITS : WAITS;
+      for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < mostWaits; tries--) {
         long id = queue.take(need);
         if (underway.busy(id)) {
           continue;
@@ -212,7 +218,10 @@ final class Repairer {
   private Outcome order(long id, RepairQueue.Need need, Member target) {
     var errand = new Errand(table, locator, id, target);
     List<Budget.Flow> reads = errand.flows();
-    if (reads.isEmpty()) {
+    // Its last holder has just gone. A wide group is too much to read for what may not be needed.
+    boolean tooLate =
+        need == RepairQueue.Need.COVERED_LAST_COPY && errand.terms.size() > Layout.MIDDLING;
+    if (reads.isEmpty() || tooLate) {
       return Outcome.NOT_POSSIBLE;
     }
     long now = loop.now();
@@ -321,6 +330,11 @@ final class Repairer {
         && loop.now() - lullAt < YIELD_MILLIS
         && members.reconciledCount() >= peers
         && queue.size(RepairQueue.Need.PROTECTION) > QUICKLY_PROTECTED_PER_PEER * peers;
+  }
+
+  /** Parity will still be there once their last holders have gone. */
+  private boolean mapOutputsCantWait() {
+    return members.stormy() && queue.size(RepairQueue.Need.LAST_MAP_OUTPUT) > WAITS;
   }
 
   private boolean outputMayBeProtected() {

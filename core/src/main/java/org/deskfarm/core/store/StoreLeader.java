@@ -212,8 +212,10 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   @Override
   public Locations locateInDepots(List<Long> outputs) {
     Predicate<Member> depot = placer.depots::includes;
+    Predicate<List<Member>> settled =
+        holders -> holders.size() > 1 || holders.stream().anyMatch(depot);
     return locator.locate(
-        outputs.stream().filter(id -> locator.present(id).stream().anyMatch(depot)).toList(),
+        outputs.stream().filter(id -> settled.test(locator.present(id))).toList(),
         new Locator.Reader("", "", Set.of()),
         depot);
   }

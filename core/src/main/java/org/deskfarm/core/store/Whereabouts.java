@@ -18,7 +18,7 @@ public interface Whereabouts {
   /** Recipes are made of what is on the reader's floor, as far as they can be. */
   Locations locate(List<Long> objects, String readerFloor);
 
-  /** Names only the holders that have many map outputs, and leaves out what none of those has. */
+  /** Keeps to depots where it can, and leaves out a last copy that is about to be taken to one. */
   Locations locateInDepots(List<Long> outputs);
 
   /** Whether a narrow group of parity can give the object from what is on this floor. */
