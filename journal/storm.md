@@ -62,3 +62,28 @@ A grace period now counts as over only when a record that was appended after its
 applied in order, so by then every copy that was reported in time is known. It costs one commit before a re-run.
 Counting reported copies before they are logged was the other way; it was not built, because it would give the leader
 a second list of holders.
+
+## A sleeper that was waited for twice
+
+On a machine twice as fast, the 8 GB job took 1.6 s, so a storm on 12 peers was timed on eleven jobs. Four seeds of nine each had one
+job of 4.7 to 7.9 s among its neighbours of 2 s. In the three that we read, a peer had fallen asleep between two jobs. The logs showed
+its transfers called off after 1.5 s, and then copies from it failing exactly 4 s later, though the leader had given it up 3 s before.
+
+The leader named a silent peer once. With half the office away, that peer was often a chunk's only holder, so its readers went back to it,
+now with their full patience, and nobody told them again.
+
+| Option | Verdict |
+|---|---|
+| Name it again at each beat, and when it is given up (`5f14221`) | Chosen: one rule for reads, rebuilds, repair and writes. A false alarm breaks its transfers a few more times |
+| Leave it out of the coordinator's answers | Not built: repair orders and locations that are already out would still wait |
+| Less patience for a last holder | Not built: on three peers it would turn a slow put into a refused one |
+
+The same commit expects an idle peer to report within a busy beat of being given an attempt, which saves up to 0.75 s more.
+
+| The slowest job of each storm, s | Seed 1 | 2 | 4 | 7 | 8 |
+|---|---|---|---|---|---|
+| Before | 6.7 | 7.9 | 7.2 | 4.7 | 4.7 |
+| After | 3.1 | 2.7 | 2.5 | 3.0 | 2.9 |
+
+One run each, and the second had ten jobs in a slightly longer span, so the sleepers did not fall at quite the same points. Its clients also had
+priority over other work on their cores, so the storms' totals can't be compared.
