@@ -12,6 +12,10 @@ public final class Trial {
   public record Outcome(
       long seed, long fingerprint, long simulatedMillis, @Nullable String failure) {}
 
+  /** From this seed on, offices are so large that the rules for crowds apply. */
+  static final long FIRST_CROWD = 1_000_000;
+
+  private static final int[] CROWDS = {70, 105, 120, 150};
   private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
   private static final long STORM_MILLIS = 45_000;
 
@@ -20,9 +24,10 @@ public final class Trial {
   /** {@code reader} gets the trace, line by line. It makes no difference to the run. */
   public static Outcome run(long seed, @Nullable Consumer<String> reader) {
     var random = new SplittableRandom(~seed);
+    int[] sizes = seed < FIRST_CROWD ? SIZES : CROWDS;
     var plan =
         new Office.Plan(
-            SIZES[random.nextInt(SIZES.length)],
+            sizes[random.nextInt(sizes.length)],
             1 + random.nextInt(2),
             1 + random.nextInt(3),
             random.nextInt(3) == 0 ? 200_000_000 : 0);

@@ -18,6 +18,13 @@ class SeedsTest {
   }
 
   @Test
+  void thePromisesHoldInALargeOffice() {
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_CROWD, Trial.FIRST_CROWD + 19, 2);
+
+    assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
