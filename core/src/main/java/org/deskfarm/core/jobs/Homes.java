@@ -99,9 +99,10 @@ final class Homes {
     tell(hand);
   }
 
-  /** The peer has left, or is no longer trusted with this job. True if it had any range. */
+  /** The peer has left, or is no longer trusted with this job. True if a range is unfinished. */
   boolean evict(Hand hand) {
-    boolean hadAny = homeless.addAll(at(hand));
+    boolean hadAny = at(hand).stream().anyMatch(range -> job.winners.open(Tasks.reduce(range)));
+    homeless.addAll(at(hand));
     if (homes.remove(hand) != null) {
       tell(hand);
     }
