@@ -203,6 +203,8 @@ class StreamsTest {
       assertThatThrownBy(() -> hasty.sendMessage(HELLO)).isInstanceOf(Broken.class);
       patient.sendMessage(HELLO);
       assertThat(patient.receiveMessage()).isEqualTo(HELLO);
+      assertThat(ann.transport.streams().learnedPatience())
+          .isGreaterThan(bob.transport.streams().learnedPatience());
     }
   }
 

@@ -30,6 +30,8 @@ class RosterTest implements Replica.Log, Roster.Listener {
   private final Roster roster = new Roster(loop, this, this);
   private final List<Pc> pcs = new ArrayList<>();
   private long leftAt;
+  private int size;
+  private boolean ticking = true;
 
   private final class Pc implements Link {
     final String name = "pc" + pcs.size();
@@ -74,7 +76,13 @@ class RosterTest implements Replica.Log, Roster.Listener {
 
   @BeforeEach
   void fiveAreWorking() {
-    loop.every(TICK_MILLIS, roster::tick);
+    loop.every(
+        TICK_MILLIS,
+        () -> {
+          if (ticking) {
+            roster.tick();
+          }
+        });
     for (int i = 0; i < 5; i++) {
       var _ = new Pc(true);
     }
@@ -126,6 +134,22 @@ class RosterTest implements Replica.Log, Roster.Listener {
     assertThat(roster.session(idle.name).quiet(loop.now())).isFalse();
   }
 
+  @Test
+  void aCrowdsLeaderIsPausedOnlyIfItHearsNoReportsEither() {
+    size = Timing.CROWD;
+    loop.run(5_000);
+
+    ticking = false;
+    loop.run(2_000);
+    assertThat(roster.settled()).isTrue();
+
+    pcs.forEach(pc -> pc.asleep = true);
+    loop.run(2_000);
+    pcs.forEach(pc -> pc.asleep = false);
+    loop.run(500);
+    assertThat(roster.settled()).isFalse();
+  }
+
   @Override
   public void left(Session peer) {
     leftAt = loop.now();
@@ -154,6 +178,6 @@ class RosterTest implements Replica.Log, Roster.Listener {
 
   @Override
   public Seating seating() {
-    return Seating.getDefaultInstance();
+    return Seating.newBuilder().setSize(size).build();
   }
 }

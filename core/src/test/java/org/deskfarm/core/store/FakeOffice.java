@@ -71,6 +71,9 @@ final class FakeOffice {
   /** How many each floor has, for the peers that are added next. */
   int switches = 3;
 
+  /** From 100 on, the office is a crowd. */
+  int publishedSize;
+
   /** Applies the same records, and is now and then replaced by a snapshot of itself. */
   Catalogue follower = new Catalogue();
 
@@ -353,7 +356,7 @@ final class FakeOffice {
 
     @Override
     public Seating seating() {
-      return Seating.getDefaultInstance();
+      return Seating.newBuilder().setSize(publishedSize).build();
     }
 
     @Override

@@ -35,6 +35,7 @@ final class FakePeer {
   long diskBytes;
 
   boolean up;
+  boolean asleep;
   boolean failsAcquires;
   long computingMillis;
 
@@ -96,7 +97,7 @@ final class FakePeer {
 
   private void report(List<StoreEvent> events) {
     Connection current = connection;
-    if (current != null) {
+    if (current != null && !asleep) {
       Report report = current.next(events);
       current.toLeader(() -> current.term.roster.report(current, report));
     }

@@ -1,0 +1,60 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Test;
+
+/** What a large office's job does while its PCs leave. The other trials have too few to be one. */
+class StormTest {
+  private final Scene scene = new Scene(1, new Office.Plan(120, 1, 1, 0), 40);
+
+  @Test
+  void aJobCommitsThoughHalfOfACrowdGoesOrSleepsAsItsMapsEnd() {
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 60).setMaps(40));
+    scene.awaitWinners(job, false, 30);
+
+    List<Runnable> wakers = new ArrayList<>();
+    for (int pc = 0; pc < 120; pc += 2) {
+      if (pc % 10 == 0) {
+        wakers.add(scene.office.pcs.get(pc).sleep(false));
+      } else {
+        scene.office.pcs.get(pc).crash();
+      }
+      scene.office.runFor(200);
+    }
+
+    assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.COMMITTED);
+
+    // The output has no parity yet, so some of it has no holder until they are back.
+    wakers.forEach(Runnable::run);
+    scene.office.pcs.forEach(Pc::start);
+    assertThat(scene.awaitCommit(job).getDepartedAttempts()).isPositive();
+  }
+
+  @Test
+  void aLostMapRunsAgainTwiceAtOnceOnPcsThatHaveMapped() {
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 4_000, 4).setMaps(40));
+    Pc reducer = scene.awaitAttempt(attempt -> attempt.name.hasRange()).pc;
+    Set<Pc> mappers = maps(0).stream().map(attempt -> attempt.pc).collect(Collectors.toSet());
+    int before = scene.office.attempts.size();
+    Winner lost = scene.winners(job, false).getFirst();
+
+    scene.office.contents.destroyEverywhere(Books.objects(lost).getFirst());
+    reducer.crash();
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isOne();
+    assertThat(maps(before))
+        .hasSize(2)
+        .allMatch(attempt -> attempt.name.equals(lost.getTask()) && mappers.contains(attempt.pc));
+  }
+
+  private List<ModelAttempt> maps(int skipped) {
+    return scene.office.attempts.stream().skip(skipped).filter(a -> !a.name.hasRange()).toList();
+  }
+}
