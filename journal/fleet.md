@@ -25,9 +25,6 @@ leader dropped its session and asked strangers, and their handshakes slowed the 
 kept their sessions and asked only seats (`3209f56`), and each pair of cores was given to 13 peers, the warm job
 took 20 and 23 s. The machine's other load differed between these runs.
 
-**Still open:** on the virtual machines a map waits 16 s for its depots, and connections still number thousands on each
-machine. More depots, and more patience with a slow one, are the next things to try.
-
 ## A sort that read the clock
 
 The leader halted twice in ten seconds with "Comparison method violates its general contract". Two comparators asked
@@ -59,7 +56,7 @@ and not built: among thousands of PCs, one is always late.
 | Each gatherer's question is answered afresh | At 200 peers, encoding the answers was a quarter of the leader's time |
 | Editions, 2 s apart at 1,000 peers, located once and shared | The first 1,000-peer job was half done after 52 s, lost its leader at 93 s, and was cancelled after 6 minutes |
 | Editions that are also encoded once; gatherers that remember them; no repeated requests to a leader that is only slow | 278 s, with five changes of leader |
-| The same, and seats that wait longer for a slow leader | The runs in the manual |
+| The same, and seats that wait longer for a slow leader | 218 s cold and 192 s warm |
 
 The second design's profile had 27% of the leader in `Locate` and 25% in encoding. A gatherer kept only the latest
 edition's locations, so whenever a fetch outlasted an edition it asked for the rest again, by itself. Once answers
@@ -74,4 +71,67 @@ for the successor of a silent leader. A leader that crashes closes its connectio
 Protecting 200 GB took over six minutes. In a profile of six peers, calls for `VarHandle` access had four times the
 samples of the arithmetic. A plain benchmark of the kernel showed nothing wrong: 1,032 MB/s. It slowed to 338 MB/s
 only if it had first been compiled while adding with a coefficient of 1. Copying words in blocks gives 972 MB/s in
-either order. Parity for 60 GB on 300 peers then took 91 s; 200 GB has not been loaded again.
+either order. Parity for 60 GB on 300 peers then took 91 s, and for 200 GB on 1,000 peers 49 to 75 s.
+
+## From 192 s to 48
+
+A map waited 16 s for its copies, and one machine had 6,300 connections. These went in together (`7f001be`, `26609e7`),
+so their shares are not known: depots in pairs, so that a mapper keeps to one pair and a reader needs one peer of each;
+editions that wait for 4 MB a peer; a ration of backups; and a merge that takes thousands of small pieces in small batches.
+The cold job then took 110.9 s and the warm one 70.9 s. Once gatherers also shared the answer about the outputs that
+they lacked (`480d56e`), the warm job took 47.8 s, and the peers' CPU had gone from 52.9 to 10.6 s a GB.
+
+The same code took 27 s on a later day's machines, and 33 to 40 s on those machines an hour later. Generating the claims
+went from 58 to 95 s in that hour. So only runs that are minutes apart can be compared, and even they differ.
+
+## The storm
+
+With a span of one job, about 7 peers leave and 2 fall asleep each second, and after the exodus half are away. The
+first run at 1,000 peers took 268 s against 48. Temporary log lines then gave, for each second, the copies of each
+output, the attempts in each stage, each fetch's length and the repairs by kind. All but the first and last rows have a span of 27 s.
+
+| Build | Exodus | Seconds | Calm | Leader changes | Maps re-run | Repair, GB |
+|---|---|---|---|---|---|---|
+| About `480d56e` | Mid | 268 | 48 | 4 | 666 | 81 |
+| `a65a868`: rarer beats, a new leader keeps the depots, gatherers keep to them | Mid | 164 | 27 | 3 | 2,935 | 161 |
+| The same | Mid | Cancelled at 90, one range left | | 0 | 574 | |
+| Learned patience, no sleepers in locations, early reruns, last tasks twice | Mid | 56 | | 0 | 257 | 50 |
+| Also reruns twice, on warm peers | Early | Cancelled at 120, 34 ranges left | | 2 | 725 | |
+| The same | Early | 76 | | 0 | 278 | 70 |
+| Also a busy leader that isn't paused; the leader killed at 3.5 s | Early | 96 | | 1 | 291 | 70 |
+| Also three present copies of map output (dropped) | Mid | 110 | 33 | 0 | 659 | 132 |
+| `fb986b8` | All | [In the manual](../docs/fleet.md) | | | | |
+
+Every row that committed was checked and right, except the 110 s one, whose peers were stopped while it was read. Nothing is known of the first row's check.
+
+**Sleepers set each fetch's time.** A new gatherer reads from 300 holders, and 14 peers are asleep but present at any
+time. So most fetches of that size took 3.75 s or more, and some waited 15 s for a handshake.
+
+| Option | Verdict |
+|---|---|
+| A fixed 1.5 s, as in a small office | Dropped in `a6c775a`: busy holders seem silent, and their callers take their handshakes to the next |
+| Wait for the leader's word | The 3.75 and 15 s above |
+| Start at 1.25 s and learn from false alarms | A sleeper cost 1.3 s. But a cold, calm job made 62,000 to 72,000 connections in place of 45,000 |
+| **The same, only after four peers have failed** (`34ee248`) | 43,000 connections in a cold job after the load, which had made 49,000 before |
+
+**A busy leader took itself for paused.** A new leader in an early exodus had its ticks wait over a second behind
+reports. That was the test for a pause, during which absence proves nothing. So for most of a minute it repaired little,
+and evicted no sleeper. Now a report counts as a sign of being awake too (`2aa60cb`). It also stopped
+locating wanted outputs for readers that are several editions behind, since each of those needed its own answer.
+
+**Every new gatherer waits for the slowest rerun.** An output is lost only if its mapper has gone, and the mapper held
+its input, so that input often has to be rebuilt from 32 peers, any of which may leave meanwhile. In one run, 100 ranges
+were still waiting when two such rebuilds were 7 s old. Two designs were tried:
+
+| Design | Result |
+|---|---|
+| **Run it again sooner, twice, and on warm peers** (`fb986b8`) | Kept. Its share is not known. With no ration, a cut between the sites started over 900 backups, so it has one |
+| Lose fewer: once the maps are done, copy an output as soon as only two holders are present | Outputs with no holder fell to about five at a time, but only after 20 s of copying 2 GB a second on machines that had no CPU to spare. The last 120 ranges took 25 s, against 17 and 32 s in runs without it. Dropped |
+
+**What is left** is CPU. A storm costs the machines 1.8 to 3.1 times a calm job's. In a profile of the peers during an early
+exodus, 15% was handshakes, 15% the JVM's own threads, 21% other socket work, 8% fetching and 7% parity. A reduce took 7 to 12 s on a worker
+that had not reduced before, against 2 s. Not tried: giving a lost range to a peer that already has one. That would save connections and
+warm-up here, but double the reduce phase on PCs that have cores of their own.
+
+**A cut between the sites** leaves about half of the outputs out of reach, since each has all its copies on one floor. The grace
+is a second, so in a cut of 15 s 1,169 and 2,846 maps ran again, where waiting would have been cheaper. The leader can't know how long a cut will last.
