@@ -5,7 +5,8 @@ the source, and checked that list through the command line. Its driver and oracl
 `tools/outside-audit`, and share no code with the product or with `deskfarm audit`.
 
 No run lost data or gave a wrong answer. One fault was found: the coordinator could stop although a majority of its seats
-ran. It is [fixed](#a-dead-standby-was-promoted).
+ran. It is [fixed](#a-dead-standby-was-promoted). A second model later [repeated the audit](#the-second-audit) in the same way,
+with the promises that had been added since, and on over 100 peers.
 
 ## How it checks
 
@@ -17,14 +18,14 @@ Each peer has a network namespace and an ext4 file system on a loop device.
   It is one machine and one kernel, and no real power is cut.
 - **Spells** play one kind of fault on the leader, a majority of the seats, a floor or any peers: crash, notice, sleep, cuts,
   power, a blackout, and empty or old disks with or without a blackout. **Churn** has up to half the peers out at once,
-  each on its own schedule. **Pairs** has two.
+  each on its own schedule. **Pairs** has two. In an **exodus**, 30% go at once, for 10 to 35 s.
 - Meanwhile clients put, read, move, remove and restore folders, race for names, run the risk job, and replace one output
   again and again from a job whose maps are random. Each name has one writer or one race, so no search for an order is
   needed; `deskfarm audit` does that search.
 
 `deskfarm audit` excuses a map that ran again whenever three peers were out. This driver watches the peers' disks for map
 outputs, and excuses one only for each time that three of an output's own first holders were out together. It still takes the
-number of reruns from the job's report, and a blackout excuses all that came before it.
+number of reruns from the job's report, and a blackout excuses all that came before it. [`last-copies`](#promise-4-in-an-exodus) is exact.
 
 ## What is promised
 
@@ -41,7 +42,10 @@ The names in the second column are the driver's parts. "Once" is a script that w
 | Parity stands in when all of a chunk's holders are away or wiped, for `get` and for jobs | `parity` | Kept |
 | Parity is added and widened as the cluster grows | Once: 5, 8 and 13 peers, with the leader killed at each step | Kept |
 | Lost and damaged copies are made again, and damage is never served | `spells`, `parity`, `damage` | Kept |
-| A read that can't be served names the file and the absent PCs | Seen in `spells` | Kept |
+| A read that can't be served exits 1 and names the file and the absent PCs; `fsck` reports it | `stall` | Kept |
+| A put of one chunk gets five copies | `stall` | Kept |
+| Once protected, every chunk has a copy on each floor, also the output of a job that kept to one; either floor can then serve reads and jobs | `floor` | Kept |
+| From 64 peers on, three copies and wide parity outlast a chunk's holders, and an exodus | `parity`, `exodus` on 104 peers | Kept |
 | `get` is whole or absent, and synced | Every `get`; `syncs` | Kept |
 | The trash gives back what was removed; a purge frees the room | `tiny`, `spells` | Kept |
 | **2.** Output has each record once, with random maps too, and when reducers had finished before a map ran again | `spells`, `churn`, `reruns` | Kept |
@@ -54,7 +58,12 @@ The names in the second column are the driver's parts. "Once" is a script that w
 | Names are linearizable, and of two puts to one name one wins | `deskfarm audit`; races in `spells` and `churn` | Kept |
 | A token joins its job, and the nightly script is safe to repeat | `failures`; once, killed at ever later moments | Kept |
 | **4.** A finished map runs again only if no copy is in reach | `spells`, `churn`, `pairs`, `reruns` | Kept |
+| It has three copies on the disks, and one is enough, through a change of leader too, and with a large floor's depots | `last-copies` | Kept |
+| It is not run again within its grace period, and the report counts each rerun | `last-copies` | Kept |
 | **5.** A job outlasts every fault, and the risk job's answer is exact, on one floor or two | `spells`, `churn`, with and without `--trunk` | Kept |
+| The same when 30% go at once, when map output is sent across floors, and with a large office's longer patience | `exodus`, `churn`, `spells` on 24 and 104 peers | Kept |
+| A job that can't reach its input names the file and the PCs, shows no output, and carries on when one returns | `stall` | Kept |
+| From 64 peers on, the leader runs no tasks | `last-copies` | Kept |
 | Seats move; a dark office returns; old and empty disks rejoin and undo nothing | `spells`, `churn` | Kept |
 | A destroyed majority gives no empty cluster; `admin recover` restores it, and refuses a working one | Once | Kept |
 | An analyst reads everything, but can't change another's files or administer; a revoked one gets nothing | Once | Kept |
@@ -63,9 +72,9 @@ The names in the second column are the driver's parts. "Once" is a script that w
 | The package installs, founds, joins and upgrades as described, and jobs go on while owners come and go | Seven virtual machines | Kept |
 
 **Not checked:** whatever takes days (an absent peer becoming lost, the trash and leases expiring, habits, certificates);
-repair's order and budgets; rules of placement; priorities and memory caps; encryption, confinement and the rest of the threat model;
+repair's order and budgets; the other rules of placement; which floor a job picks, and a link that is really slow; priorities and memory caps; encryption, confinement and the rest of the threat model;
 clones and changed addresses; encodings other than UTF-8, and date and number options; Hadoop's settings; the dashboard; Windows;
-more than 13 peers; files over 60 MB; and every figure of speed.
+the rules that start above 108 peers; puts over 80 MB; and every figure of speed.
 
 ## A dead standby was promoted
 
@@ -135,3 +144,58 @@ the right answer, the put read back identical, and `fsck` was clean after the ol
 
 Its first run reported two violations, and both were the oracle's, so the table leaves them out. It had forgotten that a script's line gains a tab, as the
 manual says; and it expected empty disks after a purge, while an earlier part's files were still stored.
+
+## The second audit
+
+### Checking the checker
+
+`lies` runs the storm's clients on a calm cluster, and doctors what they get back in one way at a time. All 13 lies were
+caught, each by the check that is meant for it, and the undoctored run was clean.
+
+| Promise | Lies |
+|---|---|
+| 1 | A flipped bit; an acknowledged put that is gone; a refused put that was made; an unanswered put that was made in part |
+| 2 | A doubled record; a lost record |
+| 3 | An output without one of its files; two jobs' parts in one output; an old output; two winners of one name |
+| 4 | A rerun with nobody out |
+| 5 | A failed job; a wrong sum |
+
+Reading the driver showed four gaps, which are closed. A storm in which no job committed would have passed. The jobs' last
+outputs were not read after the faults. An unanswered `ls` at the end counted as "absent". And an error in one of the last
+absences of `churn` was dropped.
+
+### Promise 4 in an exodus
+
+A review had seen a job on 104 peers run 2 finished maps again, at about the time that 25 peers went. Its disks were not
+watched and its logs are gone, so that job can't be traced. With 25 of 104 out, about 1.3% of outputs lose all three holders, so
+chance would explain it. A comparison of counts could hide a needless rerun among those, so `last-copies` was written.
+
+It holds a job at a gate, reads from the disks who holds each finished map's output, and picks 30% of the peers so that as many
+outputs as possible keep just one copy. They crash, give notice, sleep or are unplugged, and stay away until the job has committed.
+Each mapper notes its own start, so the report is checked too. At 215e463, on 104 peers:
+
+| Who went | Finished maps | Left with one copy | With none | Ran again |
+|---|---|---|---|---|
+| 31, after the maps | 209 | 110 | 0 | 0 |
+| 31, in mid-map | 104 | 66 | 0 | 0 |
+| 31 with the leader, after the maps | 209 | 100 | 0 | 0 |
+| 28 with the leader, in mid-map | 104 | 65 | 0 | 0 |
+| 31 for 9 s, after maps that took 20 s | 209 | 110 | 2 | 0 |
+| 31, after the maps | 209 | 78 | 2 | 2 |
+| 31 with the leader, in mid-map | 104 | 52 | 2 | 2 |
+
+So the promise holds as [the manual](../docs/promises.md) words it. It does not say that an exodus reruns nothing.
+
+### Its runs on one machine
+
+The machine had 32 cores, at a load of 30 to 130. The runs at db6853f shared eight of them.
+
+| Commit | What ran | Peers | Seed | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|
+| db6853f | `few`, `syncs` | 3 | 8106 | 27 | 6 | 0 |
+| db6853f | `minority`, `churn` | 4 | 8107 | 301 | 35 | 0 |
+| db6853f | `tiny`, `patterns`, `failures`, `resume`, `syncs`, `damage`, `texts`, `spells` | 5 | 8102 | 353 | 41 | 0 |
+| db6853f | `parity`, `reruns`, `spells`, `churn`, `pairs`, with a slow trunk | 12 | 8101 | 774 | 79 | 0 |
+| db6853f | `stall` | 12 | 8105 | 17 | 1 | 0 |
+| db6853f | `last-copies`, `floor`, `exodus`, with a slow trunk | 24 | 8103 | 327 | 29 | 0 |
+| 215e463 | `last-copies`, `exodus`, `parity`, `floor`, `spells` | 104 | 8108 | 1,073 | 146 | 0 |

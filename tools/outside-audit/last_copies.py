@@ -7,6 +7,7 @@ import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from client import wait_until
 from copies import holders, sections
@@ -61,9 +62,8 @@ def diary(folder: Path, event: str) -> list[tuple[int, int]]:
             if said == event]
 
 
-def pick(office: Office, draw: random.Random, case: Case, outputs: list[set[int]]) -> set[int]:
+def pick(office: Office, draw: random.Random, case: Case, outputs: list[set[int]], status: Any) -> set[int]:
     """Strands no more outputs than the case asks for, and leaves as many others as it can with one copy."""
-    status = office.status()
     seats, leader = {int(seat) for seat in status["seats"]}, int(status["leader"])
     victims = {leader} if case.with_leader else set()
     for peers in draw.sample(outputs, len(outputs)):
@@ -116,7 +116,9 @@ def play(office: Office, draw: random.Random, case: Case, records: list[bytes]) 
               if name not in earlier and sections(office.copy(min(peers), name)) == size]
     outputs = [peers for peers in copies if len(peers) >= 3]
     office.check("4: a finished map has three copies on the disks", len(outputs) >= len(finished), copies)
-    victims = pick(office, draw, case, outputs)
+    status = office.status()
+    victims = max((pick(office, draw, case, outputs, status) for _ in range(20)),
+                  key=lambda gone: sum(peers <= gone for peers in outputs))
     stranded = [peers for peers in outputs if peers <= victims]
     ways = {peer: draw.choice(["sleep", "unplug"] if case.nap else [*SIGNALS, "unplug"]) for peer in sorted(victims)}
     office.note(f"fault {case.name}", f"job {job}: {ways}; stranded {stranded}; outputs {outputs}")
