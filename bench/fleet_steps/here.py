@@ -31,8 +31,6 @@ class Bed:
         self.trunk = TRUNK_BITS_PER_PEER * layout.peer_count(options)
         self.token = self.office.scratch / "token"
         self.token.write_text(client.token(options))
-        for pc in self.office.pcs:
-            shutil.copytree(options.folder / "admin", self.office.scratch / f"pc{pc}" / "admin")
         self.meters: dict[int, subprocess.Popen[bytes]] = {}
 
     def begin(self, pc: int, *step: object) -> subprocess.Popen[bytes]:
@@ -89,6 +87,9 @@ def measure(options: Namespace) -> None:
     bed = Bed(options)
     bed.start()
     client.load(options)
+    for pc in bed.office.pcs:
+        # Only now does the profile know of other peers than the founder.
+        shutil.copytree(options.folder / "admin", bed.office.scratch / f"pc{pc}" / "admin")
     for floor in (0, 1):
         run(f"tc qdisc add dev trunk{floor} root tbf rate {bed.trunk:.0f}bit burst 256kb latency 50ms")
     bed.measure("cold")
