@@ -138,7 +138,11 @@ The office's job starts after the exodus and is alone in its night, so these thr
 
 ### The Fleet
 
-Set by 100 peers, the model gives 1,000 nearly the same time, 15.4 s against the real 27.4. CPU is not the cause this time:
+The final runs, at `fb986b8`, fell in a slow hour. With the speed set to 0.97 by 100 warm peers, all eight other rows are within 25%.
+The mid storm's row is the mean of 84.3 and 67.7 s, and the first of those alone would be a miss, at -26%. The run with power loss and a cut
+was not predicted.
+
+The runs of an hour before, on faster machines, were a miss. Set by 100 peers, the model gave 1,000 nearly the same time, 15.4 s against the real 27.4. CPU is not the cause this time:
 the machines spent 12 to 13 CPU s/GB at one size and 14 to 15 at the other. The 12 s are in the job's timeline:
 
 | | Model | Real, at `a65a868` |
@@ -151,6 +155,11 @@ The scheduler's trial on one floor, of up to 5 s, and its holding back of news, 
 Neither applies much to 100 peers. We didn't add them: they could have been checked only on the run that suggested them, and 12 s
 is under 2% of the office's job.
 
-Setting the speed from the warm 1,000-peer job hides those delays in slower cores. Starting a worker and warming it are then
-overpriced, which fits the cold job and all three storms coming out a third to a half long. The storms themselves vary more than that: the
-mid seed took 164.3 s at `a65a868`, with three changes of leader, and 84.3 and 67.7 s at `fb986b8`, with one and none.
+Slower cores hide much of that, since the trunk then catches up while the maps run: in the final runs the gap was 7 s.
+
+Before the final 100-peer run existed, we set the speed from the warm 1,000-peer job. That puts the delays into slower cores, and
+overprices starting and warming a worker: the cold job and the three storms came out 34 to 52% long. The manual keeps to the
+rule that was committed beforehand, the smallest Fleet. But the score does depend on which run sets the speed.
+
+The model's leader never leaves, and a real storm's time can hang on that. At `a65a868` a mid storm took 164.3 s, six times the
+calm job, with three changes of leader. No setting of the model would have said so.
