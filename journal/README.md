@@ -42,7 +42,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Crossing between floors](floors.md), or keeping a job to one
-- [From 24 peers to 1,000](fleet.md): connections, false alarms and a swamped leader
+- [From 24 peers to 1,000](fleet.md): connections, false alarms, a swamped leader and the storm
 - [Reducing big partitions in key ranges](key-ranges.md)
 - [Where a storm's seconds go](storm.md)
 - [One bulk connection](transport.md) for each pair of peers
