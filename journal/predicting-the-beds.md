@@ -163,3 +163,12 @@ rule that was committed beforehand, the smallest Fleet. But the score does depen
 
 The model's leader never leaves, and a real storm's time can hang on that. At `a65a868` a mid storm took 164.3 s, six times the
 calm job, with three changes of leader. No setting of the model would have said so.
+
+## The office, run again
+
+Seed 1 had been used to tune the store, so the table moved to seed 601. It was made at `946039f`, and again at `6d1a8f6` after a
+change in repair. No median moved by a minute, and no day's mean traffic by more than 0.2 TB.
+
+One unbroken run of `same`, with seed 602 at `946039f`, met all of its first 514 nights before we stopped it for lack of time. It would
+probably not have met 1,000. The history grows to 110 TB by then, and runs that start with 100 TB or more miss nights: the job's
+one floor has no room for its shuffle. The scheduler could weigh free disk when it chooses floors. That is not built.
