@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Test;
 
-/** What a large office's job does while its PCs leave. The other trials have too few to be one. */
+/** Scripted storms in a large office. Seeds from {@link Trial#FIRST_CROWD} on play random ones. */
 class StormTest {
   private final Scene scene = new Scene(1, new Office.Plan(120, 1, 1, 0), 40);
 
@@ -29,9 +32,18 @@ class StormTest {
       scene.office.runFor(200);
     }
 
-    assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.COMMITTED);
+    assertThat(scene.office.ledger.outcome(job)).as("an end before all had gone").isNull();
+    JobStatus status = scene.awaitEnd(job);
+    assertThat(status.getState()).isEqualTo(JobState.COMMITTED);
 
-    // The output has no parity yet, so some of it has no holder until they are back.
+    // A new output has no parity, so a chunk whose holders have all gone must wait for one of them.
+    assertThat(unreadable(status.getOutput()))
+        .allSatisfy(
+            chunk ->
+                assertThat(scene.office.contents.holders(chunk))
+                    .hasSizeGreaterThanOrEqualTo(3)
+                    .noneMatch(pc -> pc.steadyMillis() > 0));
+
     wakers.forEach(Runnable::run);
     scene.office.pcs.forEach(Pc::start);
     assertThat(scene.awaitCommit(job).getDepartedAttempts()).isPositive();
@@ -52,6 +64,15 @@ class StormTest {
     assertThat(maps(before))
         .hasSize(2)
         .allMatch(attempt -> attempt.name.equals(lost.getTask()) && mappers.contains(attempt.pc));
+  }
+
+  /** The chunks that one try doesn't get, where {@link Scene#read} would wait for them. */
+  private Set<Long> unreadable(String name) {
+    scene.user.<Reply>await(name + " is opened", done -> scene.user.open(name, done));
+    List<Long> chunks = scene.office.ledger.names.chunks(name);
+    var reader = new Reader(scene.user.station, null);
+    return scene.user.await(
+        name + " is tried", done -> reader.fetch(chunks, Locations.getDefaultInstance(), done));
   }
 
   private List<ModelAttempt> maps(int skipped) {
