@@ -30,6 +30,10 @@ A look every 0.4 s, and 1 s for a command that hangs, leave 0.6 s. Handing over 
 second, so the peer now kills its workers as it gives notice, and no longer as it exits. The caretaker
 doesn't kill them itself: a peer takes a shared worker's death for an accident, and starts new ones.
 
+At first the peer then had a fixed 1.2 s to go. `OwnerIT` failed once with 2.06 s, at a load average of over 100: a pause, a look,
+that wait and the kill had left no room for a slow machine, and a command that hung could have made it 2.6 s. The wait is now what is left of
+1.3 s since the last look that found the owner away. A slow look costs the notice, which the cluster can do without.
+
 Eight returns during the risk job on 3 GB, with 16 peers on a 32-core server whose load average was
 over 100. The time runs from deleting the file that `owner_command` tests.
 

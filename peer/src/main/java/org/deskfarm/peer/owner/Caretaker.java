@@ -23,6 +23,12 @@ public final class Caretaker {
 
   private static final Duration RESTING_PAUSE = Duration.ofSeconds(2);
 
+  /**
+   * Counted from the last look that found the owner away, so that a slow look shortens the notice.
+   * The rest of the owner's two seconds is for killing a peer that is still there.
+   */
+  private static final Duration LONGEST_STAY = Duration.ofMillis(1_300);
+
   private final Path folder;
   private final OwnerPolicy policy;
   private final Lookout lookout;
@@ -68,15 +74,18 @@ public final class Caretaker {
       return OptionalInt.empty();
     }
     Process shift = Shift.begin(folder, duty, policy);
+    Duration confirmedAt = now();
     try {
       do {
+        confirmedAt = now();
         if (shift.waitFor(duty == Duty.WORK ? WORKING_PAUSE : RESTING_PAUSE)) {
           return OptionalInt.of(shift.exitValue());
         }
       } while (look() == duty);
       return OptionalInt.empty();
     } finally {
-      Shift.end(shift);
+      Duration spent = duty == Duty.WORK ? now().minus(confirmedAt) : Duration.ZERO;
+      Shift.end(shift, LONGEST_STAY.minus(spent));
     }
   }
 

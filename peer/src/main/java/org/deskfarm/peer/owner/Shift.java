@@ -1,13 +1,12 @@
 package org.deskfarm.peer.owner;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.process.Folders;
@@ -23,9 +22,6 @@ import org.deskfarm.peer.owner.Lookout.Duty;
  * if the caretaker is killed.
  */
 public final class Shift {
-  /** A second for the notice, and a little for the exit. Tasks are killed at the start of it. */
-  private static final long LEAVING_MILLIS = 1_200;
-
   private Shift() {}
 
   /** Takes the peer's folder, its slots at most, and its memory allowance. */
@@ -55,9 +51,10 @@ public final class Shift {
         .start();
   }
 
-  static void end(Process shift) throws IOException, InterruptedException {
+  /** The peer kills its tasks at once, and has this long for its notice and its exit. */
+  static void end(Process shift, Duration patience) throws IOException, InterruptedException {
     shift.getOutputStream().close();
-    if (!shift.waitFor(LEAVING_MILLIS, MILLISECONDS)) {
+    if (!shift.waitFor(patience)) {
       ProcessTree.kill(shift.toHandle());
       shift.waitFor();
     }
