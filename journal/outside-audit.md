@@ -6,7 +6,7 @@ the source, and checked that list through the command line. Its driver and oracl
 
 No run lost data or gave a wrong answer. One fault was found: the coordinator could stop although a majority of its seats
 ran. It is [fixed](#a-dead-standby-was-promoted). A second model later [repeated the audit](#the-second-audit) in the same way,
-with the promises that had been added since, and on over 100 peers.
+with the promises that had been added since, and on over 100 peers. It found no violation, up to 7e769f2.
 
 ## How it checks
 
@@ -172,23 +172,24 @@ chance would explain it. A comparison of counts could hide a needless rerun amon
 
 It holds a job at a gate, reads from the disks who holds each finished map's output, and picks 30% of the peers so that as many
 outputs as possible keep just one copy. They crash, give notice, sleep or are unplugged, and stay away until the job has committed.
-Each mapper notes its own start, so the report is checked too. At 215e463, on 104 peers:
+Each mapper notes its own start, so the report is checked too. At 7e769f2, on 104 peers:
 
 | Who went | Finished maps | Left with one copy | With none | Ran again |
 |---|---|---|---|---|
-| 31, after the maps | 209 | 110 | 0 | 0 |
-| 31, in mid-map | 104 | 66 | 0 | 0 |
-| 31 with the leader, after the maps | 209 | 100 | 0 | 0 |
-| 28 with the leader, in mid-map | 104 | 65 | 0 | 0 |
-| 31 for 9 s, after maps that took 20 s | 209 | 110 | 2 | 0 |
-| 31, after the maps | 209 | 78 | 2 | 2 |
-| 31 with the leader, in mid-map | 104 | 52 | 2 | 2 |
+| 31, after the maps | 209 | 104 | 0 | 0 |
+| 31, in mid-map | 104 | 62 | 0 | 0 |
+| 31 with the leader, after the maps | 209 | 93 | 0 | 0 |
+| 31 with the leader, in mid-map | 104 | 56 | 0 | 0 |
+| 31 for 9 s, after maps that took 20 s | 209 | 98 | 2 | 0 |
+| 31, after the maps | 209 | 120 | 2 | 2 |
+| 31 with the leader, in mid-map | 104 | 65 | 2 | 2 |
 
 So the promise holds as [the manual](../docs/promises.md) words it. It does not say that an exodus reruns nothing.
+In one of the random exoduses on 104 peers, 3 outputs lost all their holders, and 3 maps ran again.
 
 ### Its runs on one machine
 
-The machine had 32 cores, at a load of 30 to 130. The runs at db6853f shared eight of them.
+The machine had 32 cores, at a load of 30 to 230. The runs at db6853f shared eight of them.
 
 | Commit | What ran | Peers | Seed | Calls | Faults | Violations |
 |---|---|---|---|---|---|---|
@@ -199,3 +200,38 @@ The machine had 32 cores, at a load of 30 to 130. The runs at db6853f shared eig
 | db6853f | `stall` | 12 | 8105 | 17 | 1 | 0 |
 | db6853f | `last-copies`, `floor`, `exodus`, with a slow trunk | 24 | 8103 | 327 | 29 | 0 |
 | 215e463 | `last-copies`, `exodus`, `parity`, `floor`, `spells` | 104 | 8108 | 1,073 | 146 | 0 |
+| 215e463 | `last-copies`, `floor`, `exodus`, with a slow trunk | 12 | 8109 | 468 | 20 | 0 |
+| 215e463 | `stall`, `churn`, with a slow trunk | 104 | 8110 | 292 | 163 | 0 |
+| 7e769f2 | `few`, `syncs` | 3 | 8204 | 26 | 6 | 0 |
+| 7e769f2 | `minority`, `churn` | 4 | 8205 | 578 | 63 | 0 |
+| 7e769f2 | `tiny`, `patterns`, `failures`, `resume`, `syncs`, `damage`, `texts`, `spells` | 5 | 8203 | 606 | 64 | 0 |
+| 7e769f2 | `last-copies`, `floor`, `stall`, `parity`, `reruns`, `exodus`, `spells`, with a slow trunk | 12 | 8202 | 1,019 | 46 | 0 |
+| 7e769f2 | `last-copies`, `exodus`, `parity`, `floor`, `stall`, `spells`, `churn` | 104 | 8201 | 1,150 | 290 | 0 |
+
+A slow trunk is 40 Mb/s, stated to the peers and not enforced. The first audit's scripts that were not kept (recovery,
+rights, draining, growth) were not repeated, and no peer had an owner.
+
+### Its runs on ten machines
+
+Nine two-core virtual machines on two floors ran peers from the package of 7e769f2. A tenth ran `tools/outside-audit/clients`, and
+kept its power. A power cut drops unsynced writes: a control file was lost on all nine. Each machine noted the map outputs on its
+disks, and promise 4 was judged from those notes afterwards, by the rule that the storms use.
+
+| | 9 peers, with a slow trunk | 108 peers, 12 to a machine |
+|---|---|---|
+| Seed | 8211 | 8212 |
+| Power cuts | One machine; the leader's; all nine, twice | One machine; the leader's; all nine |
+| Partitions | By floor, three-way and one-way | By floor |
+| Pauses of 12 s | One machine; a floor | The leader's machine |
+| Destroyed, and replaced by an empty machine | The leader's | One, with its 12 peers |
+| Calls | 922 | 432 |
+| Jobs, all committed | 92 | 18 |
+| Finished maps that ran again | 0 | 26, in the two jobs whose floors were parted. That stranded 66 outputs |
+| From the restart after a blackout until all were present | 5 and 6 s | 47 s |
+| Violations | 0 | 0 |
+
+The larger office was slow to return from its blackout, with twelve JVMs starting on each pair of cores. It had a leader after
+25 s, and changed it 13 s later with no fault being played. The cause was not traced.
+
+The judge was first told that the wrong floor had been cut off, the leader's, and counted 214 stranded outputs for those two
+jobs. The figure above is the stricter one, for the floor that had no leader.
