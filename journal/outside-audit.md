@@ -6,7 +6,8 @@ the source, and checked that list through the command line. Its driver and oracl
 
 No run lost data or gave a wrong answer. One fault was found: the coordinator could stop although a majority of its seats
 ran. It is [fixed](#a-dead-standby-was-promoted). A second model later [repeated the audit](#the-second-audit) in the same way,
-with the promises that had been added since, and on over 100 peers. It found no violation, up to 7e769f2.
+with the promises that had been added since, and on over 100 peers. It found no violation, up to 7e769f2. Nor did
+[a shorter third audit](#the-third-audit-with-owners) of e2e8c26, which timed owners' returns.
 
 ## How it checks
 
@@ -235,3 +236,35 @@ The larger office was slow to return from its blackout, with twelve JVMs startin
 
 The judge was first told that the wrong floor had been cut off, the leader's, and counted 214 stranded outputs for those two
 jobs. The figure above is the stricter one, for the floor that had no leader.
+
+## The third audit, with owners
+
+e2e8c26 changed how soon the caretaker ends a peer whose owner returns. A third model, which had not read the source either, audited
+that code (at e16298f). The runs shared one 32-core machine, at a load of about 30 to 100.
+
+| What ran | Peers | Seed | Calls | Faults | Violations |
+|---|---|---|---|---|---|
+| `spells` | 5 | 8301 | 870 | 17 | 0 |
+| `last-copies`, `churn` | 12 | 8302 | 703 | 123 | 0 |
+| `clients`, with 45 jobs, while owners return | 6 | 8303 | 517 | 35 returns | 0 |
+| `clients`, with 34 jobs, while the leader's owner returns | 6 | 8304 | 354 | 11 returns | 0 |
+
+In the last two, three peers of a local cluster were run by `peer run`, with `owner_idle_seconds = 0` and an `owner_command` that
+tested for a file. The last was added because only two returns of the third had met the leader. A leader without an owner was restarted to
+move the lead, 12 times in all. Every job committed, and `fsck` was clean afterwards. Promise 4 was not judged in these two.
+
+A script that was not kept timed each return, from making the file until `/proc` showed none of the peer's processes: those descended
+from the caretaker, orphans included, and any that worked in the peer's folder. In 44 of the 46 returns the peer had other processes.
+A command that hangs was timed from when it was told to hang.
+
+| Return | Times | On the leader's PC | Median | Slowest |
+|---|---|---|---|---|
+| Ordinary | 26 | 5 | 1.1 s | 1.47 s |
+| The peer is frozen by SIGSTOP | 7 | 3 | 1.3 s | 1.35 s |
+| The command hangs | 7 | 3 | 1.5 s | 1.69 s |
+| Both | 6 | 2 | 1.4 s | 1.58 s |
+
+All were within [the manual's](../docs/owners.md) 2 s, and no peer started again in the 1 to 2.5 s that its owner then stayed. `serve_while_busy`, logind and batteries were not tried.
+
+Two earlier starts were abandoned for a mistake in the set-up: `peer run` refuses the folder of a local cluster's peer 0 until its
+`founder` line says `false`.
