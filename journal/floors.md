@@ -109,6 +109,9 @@ told to warm up. That went in between the first and the last two rows, and was n
 finished maps lose all three copies. Three PCs can't rebuild, so half of those maps' new output crosses the trunk, which is full for 17 s.
 Starting again on the other floor would take about 14 s in all, but would run maps again whose copies are in reach.
 
+At `e2e8c26` one run of seed 2 took 61.6 s, 2.51 times calm, with 38 maps run again and 628 MB across. Those figures fit this case, though
+its logs were not kept. So the target of 2.5 for the worst storm is not met with any margin.
+
 **A wrong guess:** that the stall was a lost majority of seats, or input out of reach. The job was making progress all along.
 
 ## What failed

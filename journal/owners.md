@@ -52,8 +52,3 @@ HTCondor and BOINC need a helper in each Windows session to see the keyboard, an
 trouble with Wayland. We ask only what a service can learn from outside the session: logind's idle hint,
 and whether Windows sessions are locked. That gives up the hours of an unlocked, idle Windows PC, and
 errs only towards the owner. Neither has been tried on a real desktop.
-
-## Under systemd
-
-Owners returned 22 times during and between risk jobs, to six containers that ran the package under systemd, before the change above.
-The tasks' process was gone after 0.47 s at most, and the peer after 1.38 s.
