@@ -52,7 +52,7 @@ final class Strikes {
       case INPUT -> LIMIT;
       case PROGRAM, UNRECOGNIZED -> LIMIT / 4;
       case HOST -> LIMIT / 20;
-      case NOBODY -> LIMIT / 50;
+      case NOBODY, CORRUPTION -> LIMIT / 50;
     };
   }
 
