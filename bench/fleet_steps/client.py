@@ -46,19 +46,31 @@ def await_everyone(options: Namespace) -> None:
 
 
 def load(options: Namespace) -> None:
+    retire_founder(options)
+    generate(options)
+    await_protection(options)
+
+
+def retire_founder(options: Namespace) -> None:
     await_everyone(options)
     if machine.process(options, FOUNDER).pid():
         layout.ask(options, "peer", "drain", FOUNDER)
         machine.process(options, FOUNDER).signal(signal.SIGKILL)
+
+
+def generate(options: Namespace) -> None:
     start = time.time()
     layout.ask(options, "gen", "claims", "/claims", "--remote", "--size", f"{round(options.gb * 1000)}MB", "--seed", 1)
+    print(f"generated in {time.time() - start:.1f} s", flush=True)
+
+
+def await_protection(options: Namespace) -> None:
     stored = time.time()
-    print(f"generated in {stored - start:.1f} s", flush=True)
     while left := json.loads(layout.ask(options, "fsck", "--quick", "--json"))["unprotected"]:
         if time.time() - stored > PARITY_SECONDS:
             break
         time.sleep(3)
-    print(f"{left} chunks unprotected {time.time() - stored:.0f} s later")
+    print(f"{left} chunks unprotected {time.time() - stored:.0f} s later", flush=True)
 
 
 def run(options: Namespace) -> float:

@@ -5,6 +5,7 @@ import re
 import signal
 import time
 from argparse import Namespace
+from pathlib import Path
 
 from harness.storm import Storm
 from harness.tools import output_of
@@ -13,7 +14,6 @@ from . import layout
 from .process import Process
 
 FIRST_PORT = 7421
-PEERS_PER_SWITCH = 48
 NOTICE_SECONDS = 2
 SIGNALS = {"leave": signal.SIGTERM, "crash": signal.SIGKILL, "sleep": signal.SIGSTOP, "wake": signal.SIGCONT}
 
@@ -36,6 +36,7 @@ def start(options: Namespace) -> None:
     for peer in layout.own_peers(options):
         if not (options.folder / str(peer) / "credentials.pem").exists():
             enrol(options, peer)
+            os.sync()
     for peer in layout.own_peers(options):
         process(options, peer).signal(signal.SIGCONT)
         launch(options, peer)
@@ -49,20 +50,21 @@ def stop(options: Namespace) -> None:
 def enrol(options: Namespace, peer: int) -> None:
     folder = options.folder / str(peer)
     floor = layout.floors(options)[options.host]
-    switch = f"{floor}-{layout.own_peers(options).start // PEERS_PER_SWITCH}"
+    switch = f"{floor}-{layout.own_peers(options).start // options.peers_per_switch}"
     output_of(
         *(layout.program(options), "peer", "join", options.token.read_text().strip(), "--desktop", "--no-owner"),
         *("--folder", folder, "--name", peer, "--host", options.host, "--port", FIRST_PORT + peer),
-        *("--floor", floor, "--switch", switch, "--disk", "100GB", "--slots", 1, "--timeout", 120),
+        *("--floor", floor, "--switch", switch, "--disk", options.disk, "--slots", options.slots, "--timeout", 120),
     )
     # Unlike PCs, these peers share a machine and its small disk.
-    changes = {"machine": options.host, "disk_reserve_bytes": 200_000_000}
-    changes["trunk_bits_per_second"] = round(options.trunk)
+    configure(folder, machine=options.host, disk_reserve_bytes=200_000_000, trunk_bits_per_second=round(options.trunk))
+
+
+def configure(folder: Path, **changes: object) -> None:
     settings = (folder / "peer.properties").read_text()
     for key, value in changes.items():
         settings = re.sub(rf"(?m)^{key} ?=.*", f"{key} = {value}", settings)
     (folder / "peer.properties").write_text(settings)
-    os.sync()
 
 
 def storm(options: Namespace) -> None:

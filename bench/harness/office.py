@@ -46,7 +46,8 @@ def run(command: str) -> str:
 class Office:
     """Make it only after `isolate`. Clients and the rivals' masters are on floor 0, as `master`."""
 
-    def __init__(self, scratch: Path, pcs: int, slots: int, capped: bool) -> None:
+    def __init__(self, scratch: Path, pcs: int, slots: int, capped: bool, trunk: float = TRUNK_BITS_PER_SECOND) -> None:
+        self.trunk = round(trunk)
         self.scratch = scratch
         self.pcs = range(pcs)
         self.slots = slots
@@ -92,7 +93,7 @@ class Office:
     @contextlib.contextmanager
     def caps(self, ports_only: bool = False) -> Iterator[None]:
         """Holds the links to their speeds, if this bed has any. Loading and checking run without."""
-        links = [("tc", f"trunk{floor}", TRUNK_BITS_PER_SECOND) for floor in (0, 1) if not ports_only]
+        links = [("tc", f"trunk{floor}", self.trunk) for floor in (0, 1) if not ports_only]
         links += [("tc", end, PORT_BITS_PER_SECOND) for end in ("eth0", "port")]
         for pc in self.pcs:
             links.append(("tc", f"port{pc}", PORT_BITS_PER_SECOND))
