@@ -8,6 +8,8 @@
   <serviceaccount>
     <domain>NT AUTHORITY</domain>
     <user>LocalService</user>
+    <!-- WinSW 3 reads only this spelling, and without it installs the service as LocalSystem. -->
+    <username>NT AUTHORITY\LocalService</username>
   </serviceaccount>
   <priority>BelowNormal</priority>
   <stoptimeout>5 sec</stoptimeout>

@@ -5,30 +5,44 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.deskfarm.engine.process.ConfinementProbe;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps jobs from the peer's key and settings, and from its seat's log. */
 public final class Confinement {
   /** What the log and the commands say of a PC that must confine jobs and can't. */
   public static final String UNAVAILABLE =
-      "This system can't keep jobs from the peer's key (that takes Linux 5.19 with Landlock), so"
+      "This system can't keep jobs from the peer's key (that takes Linux 6.2 with Landlock), so"
           + " this PC stores data but runs no tasks. See `--unconfined` in `peer join --help`.";
 
+  private static final Logger log = LoggerFactory.getLogger(Confinement.class);
   private static final String SETTING = "confine_jobs";
 
   private Confinement() {}
 
   /** Whether the peer in this folder may run tasks on this system. */
   public static boolean allowsTasks(Path folder) throws IOException {
-    return of(folder).isPresent();
+    return of(folder, Platform.CURRENT::confining).isPresent();
   }
 
-  /** How to start workers. Empty if they must be confined, and can't be. */
+  /**
+   * How to start workers. Empty if they must be confined, and a trial doesn't show that they are.
+   */
   static Optional<Launcher> of(Path folder) throws IOException {
-    return of(folder, Platform.CURRENT::confining);
+    Optional<Launcher> launcher = of(folder, Platform.CURRENT::confining);
+    if (Platform.CURRENT.runsAsLocalSystem()) {
+      log.warn("As LocalSystem, a job could do anything to this PC. Run the peer as LocalService.");
+      return Optional.empty();
+    }
+    if (!launcher.equals(Optional.of(Launcher.PLAIN))) {
+      Platform.CURRENT.hideMemory();
+    }
+    return launcher;
   }
 
   static Optional<Launcher> of(Path folder, Function<Platform.Enclosure, Optional<Launcher>> system)
@@ -37,10 +51,19 @@ public final class Confinement {
     if (!settings.has(SETTING) || !settings.flag(SETTING)) {
       return Optional.of(Launcher.PLAIN);
     }
-    return system.apply(
+    var enclosure =
         new Platform.Enclosure(
             folder,
             folder.resolve("store"),
-            List.of(folder.resolve("workers"), folder.resolve("scratch"))));
+            List.of(folder.resolve("workers"), folder.resolve("scratch")));
+    Optional<Launcher> launcher = system.apply(enclosure);
+    if (launcher.isPresent()) {
+      Optional<String> objection = ConfinementProbe.objection(launcher.get(), enclosure);
+      if (objection.isPresent()) {
+        log.warn("The test of confinement failed: {}", objection.get());
+        return Optional.empty();
+      }
+    }
+    return launcher;
   }
 }

@@ -20,4 +20,10 @@ class ConfinementTest {
     Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = false\n");
     assertThat(Confinement.of(folder, _ -> Optional.empty())).contains(Launcher.PLAIN);
   }
+
+  @Test
+  void aSystemThatOnlyClaimsToConfineJobsRunsNone(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = true\n");
+    assertThat(Confinement.of(folder, _ -> Optional.of(Launcher.PLAIN))).isEmpty();
+  }
 }

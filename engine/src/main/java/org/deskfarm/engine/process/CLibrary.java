@@ -15,6 +15,8 @@ final class CLibrary {
   static final MethodHandle OPEN = function("open", 2);
   static final MethodHandle CLOSE = function("close", 5);
   static final MethodHandle PIPE = function("pipe", 5);
+  static final MethodHandle EXECVP = function("execvp", 5);
+  static final MethodHandle TRUNCATE = function("truncate", 5);
   static final MethodHandle WAITPID = function("waitpid", 5);
 
   private CLibrary() {}

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,7 +30,7 @@ public final class Folders {
    * deleted is reported once the rest has been.
    */
   public static void empty(Path folder) throws IOException {
-    if (!Files.isDirectory(folder, NOFOLLOW_LINKS)) {
+    if (!isRealFolder(folder)) {
       return;
     }
     IOException failure = null;
@@ -51,11 +52,29 @@ public final class Folders {
       Files.deleteIfExists(path);
     } catch (AccessDeniedException e) {
       // Windows won't delete a read-only file.
-      if (Files.isSymbolicLink(path) || !path.toFile().setWritable(true)) {
+      if (isLink(attributes(path)) || !path.toFile().setWritable(true)) {
         throw e;
       }
       Files.delete(path);
     }
+  }
+
+  private static boolean isRealFolder(Path path) {
+    try {
+      BasicFileAttributes attributes = attributes(path);
+      return attributes.isDirectory() && !isLink(attributes);
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
+  /** The JDK calls an NTFS junction a directory and "other", not a symbolic link. */
+  private static boolean isLink(BasicFileAttributes attributes) {
+    return attributes.isSymbolicLink() || attributes.isOther();
+  }
+
+  private static BasicFileAttributes attributes(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS);
   }
 
   private static List<Path> unlockAndList(Path folder) throws IOException {

@@ -3,6 +3,7 @@ package org.deskfarm.engine.process;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.deskfarm.engine.process.CLibrary.CLOSE;
 import static org.deskfarm.engine.process.CLibrary.OPEN;
 import static org.deskfarm.engine.process.CLibrary.PRCTL;
@@ -15,17 +16,18 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Starts processes that can't open what is in one folder, nor look into other processes' memory.
- * Linux's Landlock needs no root rights and no second account. It binds the thread that asks for it
- * and all that this starts, for good, so each process is started by a thread of its own.
+ * Linux's Landlock, which needs no root rights and no second account. It binds the thread that asks
+ * for it and all that this starts, for good. A bound process can't open the memory of one that
+ * isn't, nor signal it from Linux 6.12 on.
  */
-final class Landlock implements Launcher {
+final class Landlock {
   // These numbers are the same on x86-64 and AArch64.
   private static final long CREATE_RULESET = 444;
   private static final long ADD_RULE = 445;
@@ -42,98 +44,102 @@ final class Landlock implements Launcher {
   private static final long TRUNCATE = 1 << 14;
   private static final long FILE_RIGHTS = EXECUTE | WRITE_FILE | READ_FILE | TRUNCATE;
   private static final long ALL_RIGHTS = (TRUNCATE << 1) - 1;
+  private static final long SCOPE_SIGNAL = 1 << 1;
 
-  /** Before this version, a file couldn't be moved between folders at all. */
-  private static final int LEAST_VERSION = 2;
+  /** Linux 6.2. Earlier versions let any file of the account be truncated. */
+  private static final int LEAST_VERSION = 3;
 
-  private final Platform.Enclosure enclosure;
-  private final long handled;
+  private static final int VERSION_WITH_SCOPES = 6;
 
-  private Landlock(Platform.Enclosure enclosure, long handled) {
-    this.enclosure = enclosure;
-    this.handled = handled;
+  private final Arena arena;
+  private final int ruleset;
+
+  /** The paths that get less than all rights, and the folders above them. */
+  private final Map<Path, Long> limited = new HashMap<>();
+
+  private final Set<Path> above = new HashSet<>();
+
+  private Landlock(Arena arena) {
+    this.arena = arena;
+    long scopes = version() >= VERSION_WITH_SCOPES ? SCOPE_SIGNAL : 0;
+    // An older kernel accepts this longer structure as long as its tail is zero.
+    MemorySegment handled = arena.allocateFrom(JAVA_LONG, ALL_RIGHTS, 0, scopes);
+    ruleset = call(SYSCALL, CREATE_RULESET, handled.address(), handled.byteSize());
   }
 
-  static Optional<Launcher> ifAvailable(Platform.Enclosure enclosure) {
-    int version = call(SYSCALL, CREATE_RULESET, 0, 0, ASK_VERSION);
-    long handled = version == LEAST_VERSION ? ALL_RIGHTS & ~TRUNCATE : ALL_RIGHTS;
-    return version < LEAST_VERSION
-        ? Optional.empty()
-        : Optional.of(new Landlock(enclosure, handled));
+  static boolean isAvailable() {
+    return version() >= LEAST_VERSION;
   }
 
-  @Override
-  public Process start(ProcessBuilder command) throws IOException {
-    var start =
-        new FutureTask<>(
-            () -> {
-              restrictThisThread();
-              return command.start();
-            });
-    Thread.ofPlatform().name("landlock").start(start);
-    boolean interrupted = false;
-    try {
-      // A process that nobody waits for would run on unowned.
-      while (true) {
-        try {
-          return start.get();
-        } catch (InterruptedException _) {
-          interrupted = true;
-        }
-      }
-    } catch (ExecutionException e) {
-      throw new IOException(e.getMessage(), e.getCause());
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
+  private static int version() {
+    return call(SYSCALL, CREATE_RULESET, 0, 0, ASK_VERSION);
+  }
+
+  /**
+   * Never call this in a process that has secrets: threads that this one starts are bound too, and
+   * through them a bound child could open the memory of the whole process.
+   *
+   * @param readOnly files and folders outside the enclosure that must not be changed
+   */
+  static void bindThisThread(Platform.Enclosure enclosure, List<Path> readOnly) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      new Landlock(arena).bind(enclosure, readOnly);
     }
   }
 
-  private void restrictThisThread() throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      int rules =
-          call(
-              SYSCALL,
-              CREATE_RULESET,
-              arena.allocateFrom(JAVA_LONG, handled).address(),
-              Long.BYTES);
-      try {
-        // Landlock can only allow, so one folder is closed by opening all that is beside its path.
-        Path step = enclosure.closed().toRealPath();
-        allow(arena, rules, requireNonNull(step.getRoot()), READ_FOLDER);
-        for (Path parent = step.getParent();
-            parent != null;
-            step = parent, parent = step.getParent()) {
-          for (File sibling :
-              Objects.requireNonNullElse(parent.toFile().listFiles(), new File[0])) {
-            if (!sibling.toPath().equals(step) && !Files.isSymbolicLink(sibling.toPath())) {
-              allow(arena, rules, sibling.toPath(), ALL_RIGHTS);
-            }
-          }
-        }
-        allow(arena, rules, enclosure.readable(), READ_FILE);
-        for (Path folder : enclosure.writable()) {
-          allow(arena, rules, Files.createDirectories(folder), ALL_RIGHTS);
-        }
-        if (call(PRCTL, PR_SET_NO_NEW_PRIVS, 1) < 0 || call(SYSCALL, RESTRICT_SELF, rules) < 0) {
-          throw new IOException("the kernel refused to confine it");
-        }
-      } finally {
-        call(CLOSE, rules);
+  private void bind(Platform.Enclosure enclosure, List<Path> readOnly) throws IOException {
+    for (Path folder : enclosure.writable()) {
+      allow(Files.createDirectories(folder), ALL_RIGHTS);
+    }
+    allow(enclosure.readable(), READ_FILE);
+    for (Path path : readOnly) {
+      if (Files.exists(path)) {
+        limit(path.toRealPath(), READ_FILE | EXECUTE);
+      }
+    }
+    Path closed = enclosure.closed().toRealPath();
+    limit(closed, 0);
+    Path root = requireNonNull(closed.getRoot());
+    allow(root, READ_FOLDER);
+    allowAround(root, ALL_RIGHTS);
+    if (call(PRCTL, PR_SET_NO_NEW_PRIVS, 1) < 0 || call(SYSCALL, RESTRICT_SELF, ruleset) < 0) {
+      throw new IOException("the kernel refused to confine it");
+    }
+    call(CLOSE, ruleset);
+  }
+
+  private void limit(Path path, long rights) {
+    limited.put(path, rights);
+    for (Path parent = path.getParent(); parent != null; parent = parent.getParent()) {
+      above.add(parent);
+    }
+  }
+
+  /** Landlock can only allow, so a path is limited by allowing all that is beside the way to it. */
+  private void allowAround(Path path, long inherited) {
+    long rights = inherited & limited.getOrDefault(path, ALL_RIGHTS);
+    if (rights == 0) {
+      return;
+    }
+    if (!above.contains(path)) {
+      allow(path, rights);
+      return;
+    }
+    for (File entry : requireNonNullElse(path.toFile().listFiles(), new File[0])) {
+      if (!Files.isSymbolicLink(entry.toPath())) {
+        allowAround(entry.toPath(), rights);
       }
     }
   }
 
   /** What can't be opened here is simply not allowed. */
-  private void allow(Arena arena, int rules, Path path, long rights) {
+  private void allow(Path path, long rights) {
     int file = call(OPEN, arena.allocateFrom(path.toString()).address(), O_PATH_CLOEXEC);
     if (file >= 0) {
-      long allowed = rights & handled & (Files.isDirectory(path) ? ALL_RIGHTS : FILE_RIGHTS);
       MemorySegment rule = arena.allocate(Long.BYTES + Integer.BYTES, Long.BYTES);
-      rule.set(JAVA_LONG, 0, allowed);
+      rule.set(JAVA_LONG, 0, Files.isDirectory(path) ? rights : rights & FILE_RIGHTS);
       rule.set(JAVA_INT, Long.BYTES, file);
-      call(SYSCALL, ADD_RULE, rules, RULE_PATH_BENEATH, rule.address());
+      call(SYSCALL, ADD_RULE, ruleset, RULE_PATH_BENEATH, rule.address());
       call(CLOSE, file);
     }
   }

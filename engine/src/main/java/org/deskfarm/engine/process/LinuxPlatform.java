@@ -14,6 +14,7 @@ import java.util.StringTokenizer;
 
 /** Reads /proc, and calls the C library. */
 final class LinuxPlatform implements Platform {
+  private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
@@ -21,7 +22,19 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
-    return Landlock.ifAvailable(enclosure);
+    return Landlock.isAvailable()
+        ? Optional.of(LandlockStarter.launcher(enclosure))
+        : Optional.empty();
+  }
+
+  @Override
+  public void hideMemory() {
+    CLibrary.call(CLibrary.PRCTL, PR_SET_DUMPABLE, 0);
+  }
+
+  @Override
+  public boolean runsAsLocalSystem() {
+    return false;
   }
 
   @Override

@@ -15,6 +15,14 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public void hideMemory() {}
+
+  @Override
+  public boolean runsAsLocalSystem() {
+    return WINDOWS && WindowsAccount.isLocalSystem();
+  }
+
+  @Override
   public List<String> atLowPriority(List<String> command) {
     // Windows has no nice. A worker there has the priority that the peer was started with.
     return WINDOWS

@@ -19,6 +19,12 @@ public interface Platform {
   /** Empty if this system can't keep a process out of a folder of its own account. */
   Optional<Launcher> confining(Enclosure enclosure);
 
+  /** Closes the memory of this process to others of its account, and keeps it out of core dumps. */
+  void hideMemory();
+
+  /** Whether this is Windows's LocalSystem, which a service gets when its account is left out. */
+  boolean runsAsLocalSystem();
+
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();
 

@@ -1,14 +1,9 @@
 package org.deskfarm.engine.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Has 64-bit Windows end all that this process starts when this process ends. Windows gives an
@@ -36,19 +31,8 @@ final class WindowsJob {
     }
   }
 
-  /** Each is called with four words, of which it reads those that it needs. Handles fit 32 bits. */
-  private static int call(String function, long first, long second, long third, long fourth) {
-    MethodHandle handle =
-        Linker.nativeLinker()
-            .downcallHandle(
-                SymbolLookup.libraryLookup("kernel32", Arena.global()).findOrThrow(function),
-                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    int result;
-    try {
-      result = (int) handle.invokeExact(first, second, third, fourth);
-    } catch (Throwable e) {
-      throw new IllegalStateException(function + " could not be called", e);
-    }
+  private static int call(String function, long... words) {
+    int result = WindowsApi.KERNEL.call(function, words);
     if (result == 0) {
       throw new IllegalStateException("Windows refused " + function);
     }

@@ -1,0 +1,57 @@
+package org.deskfarm.engine.process;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringTokenizer;
+
+/** A child JVM that does one small thing, and is tuned to start quickly. */
+final class HelperJvm {
+  /** Set by the launcher to an ahead-of-time cache that was made with the same class path. */
+  private static final String AOT_CACHE_PROPERTY = "deskfarm.aot";
+
+  private HelperJvm() {}
+
+  static List<String> command(Class<?> main) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-XX:+DisableAttachMechanism",
+                "-Xlog:disable",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+    String cache = System.getProperty(AOT_CACHE_PROPERTY);
+    if (cache != null) {
+      command.addAll(
+          List.of(
+              "-XX:+UseCompactObjectHeaders",
+              "-XX:AOTCache=" + cache,
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:ArchiveRelocationMode=0",
+              "-XX:-AOTReplayTraining",
+              "-D" + AOT_CACHE_PROPERTY + "=" + cache));
+    }
+    command.addAll(List.of("-cp", ClassPath.absolute(), main.getName()));
+    return command;
+  }
+
+  /** The files and folders that this JVM's code comes from. */
+  static List<Path> installation() {
+    List<Path> paths = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"))));
+    var entries = new StringTokenizer(System.getProperty("java.class.path"), File.pathSeparator);
+    while (entries.hasMoreTokens()) {
+      paths.add(Path.of(entries.nextToken()));
+    }
+    String cache = System.getProperty(AOT_CACHE_PROPERTY);
+    if (cache != null) {
+      paths.add(Path.of(cache));
+    }
+    return paths;
+  }
+}

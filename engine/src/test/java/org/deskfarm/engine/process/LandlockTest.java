@@ -1,0 +1,90 @@
+package org.deskfarm.engine.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LandlockTest {
+  @TempDir Path folder;
+  private Platform.Enclosure enclosure;
+  private Launcher launcher;
+
+  @BeforeEach
+  void enclose() throws IOException {
+    enclosure =
+        new Platform.Enclosure(
+            folder,
+            Files.createDirectory(folder.resolve("store")),
+            List.of(folder.resolve("work")));
+    var confining = Platform.CURRENT.confining(enclosure);
+    assumeTrue(confining.isPresent(), "this kernel has Landlock");
+    launcher = confining.orElseThrow();
+  }
+
+  @Test
+  void theProbeTellsAConfinedChildFromAFreeOne() throws IOException {
+    assertThat(ConfinementProbe.objection(launcher, enclosure)).isEmpty();
+    assertThat(ConfinementProbe.objection(Launcher.PLAIN, enclosure).orElseThrow())
+        .contains("read the peer's files", "write to", "truncate", "delete");
+    assertThat(ConfinementProbe.objection(_ -> new ProcessBuilder("true").start(), enclosure))
+        .contains("a confined child did not start");
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("store", "work");
+  }
+
+  @Test
+  void aChildCanReadStoredObjectsButChangeNothingOutsideItsOwnFolder() throws IOException {
+    Files.writeString(folder.resolve("key"), "secret");
+    Files.writeString(folder.resolve("store/object"), "sealed");
+    String script =
+        """
+        import os, sys
+        def attempt(what, action):
+            try:
+                action()
+                print(what)
+            except PermissionError:
+                pass
+        for name in ("key", "store/object"):
+            attempt("read " + name, lambda: open(name).read())
+            attempt("truncated " + name, lambda: os.truncate(name, 0))
+            attempt("emptied " + name, lambda: os.open(name, os.O_RDONLY | os.O_TRUNC))
+            attempt("linked " + name, lambda: os.symlink("work", name + ".link"))
+        attempt("could change deskfarm", lambda: os.open(sys.argv[1], os.O_WRONLY))
+        attempt("wrote its own", lambda: open("work/file", "w").write("x"))
+        """;
+    String code = Landlock.class.getResource("Landlock.class").getPath();
+    assertThat(run("python3", "-c", script, code).lines())
+        .containsExactly("read store/object", "wrote its own");
+    assertThat(folder.resolve("key")).hasContent("secret");
+    assertThat(folder.resolve("store/object")).hasContent("sealed");
+  }
+
+  /** A child can open the memory of a thread that shares its confinement, so none may. */
+  @Test
+  void noThreadOfTheParentIsConfinedOrOpenToTheChild() throws IOException {
+    run("true");
+    String script =
+        """
+        for thread in /proc/$PPID/task/*; do
+          (exec <"$thread/mem") 2>/dev/null && echo "opened $thread"
+        done
+        echo "child of $PPID, given $1"
+        """;
+    assertThat(run("sh", "-c", script, "sh", "@two words -- x"))
+        .startsWith("child of " + ProcessHandle.current().pid() + ", given @two words -- ")
+        .hasLineCount(1);
+  }
+
+  private String run(String... command) throws IOException {
+    var builder = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
+    return new String(launcher.start(builder).getInputStream().readAllBytes(), UTF_8);
+  }
+}
