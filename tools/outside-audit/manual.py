@@ -5,7 +5,7 @@ import time
 
 from client import wait_until
 from office import Office
-from samples import Tree, echoed, expect, joined, lines, table, tiny_files, write
+from samples import Tree, echoed, expect, fetch, joined, lines, table, tiny_files, write
 
 
 def copy_job(office: Office, output: str, *options: object) -> list[bytes]:
@@ -72,15 +72,17 @@ def failed_jobs(office: Office, draw: random.Random) -> None:
     tree = {"numbers": b"".join(b"%d\n" % number for number in range(50000))}
     local = write(office.folder / "local" / "n", tree)
     office.must("put", local, "/n")
-    office.must("put", local, "/old")
     office.check("a name that exists is refused", office.call("put", local, "/n").status == 1, "/n")
     job = ("stream", "--input", "/n", "--output", "/old", "--replace", "--mapper")
+    office.must(*job, "cat")
+    _, old = fetch(office, "/old")
+    office.check("the first output is whole", len(joined(old).splitlines()) == 50000, "/old")
     for script in ("head -5", "sh -c 'cat; exit 3'"):
         office.check("a broken script fails its job", office.call(*job, script).status == 1, script)
     first, second = (office.must(*job, "sleep 100", "--token", "once", "--detach").out for _ in range(2))
     office.check("a token joins its job", first == second, (first, second))
     office.must("job", "cancel", first.decode().strip())
-    expect(office, "3: a failed or cancelled job leaves the name as it was", "/old", tree)
+    expect(office, "3: a failed or cancelled job leaves the name as it was", "/old", old)
 
 
 def resume(office: Office, draw: random.Random) -> None:

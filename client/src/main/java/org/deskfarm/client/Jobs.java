@@ -14,7 +14,6 @@ import org.deskfarm.client.put.Source;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
@@ -32,6 +31,9 @@ import org.deskfarm.format.wire.WatchJob;
 public final class Jobs {
   /** The coordinator answers at once when a job ends, so this only paces progress. */
   private static final int WATCH_MILLIS = 250;
+
+  /** A submit is sent again if its files change between the leader's decision and the log. */
+  private static final int MOST_SUBMITS = 20;
 
   /** Hears of a job while {@link #await} waits for it. */
   public interface Watcher {
@@ -60,27 +62,21 @@ public final class Jobs {
   /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
-    submit.clearInputs().addAllInputs(new Names(requests).expand(job.getInputsList()));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);
     }
-    JobStatus submitted;
-    try {
-      submitted = ask(JobRequest.newBuilder().setSubmit(submit)).getStatus();
-    } catch (Unreachable e) {
-      throw new Unreachable(
-          e.getMessage() + "\nThe job may have been submitted: see `deskfarm job list`.");
+    for (int tries = 1; ; tries++) {
+      try {
+        return ask(JobRequest.newBuilder().setSubmit(submit)).getStatus();
+      } catch (Refused refused) {
+        if (refused.reason() != Refusal.Reason.CHANGED || tries == MOST_SUBMITS) {
+          throw refused;
+        }
+      } catch (Unreachable e) {
+        throw new Unreachable(
+            e.getMessage() + "\nThe job may have been submitted: see `deskfarm job list`.");
+      }
     }
-    // Joining another job would report success for an output that nobody wrote.
-    if (!Paths.names(submitted.getOutput()).equals(Paths.names(job.getOutput()))) {
-      throw new Refused(
-          Refusal.Reason.EXISTS,
-          "that token belongs to job "
-              + submitted.getJob()
-              + ", whose output is "
-              + submitted.getOutput());
-    }
-    return submitted;
   }
 
   /** Code is named by its digest, so it is sent once however many jobs use it. */

@@ -1,78 +1,119 @@
 package org.deskfarm.core.jobs;
 
-import java.util.List;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.JobStorage;
-import org.deskfarm.format.wire.JobImage;
-import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Manifest;
-import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.core.store.Paths;
+import org.deskfarm.core.store.Selection;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
-import org.deskfarm.format.wire.ShippedFile;
-import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 
-/** Checks a submitted job, freezes its input, fills in its defaults and reserves its output. */
+/**
+ * The leader's decision on a submitted job: checks it, resolves its input and fills in its
+ * defaults. It changes nothing. The outcome is logged, and {@link JobTable} applies it.
+ */
 final class Admission {
+  private static final int MAX_RUNNING = 1_000;
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
 
-  private Admission() {}
+  private final JobTable jobs;
+  private final JobStorage storage;
 
-  static JobImage admit(
-      Submission submission, long id, Identity user, long time, JobStorage storage) {
-    SubmitJob.Builder spec = submission.getJob().toBuilder();
-    within("reducers", spec.getReducers(), 0, MAX_REDUCERS);
-    within("maps", spec.getMaps(), spec.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
-    if (!spec.getPartSuffix().matches("[\\w.-]{0,20}")) {
-      throw new Refused(Reason.INVALID, "a part file's name can't end in " + spec.getPartSuffix());
-    }
-    List<NamedFile> inputs =
-        storage.inputFiles(spec.getInputsList()).stream()
-            .map(file -> wholeIfSmall(file, spec.getWholeFileBytes()))
-            .toList();
-    for (ShippedFile.Builder shipped : spec.getShippedBuilderList()) {
-      shipped.setManifest(storage.code(shipped.getPath()));
-    }
-    spec.setOutput(storage.reserve(spec.getOutput(), user, spec.getReplace()));
-
-    long bytes = inputs.stream().mapToLong(file -> file.getManifest().getSize()).sum();
-    int slots = Math.max(1, submission.getSlots());
-    var sizing = new Sizing(spec.getInputsCount() > 0, bytes, spec.getMaps(), slots);
-    if (!spec.hasReducers()) {
-      spec.setReducers(sizing.reducers());
-    }
-    int ranges = sizing.ranges();
-    boolean splittable = spec.getIndependentKeys() && spec.getReducers() > 0 && ranges > 1;
-    var status =
-        JobStatus.newBuilder()
-            .setJob(id)
-            .setName(spec.getName())
-            .setUser(user.name())
-            .setOutput(spec.getOutput())
-            .setPriority(spec.getPriority())
-            .setSubmittedMillis(time)
-            .setInputBytes(bytes)
-            .setInputFiles(inputs.size())
-            .setReducers(spec.getReducers())
-            .setRanges(spec.getReducers());
-    return JobImage.newBuilder()
-        .setStatus(status)
-        .setToken(spec.getToken())
-        .setSpec(spec)
-        .addAllInputs(inputs)
-        .setSliceBytes(sizing.sliceBytes())
-        .setShuffle(ShuffleImage.newBuilder().setWantedRanges(splittable ? ranges : 0))
-        .build();
+  Admission(JobTable jobs) {
+    this.jobs = jobs;
+    storage = jobs.storage();
   }
 
-  private static NamedFile wholeIfSmall(NamedFile file, long bytes) {
-    Manifest manifest = file.getManifest();
-    return manifest.getSize() > bytes
-        ? file
-        : file.toBuilder().setManifest(manifest.toBuilder().setIndivisible(true)).build();
+  /**
+   * A refusal is logged like any other outcome. So if the request is a repeat of one that was
+   * admitted, its caller still gets the first answer.
+   *
+   * @param slots those of the whole office
+   */
+  Submission.Builder decide(SubmitJob typed, Identity user, int slots) {
+    try {
+      return admit(typed.toBuilder().setOutput(Paths.tidy(typed.getOutput())).build(), user, slots);
+    } catch (Refused refused) {
+      var summary =
+          SubmitJob.newBuilder()
+              .setName(typed.getName())
+              .addAllInputs(typed.getInputsList())
+              .setOutput(typed.getOutput())
+              .setReplace(typed.getReplace());
+      return Submission.newBuilder().setJob(summary).setRefusal(refused.toMessage());
+    }
+  }
+
+  private Submission.Builder admit(SubmitJob job, Identity user, int slots) {
+    checkOptions(job);
+    Selection.Input input = storage.select(job.getInputsList());
+    checkApart(job, input);
+    ChosenFiles ids = input.files().ids();
+    var admitted =
+        Admitted.newBuilder()
+            .setInput(ids)
+            .addAllLeftOut(input.leftOut())
+            .setLeftOutTotal(input.leftOutTotal())
+            .setMapEmptyFiles(
+                job.getProgram().hasStreaming()
+                    && job.getProgram().getRecords() == RecordKind.LINES);
+    var submission = Submission.newBuilder().setJob(job);
+    if (!job.getToken().isEmpty()) {
+      ByteString fingerprint = Tokens.fingerprint(job, ids);
+      Optional<Story> repeated = Tokens.repeated(job, fingerprint, user, jobs, storage);
+      if (repeated.isPresent()) {
+        return submission.setJoins(repeated.get().id());
+      }
+      admitted.setFingerprint(fingerprint);
+    }
+    if (jobs.running().size() >= MAX_RUNNING) {
+      throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
+    }
+    admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
+    var sizing =
+        new Sizing(
+            job.getInputsCount() > 0, input.files().bytes(), job.getMaps(), Math.max(1, slots));
+    int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
+    boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1;
+    return submission.setAdmitted(
+        admitted
+            .setReducers(reducers)
+            .setSliceBytes(sizing.sliceBytes())
+            .setWantedRanges(splittable ? sizing.ranges() : 0));
+  }
+
+  private static void checkOptions(SubmitJob job) {
+    within("reducers", job.getReducers(), 0, MAX_REDUCERS);
+    within("maps", job.getMaps(), job.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
+    if (!job.getPartSuffix().matches("[\\w.-]{0,20}")) {
+      throw new Refused(Reason.INVALID, "a part file's name can't end in " + job.getPartSuffix());
+    }
+  }
+
+  /** An output above the input would replace it. One below it would be read by the next run. */
+  private static void checkApart(SubmitJob job, Selection.Input input) {
+    String output = job.getOutput();
+    for (String named : input.named()) {
+      if (Paths.within(named, output)) {
+        throw new Refused(
+            Reason.INVALID, "the output " + output + " would replace the job's own input " + named);
+      }
+    }
+    for (String typed : job.getInputsList()) {
+      if (Selection.covers(typed, output)) {
+        throw new Refused(
+            Reason.INVALID,
+            "the output %s is inside the input %s, so the next run would read it"
+                .formatted(output, typed));
+      }
+    }
   }
 
   private static void within(String what, int count, int least, int most) {

@@ -42,12 +42,7 @@ final class Job {
     this.story = story;
     this.storage = storage;
     spec = image.getSpec();
-    splits =
-        new JobInput(
-            image.getInputsList(),
-            spec.getProgram().getRecords(),
-            image.getSliceBytes(),
-            spec.getInputsCount() == 0 ? spec.getMaps() : 0);
+    splits = new JobInput(storage.input(story.id()), spec, image.getSliceBytes());
     shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
     winners = new Winners(splits.count(), shuffle::ranges);
     image.getWinnersList().forEach(winners::add);
@@ -60,7 +55,6 @@ final class Job {
     return story
         .image()
         .setSpec(spec)
-        .addAllInputs(splits.files())
         .setSliceBytes(splits.sliceBytes())
         .addAllLeases(leases)
         .setLeaseHolder(leaseHolder)
@@ -79,11 +73,10 @@ final class Job {
     return leaseHolder == leader ? leases.getLast() : 0;
   }
 
-  /** The chunks of input and code that the job keeps alive. */
-  Stream<Chunk> pinned() {
-    return Stream.concat(
-            splits.files().stream().map(NamedFile::getManifest),
-            spec.getShippedList().stream().map(ShippedFile::getManifest))
+  /** The chunks of code that the job keeps alive. */
+  Stream<Chunk> code() {
+    return spec.getShippedList().stream()
+        .map(ShippedFile::getManifest)
         .flatMap(manifest -> manifest.getChunksList().stream());
   }
 
@@ -180,7 +173,8 @@ final class Job {
     if (state != JobState.COMMITTED) {
       storage.unreserve(spec.getOutput());
     }
-    pinned().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
+    storage.releaseInput(id());
+    code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     Stream.concat(winners.maps().stream(), winners.reduces().stream())
         .forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);
@@ -214,6 +208,9 @@ final class Job {
   private NamedFile file(String name, List<Winner> writers) {
     var manifest =
         JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
+    if (!writers.isEmpty() && spec.getOutputColumnsCount() > 0) {
+      manifest.getReadingBuilder().addAllColumns(spec.getOutputColumnsList());
+    }
     return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
   }
 

@@ -1,50 +1,53 @@
 package org.deskfarm.core.jobs;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import org.deskfarm.core.store.FileList;
+import org.deskfarm.core.store.PackedManifest;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.SubmitJob;
 
 /**
  * A job's frozen input, cut into numbered splits that share no record and miss none. A job without
  * input has one empty split for each generator task.
+ *
+ * <p>A split is worked out from the catalogue's own manifest when it is asked for. This costs four
+ * bytes for each file, and four for each chunk of a file whose chunks are not one split each.
  */
 final class JobInput {
-  private final List<NamedFile> files;
+  private record Place(int file, int chunk, int slice, int slices) {}
+
+  private final FileList files;
   private final RecordKind records;
   private final long sliceBytes;
+  private final long wholeFileBytes;
   private final int generators;
-  private final IntList file = new IntArrayList();
-  private final IntList chunk = new IntArrayList();
-  private final IntList slice = new IntArrayList();
+
+  /** Each file's first split, and then the number of splits. */
+  private final int[] fileStarts;
+
+  /** The same for the chunks of each uneven file, counted from the file's first split. */
+  private final Int2ObjectMap<int[]> chunkStarts = new Int2ObjectOpenHashMap<>();
 
   /** A chunk is cut into slices of about {@code sliceBytes}. */
-  JobInput(List<NamedFile> files, RecordKind records, long sliceBytes, int generators) {
+  JobInput(FileList files, SubmitJob spec, long sliceBytes) {
     this.files = files;
-    this.records = records;
     this.sliceBytes = sliceBytes;
-    this.generators = generators;
-    for (int f = 0; f < files.size(); f++) {
-      Manifest manifest = files.get(f).getManifest();
-      for (int c = 0; c < manifest.getChunksCount(); c++) {
-        if (!Splits.chunksOf(manifest, c, records).isEmpty()) {
-          for (int s = 0; s < slices(manifest, c); s++) {
-            file.add(f);
-            chunk.add(c);
-            slice.add(s);
-          }
-        }
-      }
+    records = spec.getProgram().getRecords();
+    wholeFileBytes = spec.getWholeFileBytes();
+    generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
+    fileStarts = new int[files.count() + 1];
+    for (int file = 0; file < files.count(); file++) {
+      fileStarts[file + 1] = fileStarts[file] + cut(file);
     }
   }
 
-  List<NamedFile> files() {
+  FileList files() {
     return files;
   }
 
@@ -57,48 +60,103 @@ final class JobInput {
   }
 
   int count() {
-    return generators + file.size();
+    return generators + fileStarts[files.count()];
   }
 
   String path(int split) {
-    return generators > 0 ? "" : files.get(file.getInt(split)).getPath();
+    return generators > 0 ? "" : files.path(runOf(split, fileStarts));
   }
 
   long bytes(int split) {
     if (generators > 0) {
       return 0;
     }
-    Manifest manifest = manifest(split);
-    int index = chunk.getInt(split);
-    return manifest.getIndivisible()
-        ? manifest.getSize()
-        : manifest.getChunks(index).getLength() / slices(manifest, index);
+    Place place = place(split);
+    PackedManifest file = files.manifest(place.file);
+    return whole(file) ? file.size() : file.chunk(place.chunk).getLength() / place.slices;
+  }
+
+  /**
+   * The object of the split's own chunk. Much quicker than {@link #chunks}. It is 0 for a
+   * generator's or an empty file's, which has no chunk.
+   */
+  long object(int split) {
+    if (generators > 0) {
+      return 0;
+    }
+    Place place = place(split);
+    PackedManifest file = files.manifest(place.file);
+    return file.chunkCount() == 0 ? 0 : file.object(place.chunk);
   }
 
   /** Every chunk that a map of this split reads, its own first. */
   List<Chunk> chunks(int split) {
-    if (generators > 0) {
-      return List.of();
-    }
-    List<Chunk> own = Splits.chunksOf(manifest(split), chunk.getInt(split), records);
-    Chunk head = Splits.headOf(manifest(split), chunk.getInt(split), records);
-    return head == null ? own : Stream.concat(own.stream(), Stream.of(head)).toList();
+    return generators > 0 ? List.of() : Splits.read(unnamed(place(split)).build()).toList();
   }
 
   Split describe(int split) {
-    Manifest manifest = manifest(split);
-    return Splits.of(files.get(file.getInt(split)), chunk.getInt(split), records)
-        .setSlice(slice.getInt(split))
-        .setSlices(slices(manifest, chunk.getInt(split)))
-        .build();
+    Place place = place(split);
+    return unnamed(place).setPath(files.path(place.file)).build();
   }
 
-  private Manifest manifest(int split) {
-    return files.get(file.getInt(split)).getManifest();
+  private Split.Builder unnamed(Place place) {
+    PackedManifest file = files.manifest(place.file);
+    Manifest head = file.head().setIndivisible(whole(file)).build();
+    return Splits.of(head, file.chunks(), place.chunk, records)
+        .setSlice(place.slice)
+        .setSlices(place.slices);
   }
 
-  private int slices(Manifest manifest, int index) {
-    double parts = (double) manifest.getChunks(index).getLength() / sliceBytes;
-    return manifest.getIndivisible() ? 1 : (int) Math.max(1, Math.round(parts));
+  /** Returns how many splits the file has. */
+  private int cut(int index) {
+    PackedManifest file = files.manifest(index);
+    if (whole(file)) {
+      return 1;
+    }
+    if (file.recordStartsInEveryChunk(records) && slices(file.longestChunk()) == 1) {
+      return file.chunkCount();
+    }
+    int[] starts = new int[file.chunkCount() + 1];
+    for (int i = 0; i < file.chunkCount(); i++) {
+      Chunk chunk = file.chunk(i);
+      boolean startsRecord = Splits.firstRecord(chunk, records) >= 0;
+      starts[i + 1] = starts[i] + (startsRecord ? slices(chunk.getLength()) : 0);
+    }
+    chunkStarts.put(index, starts);
+    return starts[file.chunkCount()];
+  }
+
+  private Place place(int split) {
+    int file = runOf(split, fileStarts);
+    int inFile = split - fileStarts[file];
+    int[] starts = chunkStarts.get(file);
+    if (starts == null) {
+      return new Place(file, inFile, 0, 1);
+    }
+    int chunk = runOf(inFile, starts);
+    return new Place(file, chunk, inFile - starts[chunk], starts[chunk + 1] - starts[chunk]);
+  }
+
+  private boolean whole(PackedManifest file) {
+    return file.indivisible() || file.size() <= wholeFileBytes;
+  }
+
+  private int slices(int chunkLength) {
+    return (int) Math.max(1, Math.round((double) chunkLength / sliceBytes));
+  }
+
+  /** The last run that starts at or before a position. Empty runs make equal starts. */
+  private static int runOf(int position, int[] starts) {
+    int low = 0;
+    int high = starts.length - 1;
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (starts[middle] <= position) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

@@ -40,11 +40,13 @@ public final class JobLeader implements Roster.Listener {
 
   private final Office office;
   private final JobTable jobs;
+  private final Admission admission;
   private final Scheduler scheduler;
   private final List<Held> held = new ArrayList<>();
 
   public JobLeader(Loop loop, JobTable jobs, Roster roster, Whereabouts store, Replica.Log log) {
     this.jobs = jobs;
+    admission = new Admission(jobs);
     office = new Office(loop, roster, store, log);
     scheduler = new Scheduler(office, jobs, this::follow);
   }
@@ -55,10 +57,9 @@ public final class JobLeader implements Roster.Listener {
     }
     switch (request.getKindCase()) {
       case SUBMIT -> {
-        var submission =
-            Submission.newBuilder()
-                .setJob(request.getSubmit())
-                .setSlots(office.slots())
+        Submission.Builder submission =
+            admission
+                .decide(request.getSubmit(), call.caller(), office.slots())
                 .setLeader(office.mark);
         call.change(LogRecord.newBuilder().setJob(JobRecord.newBuilder().setSubmit(submission)));
       }

@@ -1,24 +1,31 @@
 package org.deskfarm.core.jobs;
 
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.FileList;
 import org.deskfarm.core.store.JobStorage;
+import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of all jobs. Only {@link #apply} changes it. */
 public final class JobTable {
-  private static final int MAX_RUNNING = 1_000;
   private static final int ENDED_KEPT = 500;
 
   /** Job numbers that a history lost in a recovery may have used. */
@@ -32,6 +39,15 @@ public final class JobTable {
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
     lastJob = image.getLastJob();
+    Map<Long, List<NamedFile>> copies = new TreeMap<>();
+    for (JobImage job : image.getJobsList()) {
+      if (job.getStatus().getState() == JobState.RUNNING && !job.getInputInCatalogue()) {
+        copies.put(job.getStatus().getJob(), job.getInputsList());
+      }
+    }
+    if (!copies.isEmpty()) {
+      storage.adoptInputs(copies);
+    }
     image.getJobsList().forEach(this::enter);
   }
 
@@ -39,7 +55,7 @@ public final class JobTable {
     image.setLastJob(lastJob);
     for (Story story : stories.values()) {
       Job job = running.get(story.id());
-      image.addJobs(job == null ? story.image() : job.image());
+      image.addJobs(job == null ? story.image() : job.image().setInputInCatalogue(true));
     }
   }
 
@@ -60,6 +76,10 @@ public final class JobTable {
       throw new Refused(Reason.INVALID, "job " + id + " has already committed");
     }
     return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(story.status()));
+  }
+
+  JobStorage storage() {
+    return storage;
   }
 
   Collection<Job> running() {
@@ -113,25 +133,84 @@ public final class JobTable {
   }
 
   private long submit(Submission submission, Identity user, long time) {
-    String token = submission.getJob().getToken();
-    for (Story earlier : stories.values()) {
-      boolean stands = earlier.state() == JobState.RUNNING || earlier.state() == JobState.COMMITTED;
-      if (stands
-          && !token.isEmpty()
-          && token.equals(earlier.token())
-          && user.name().equals(earlier.user())) {
-        return earlier.id();
-      }
+    return switch (submission.getOutcomeCase()) {
+      case ADMITTED -> admitted(submission, user, time);
+      case JOINS -> submission.getJoins();
+      case REFUSAL ->
+          throw new Refused(
+              submission.getRefusal().getReason(), submission.getRefusal().getMessage());
+      case OUTCOME_NOT_SET ->
+          LegacyAdmission.joined(submission.getJob(), user, stories.values())
+              .map(Story::id)
+              .orElseGet(() -> legacy(submission, user, time));
+    };
+  }
+
+  private long admitted(Submission submission, Identity user, long time) {
+    Admitted admitted = submission.getAdmitted();
+    FileList input = storage.find(admitted.getInput());
+    if (input == null) {
+      throw new Refused(Reason.CHANGED, "the input changed while the job was being submitted");
     }
-    if (running.size() >= MAX_RUNNING) {
-      throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
+    SubmitJob.Builder spec = withCode(submission.getJob());
+    try {
+      storage.reserve(admitted.getOutput().toBuilder().setJob(lastJob + 1).build(), user);
+    } catch (Refused overtaken) {
+      throw new Refused(Reason.CHANGED, overtaken.toMessage().getMessage());
     }
-    JobImage image = Admission.admit(submission, lastJob + 1, user, time, storage);
+    return start(spec, admitted, input, submission.getLeader(), user, time);
+  }
+
+  private long legacy(Submission submission, Identity user, long time) {
+    LegacyAdmission.check(submission.getJob(), running.size());
+    FileList input = storage.legacyInput(submission.getJob().getInputsList());
+    SubmitJob.Builder spec = withCode(submission.getJob());
+    spec.setOutput(storage.reserve(spec.getOutput(), user, spec.getReplace()));
+    Admitted admitted = LegacyAdmission.size(submission, input);
+    return start(spec, admitted, input, submission.getLeader(), user, time);
+  }
+
+  private SubmitJob.Builder withCode(SubmitJob job) {
+    SubmitJob.Builder spec = job.toBuilder();
+    spec.getShippedBuilderList().forEach(file -> file.setManifest(storage.code(file.getPath())));
+    return spec;
+  }
+
+  private long start(
+      SubmitJob.Builder spec,
+      Admitted admitted,
+      FileList input,
+      long leader,
+      Identity user,
+      long time) {
     lastJob++;
-    enter(image);
+    storage.freezeInput(lastJob, admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles());
+    var status =
+        JobStatus.newBuilder()
+            .setJob(lastJob)
+            .setName(spec.getName())
+            .setUser(user.name())
+            .setOutput(spec.getOutput())
+            .setPriority(spec.getPriority())
+            .setSubmittedMillis(time)
+            .setInputBytes(input.bytes())
+            .setInputFiles(input.count())
+            .addAllLeftOut(admitted.getLeftOutList())
+            .setLeftOutTotal(admitted.getLeftOutTotal())
+            .setReducers(admitted.getReducers())
+            .setRanges(admitted.getReducers());
+    enter(
+        JobImage.newBuilder()
+            .setStatus(status)
+            .setToken(spec.getToken())
+            .setFingerprint(admitted.getFingerprint())
+            .setSpec(spec.setReducers(admitted.getReducers()))
+            .setSliceBytes(admitted.getSliceBytes())
+            .setShuffle(ShuffleImage.newBuilder().setWantedRanges(admitted.getWantedRanges()))
+            .build());
     Job job = running.lastEntry().getValue();
-    job.pinned().forEach(chunk -> storage.pin(chunk.getObject().getId()));
-    job.openLease(submission.getLeader());
+    job.code().forEach(chunk -> storage.pin(chunk.getObject().getId()));
+    job.openLease(leader);
     if (stories.size() - running.size() > ENDED_KEPT) {
       stories.keySet().stream()
           .filter(id -> !running.containsKey(id))

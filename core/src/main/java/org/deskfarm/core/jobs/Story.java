@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.wire.AttemptDone;
@@ -23,16 +24,22 @@ final class Story {
 
   private final JobStatus.Builder status;
   private final String token;
+  private final ByteString fingerprint;
   private final List<AttemptLog> logs;
 
   Story(JobImage image) {
     status = image.getStatus().toBuilder();
     token = image.getToken();
+    fingerprint = image.getFingerprint();
     logs = new ArrayList<>(image.getLogsList());
   }
 
   JobImage.Builder image() {
-    return JobImage.newBuilder().setStatus(status).setToken(token).addAllLogs(logs);
+    return JobImage.newBuilder()
+        .setStatus(status)
+        .setToken(token)
+        .setFingerprint(fingerprint)
+        .addAllLogs(logs);
   }
 
   long id() {
@@ -45,6 +52,11 @@ final class Story {
 
   String token() {
     return token;
+  }
+
+  /** See {@link Tokens#fingerprint}. */
+  ByteString fingerprint() {
+    return fingerprint;
   }
 
   JobState state() {

@@ -4,21 +4,25 @@ import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.ClockFact;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TimePassed;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated half of the store: peers, objects and their holders, names, puts and trash. */
 public final class Catalogue implements JobStorage {
@@ -30,6 +34,8 @@ public final class Catalogue implements JobStorage {
   final Holdings holdings = new Holdings(objects, peers, leases);
   private final Trash trash = new Trash(clock, holdings);
   final Namespace names = new Namespace(clock, trash);
+  private final FrozenInputs inputs = new FrozenInputs(holdings);
+  private final Outputs outputs = new Outputs(clock, objects, holdings, names);
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
   private final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
 
@@ -44,6 +50,7 @@ public final class Catalogue implements JobStorage {
     catalogue.habits.load(in);
     catalogue.holdings.load(in);
     catalogue.names.load(in);
+    catalogue.inputs.load(in);
     catalogue.code.load(in);
     catalogue.puts.load(in);
     return catalogue;
@@ -59,6 +66,7 @@ public final class Catalogue implements JobStorage {
     habits.save(out);
     holdings.save(out);
     names.save(out);
+    inputs.save(out);
     code.save(out);
     puts.save(out);
     return out.finish();
@@ -97,11 +105,11 @@ public final class Catalogue implements JobStorage {
     switch (record.getKindCase()) {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
-      case COMMIT_PUT -> puts.commit(record.getCommitPut(), user);
+      case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getOwned());
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
-      case MOVE -> names.move(record.getMove(), user);
+      case MOVE -> names.move(record.getMove(), user, record.getOwned());
       case REMOVE -> names.remove(record.getRemove(), user);
-      case RESTORE -> names.restore(record.getRestore(), user);
+      case RESTORE -> names.restore(record.getRestore(), user, record.getOwned());
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
       case JOINED -> join(record.getJoined());
       case COPIES -> holdings.apply(record.getCopies());
@@ -113,8 +121,40 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public List<NamedFile> inputFiles(List<String> paths) {
-    return names.inputFiles(paths);
+  public Selection.Input select(List<String> typed) {
+    return names.selection().input(typed);
+  }
+
+  @Override
+  public @Nullable FileList find(ChosenFiles chosen) {
+    return names.find(chosen);
+  }
+
+  @Override
+  public FileList legacyInput(List<String> paths) {
+    var named = new TreeMap<String, Node>();
+    paths.stream().map(Paths::tidy).forEach(path -> named.put(path, names.get(path)));
+    return TreeWalk.files(named, (_, name) -> !name.startsWith("_") && !name.startsWith("."));
+  }
+
+  @Override
+  public void freezeInput(long job, FileList files) {
+    inputs.freeze(job, files);
+  }
+
+  @Override
+  public FileList input(long job) {
+    return inputs.of(job);
+  }
+
+  @Override
+  public void releaseInput(long job) {
+    inputs.release(job);
+  }
+
+  @Override
+  public void adoptInputs(Map<Long, List<NamedFile>> byJob) {
+    inputs.adopt(byJob, names.files().toList());
   }
 
   @Override
@@ -139,12 +179,27 @@ public final class Catalogue implements JobStorage {
 
   @Override
   public String reserve(String path, Identity user, boolean replace) {
-    return names.reserve(path, user, replace);
+    return outputs.reserveAnything(Paths.tidy(path), user, replace);
+  }
+
+  @Override
+  public Reservation planOutput(String path, Identity user, boolean replace) {
+    return outputs.plan(path, user, replace);
+  }
+
+  @Override
+  public void reserve(Reservation reservation, Identity user) {
+    outputs.reserve(reservation, user);
+  }
+
+  @Override
+  public boolean holdsOutput(String path, long job) {
+    return outputs.holds(path, job);
   }
 
   @Override
   public void unreserve(String path) {
-    names.unreserve(path);
+    names.reservations.remove(path);
   }
 
   @Override
@@ -183,16 +238,7 @@ public final class Catalogue implements JobStorage {
 
   @Override
   public void publish(String path, String owner, List<NamedFile> files) {
-    Node folder = Node.folder(owner, clock.date);
-    var chunks = new LongArrayList();
-    for (NamedFile file : files) {
-      Node node = Node.file(owner, clock.date, file.getManifest());
-      folder.attach(Paths.names(file.getPath()), node, owner, clock.date);
-      file.getManifest().getChunksList().forEach(chunk -> chunks.add(chunk.getObject().getId()));
-    }
-    chunks.forEach(holdings::hold);
-    holdings.groups.protect(chunks, Kind.OUTPUT);
-    names.publish(path, folder);
+    outputs.publish(path, owner, files);
   }
 
   private void join(PeerInfo info) {

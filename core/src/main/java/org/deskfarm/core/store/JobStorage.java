@@ -1,23 +1,42 @@
 package org.deskfarm.core.store;
 
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoredObject;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the jobs' records do to the catalogue while they are applied. A method that throws {@link
  * Refused} has changed nothing.
  */
 public interface JobStorage {
+  /** For the leader: the files that these names and patterns mean now. Changes nothing. */
+  Selection.Input select(List<String> typed);
+
+  /** The files that the leader chose, or null unless each still has its path. */
+  @Nullable FileList find(ChosenFiles chosen);
+
   /**
-   * The files at and under these paths, each once, in name order. Below a named folder, names that
-   * start with "_" or "." are skipped.
+   * The files at and under these paths by the rules of protocol 1, for the records that it logged.
    */
-  List<NamedFile> inputFiles(List<String> paths);
+  FileList legacyInput(List<String> paths);
+
+  /** Keeps these files for a job, whatever becomes of their names, until {@link #releaseInput}. */
+  void freezeInput(long job, FileList files);
+
+  FileList input(long job);
+
+  void releaseInput(long job);
+
+  /** Takes over the jobs' own copies of their inputs, from a snapshot of version 1. */
+  void adoptInputs(Map<Long, List<NamedFile>> byJob);
 
   /** The manifest of a file of job code. */
   Manifest code(String path);
@@ -30,8 +49,22 @@ public interface JobStorage {
   /** Gives up the hold that {@link #add} took. An object that nothing keeps is garbage. */
   void release(long object);
 
-  /** Keeps everyone else from creating this name, or any above or below it; returns it tidied. */
+  /**
+   * For the leader: refuses unless the user's job may write to this tidy path, and says whose the
+   * output would be. Only a job's output may be replaced. Changes nothing.
+   */
+  Reservation planOutput(String path, Identity user, boolean replace);
+
+  /** Keeps everyone else from creating this name, or any above or below it. */
+  void reserve(Reservation reservation, Identity user);
+
+  /**
+   * Reserves by the rules of protocol 1, which let a job replace anything; returns the tidy path.
+   */
   String reserve(String path, Identity user, boolean replace);
+
+  /** Whether this job's output is at this path, with the files that the job gave it. */
+  boolean holdsOutput(String path, long job);
 
   void unreserve(String path);
 

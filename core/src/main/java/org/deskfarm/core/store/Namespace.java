@@ -8,9 +8,10 @@ import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Move;
@@ -18,14 +19,13 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
-import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
 /** The tree of names, who may change it, and the names that running jobs have reserved. */
 final class Namespace {
   private final StoreClock clock;
   private final Trash trash;
-  private final TreeSet<String> reserved = new TreeSet<>();
+  final Reservations reservations = new Reservations();
   private Node root = Node.folder(Node.SHARED, 0);
 
   Namespace(StoreClock clock, Trash trash) {
@@ -74,21 +74,40 @@ final class Namespace {
     return opened.addAllFiles(named(files)).build();
   }
 
-  List<NamedFile> inputFiles(List<String> paths) {
-    var files = new TreeMap<String, Node>();
-    for (String typed : paths) {
-      String path = Paths.tidy(typed);
-      get(path)
-          .walk(
-              path,
-              name -> !Paths.isHidden(name),
-              (at, node) -> {
-                if (!node.isFolder()) {
-                  files.put(at, node);
-                }
-              });
+  Selection selection() {
+    return new Selection(root);
+  }
+
+  @Nullable FileList find(ChosenFiles chosen) {
+    return FileList.find(chosen, root);
+  }
+
+  /** Every file in the tree and in the trash. */
+  Stream<Node> files() {
+    var trashed = trash.within(Paths.ROOT).stream().map(Trash.Item::node);
+    return Stream.concat(Stream.of(root), trashed).flatMap(Node::files);
+  }
+
+  /**
+   * Whose a new thing at this path is. It stays with the owner of what it replaces, or of the
+   * folder that it goes into, even if an administrator makes it.
+   */
+  String ownerAt(String path, String maker) {
+    for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
+      Node node = find(at);
+      if (node != null && !node.owner.equals(Node.SHARED)) {
+        return node.owner;
+      }
     }
-    return named(files);
+    return maker;
+  }
+
+  /** Refuses unless this user could give this name to something now, in place of what has it. */
+  void checkReplaceable(String path, Identity user) {
+    if (find(path) != null) {
+      removable(path, user);
+    }
+    checkUsable(path, user);
   }
 
   /** Refuses unless this user could give this name to something now. */
@@ -99,20 +118,30 @@ final class Namespace {
     checkUsable(path, user);
   }
 
-  /** Gives a name that was checked, or reserved, to a node. */
-  void attach(String path, Node node) {
-    root.attach(Paths.names(path), node, Node.SHARED, clock.date);
+  /**
+   * Gives a name that was checked, or reserved, to a node. What had the name goes to the trash.
+   *
+   * @param parentOwner of the folders that have to be made on the way
+   * @param output whether a job does this, so that the trash need keep only the latest versions
+   */
+  void attach(String path, Node node, String parentOwner, boolean output) {
+    if (find(path) != null) {
+      trash.add(path, root.detach(Paths.names(path)), output);
+    }
+    root.attach(Paths.names(path), node, parentOwner, clock.date);
   }
 
-  void move(Move move, Identity user) {
+  void move(Move move, Identity user, boolean owned) {
     String from = Paths.tidy(move.getFrom());
-    String to = Paths.tidy(move.getTo());
+    String typed = Paths.tidy(move.getTo());
     Node node = removable(from, user);
+    String to = move.getToFolder() ? inFolder(typed, from, node) : typed;
     if (node.isFolder() && to.startsWith(Paths.prefix(from))) {
       throw new Refused(INVALID, from + " can't be moved into itself");
     }
     checkFits(to, node, user);
-    attach(to, root.detach(Paths.names(from)));
+    String parentOwner = parentOwner(to, node, user, owned);
+    attach(to, root.detach(Paths.names(from)), parentOwner, false);
   }
 
   void remove(Remove remove, Identity user) {
@@ -129,63 +158,48 @@ final class Namespace {
     }
   }
 
-  void restore(Restore restore, Identity user) {
+  void restore(Restore restore, Identity user, boolean owned) {
     String path = Paths.tidy(restore.getPath());
-    String to = restore.getTo().isEmpty() ? path : Paths.tidy(restore.getTo());
+    String typed = restore.getTo().isEmpty() ? path : Paths.tidy(restore.getTo());
     var versions = trashedBy(user, path).stream().filter(item -> item.path().equals(path)).toList();
     if (versions.isEmpty()) {
       throw new Refused(NOT_FOUND, "the trash holds nothing of yours from " + path);
     }
     Trash.Item item = versions.getLast();
+    String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
     checkFits(to, item.node(), user);
     trash.take(item);
-    attach(to, item.node());
+    attach(to, item.node(), parentOwner(to, item.node(), user, owned), false);
   }
 
   void emptyTrash(String typed, Identity user) {
     trashedBy(user, Paths.tidy(typed)).forEach(trash::purge);
   }
 
-  String reserve(String typed, Identity user, boolean replace) {
-    String path = Paths.tidy(typed);
-    if (replace && find(path) != null) {
-      removable(path, user);
-      checkUsable(path, user);
-    } else {
-      checkVacant(path, user);
-    }
-    reserved.add(path);
-    return path;
-  }
-
-  void unreserve(String path) {
-    reserved.remove(path);
-  }
-
-  void publish(String path, Node node) {
-    reserved.remove(path);
-    if (find(path) != null) {
-      trash.add(path, root.detach(Paths.names(path)), true);
-    }
-    attach(path, node);
-  }
-
   void save(Snapshot.Writer out) {
     root.save("", out);
-    reserved.forEach(path -> out.add(StoreFact.newBuilder().setReserved(path)));
+    reservations.save(out);
     trash.save(out);
   }
 
   void load(Snapshot.Reader in) {
     root = Node.load(in);
-    while (in.at(StoreFact.KindCase.RESERVED)) {
-      reserved.add(in.next().getReserved());
-    }
+    reservations.load(in);
     trash.load(in);
   }
 
-  private @Nullable Node find(String path) {
+  @Nullable Node find(String path) {
     return root.find(Paths.names(path));
+  }
+
+  /** As `mv` reads a target that ends in a slash: a folder may become it, a file never does. */
+  private String inFolder(String folder, String from, Node node) {
+    return node.isFolder() && find(folder) == null ? folder : Paths.join(folder, Paths.name(from));
+  }
+
+  private String parentOwner(String path, Node node, Identity user, boolean owned) {
+    String owner = node.owner.equals(Node.SHARED) ? user.name() : node.owner;
+    return owned ? ownerAt(path, owner) : Node.SHARED;
   }
 
   /** Checks all that could stand in a name's way, except for what is at the name itself. */
@@ -193,14 +207,8 @@ final class Namespace {
     if (Paths.within(path, CodeShelf.FOLDER)) {
       throw new Refused(INVALID, CodeShelf.FOLDER + " is kept for job code");
     }
-    String below = reserved.ceiling(Paths.prefix(path));
-    if (below != null && Paths.within(below, path)) {
-      throw taken(below);
-    }
+    reservations.checkFree(path);
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
-      if (reserved.contains(at)) {
-        throw taken(at);
-      }
       Node parent = find(Paths.parent(at));
       if (parent != null && !parent.isFolder()) {
         throw new Refused(INVALID, Paths.parent(at) + " is a file, not a folder");
@@ -236,10 +244,6 @@ final class Namespace {
 
   private Refused foreign(String path) {
     return new Refused(FORBIDDEN, path + " belongs to " + get(path).owner);
-  }
-
-  private static Refused taken(String path) {
-    return new Refused(EXISTS, path + " is reserved for the output of a running job");
   }
 
   private static List<NamedFile> named(Map<String, Node> files) {

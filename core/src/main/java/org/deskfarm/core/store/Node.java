@@ -2,15 +2,13 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Manifest;
@@ -20,32 +18,42 @@ import org.jspecify.annotations.Nullable;
 
 /** A file, or a folder and all that is under it. */
 final class Node {
-  /** The owner of a folder that was only made as a parent. Anyone may add to it. */
+  /**
+   * The owner of the top, and of folders that protocol 1 made as parents. Anyone may add to them.
+   */
   static final String SHARED = "";
+
+  /** The job whose output a folder is, and whether its files have changed since. */
+  record Origin(long job, boolean altered) {}
 
   final String owner;
   final long createdMillis;
+  @Nullable Origin origin;
 
-  /** A file's manifest, kept serialised because that takes a quarter of the memory. */
-  private final @Nullable ByteString manifest;
+  /** How many running jobs read this file. */
+  int readers;
 
+  /** Only means something while a snapshot is written. */
+  int numberInSnapshot;
+
+  private final @Nullable PackedManifest manifest;
   private final NavigableMap<String, Node> children;
   private long size;
 
-  private Node(String owner, long createdMillis, @Nullable ByteString manifest, long size) {
+  private Node(String owner, long createdMillis, @Nullable PackedManifest manifest) {
     this.owner = owner;
     this.createdMillis = createdMillis;
     this.manifest = manifest;
-    this.size = size;
+    size = manifest == null ? 0 : manifest.size();
     children = manifest == null ? new TreeMap<>() : Collections.emptyNavigableMap();
   }
 
   static Node folder(String owner, long createdMillis) {
-    return new Node(owner, createdMillis, null, 0);
+    return new Node(owner, createdMillis, null);
   }
 
   static Node file(String owner, long createdMillis, Manifest manifest) {
-    return new Node(owner, createdMillis, manifest.toByteString(), manifest.getSize());
+    return new Node(owner, createdMillis, new PackedManifest(manifest));
   }
 
   boolean isFolder() {
@@ -53,15 +61,19 @@ final class Node {
   }
 
   Manifest manifest() {
-    try {
-      return Manifest.parseFrom(requireNonNull(manifest));
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a manifest was damaged in memory", e);
-    }
+    return packed().unpack();
   }
 
-  Map<String, Node> children() {
-    return Collections.unmodifiableMap(children);
+  PackedManifest packed() {
+    return requireNonNull(manifest);
+  }
+
+  NavigableMap<String, Node> children() {
+    return Collections.unmodifiableNavigableMap(children);
+  }
+
+  Node child(String name) {
+    return requireNonNull(children.get(name));
   }
 
   @Nullable Node find(List<String> names) {
@@ -84,6 +96,7 @@ final class Node {
   /** Gives a vacant name to a node. Missing parents are made, for {@code parentOwner}. */
   void attach(List<String> names, Node node, String parentOwner, long date) {
     size += node.size;
+    alter();
     if (names.size() == 1) {
       children.put(names.getFirst(), node);
     } else {
@@ -99,7 +112,14 @@ final class Node {
             ? requireNonNull(children.remove(names.getFirst()))
             : requireNonNull(children.get(names.getFirst())).detach(names.subList(1, names.size()));
     size -= node.size;
+    alter();
     return node;
+  }
+
+  private void alter() {
+    if (origin != null) {
+      origin = new Origin(origin.job, true);
+    }
   }
 
   /** Visits this node, which is at {@code path}, and every node under it. */
@@ -116,6 +136,11 @@ final class Node {
             child.walk(Paths.join(path, name), wanted, visitor);
           }
         });
+  }
+
+  /** This file, or every file under this folder. */
+  Stream<Node> files() {
+    return isFolder() ? children.values().stream().flatMap(Node::files) : Stream.of(this);
   }
 
   void forEachFile(String path, BiConsumer<String, Manifest> visitor) {
@@ -156,25 +181,41 @@ final class Node {
   }
 
   void save(String name, Snapshot.Writer out) {
+    out.add(StoreFact.newBuilder().setNode(fact(name, out)));
+    children.forEach((childName, child) -> child.save(childName, out));
+  }
+
+  /** Saves a file that only a running job still has. Whose it was no longer matters. */
+  void saveNameless(String name, Snapshot.Writer out) {
+    out.add(StoreFact.newBuilder().setNameless(fact(name, out).clearOwner().clearCreatedMillis()));
+  }
+
+  private NodeFact.Builder fact(String name, Snapshot.Writer out) {
     var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
     if (manifest != null) {
-      fact.setManifest(manifest).setSize(size);
+      fact.setManifest(manifest.serialised()).setSize(size);
+      out.number(name, this);
     }
-    out.add(StoreFact.newBuilder().setNode(fact.setChildren(children.size())));
-    children.forEach((childName, child) -> child.save(childName, out));
+    if (origin != null) {
+      fact.setJob(origin.job).setAltered(origin.altered);
+    }
+    return fact.setChildren(children.size());
   }
 
   static Node load(Snapshot.Reader in) {
     return load(in.next().getNode(), in);
   }
 
-  private static Node load(NodeFact fact, Snapshot.Reader in) {
+  static Node load(NodeFact fact, Snapshot.Reader in) {
     var node =
         new Node(
             fact.getOwner().intern(),
             fact.getCreatedMillis(),
-            fact.hasManifest() ? fact.getManifest() : null,
-            fact.getSize());
+            fact.hasManifest() ? PackedManifest.parse(fact.getManifest()) : null);
+    node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
+    if (fact.hasManifest()) {
+      in.number(fact.getName(), node);
+    }
     for (int i = 0; i < fact.getChildren(); i++) {
       NodeFact childFact = in.next().getNode();
       Node child = load(childFact, in);

@@ -68,8 +68,13 @@ public final class Paths {
     return path.substring(0, Math.max(1, path.lastIndexOf('/')));
   }
 
+  /** The last name of a path. */
+  static String name(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
   /** Whether {@code path} is {@code folder} or below it. */
-  static boolean within(String path, String folder) {
+  public static boolean within(String path, String folder) {
     return path.equals(folder) || path.startsWith(prefix(folder));
   }
 

@@ -52,7 +52,7 @@ final class Put {
   }
 
   /** The file or folder that the put makes. Refuses bad names, and chunks that don't tile. */
-  Node assemble(CommitPut commit, long date) {
+  Node assemble(CommitPut commit, String owner, long date) {
     List<PutFile> files = commit.getFilesList();
     if (files.size() + commit.getEmptyFoldersCount() > Paths.FILES_PER_PUT) {
       throw new Refused(INVALID, "one put can't hold more than " + Paths.FILES_PER_PUT + " files");
@@ -82,7 +82,7 @@ final class Put {
     if (!folder.vacant(Paths.names(name))) {
       throw new Refused(INVALID, path + " clashes with another name in the same put");
     }
-    folder.attach(Paths.names(name), node, owner, node.createdMillis);
+    folder.attach(Paths.names(name), node, node.owner, node.createdMillis);
   }
 
   private Manifest manifest(int number, PutFile file) {
@@ -97,6 +97,9 @@ final class Put {
     }
     if (end != file.getSize()) {
       throw untiled(file, end);
+    }
+    if (file.hasReading()) {
+      manifest.setReading(file.getReading());
     }
     return manifest.setIndivisible(file.getIndivisible()).build();
   }

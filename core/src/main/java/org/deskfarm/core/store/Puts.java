@@ -116,10 +116,19 @@ final class Puts {
     }
   }
 
-  void commit(CommitPut request, Identity user) {
+  void commit(CommitPut request, Identity user, boolean owned) {
     Put put = live(request.getLease(), user);
     checkVacant(put.request, user);
-    Node node = put.assemble(request, clock.date);
+    String owner = owned ? names.ownerAt(put.path(), put.owner) : put.owner;
+    Node node = put.assemble(request, owner, clock.date);
+    Node old = names.find(put.path());
+    if (old != null && old.isFolder() != node.isFolder()) {
+      throw new Refused(
+          INVALID,
+          put.path()
+              + (old.isFolder() ? " is a folder, and a file" : " is a file, and a folder")
+              + " can't replace it");
+    }
     if (put.request.getCode() && node.isFolder()) {
       throw new Refused(INVALID, "job code must be one file");
     }
@@ -139,7 +148,7 @@ final class Puts {
     if (put.request.getCode()) {
       code.add(put.path(), node.manifest());
     } else {
-      names.attach(put.path(), node);
+      names.attach(put.path(), node, owned ? owner : Node.SHARED, false);
       holdings.groups.protect(ids, Kind.PUT);
     }
     for (Put rival : byLease.values()) {
@@ -191,12 +200,15 @@ final class Puts {
         && !earlier.beaten
         && earlier.owner.equals(user.name())
         && earlier.path().equals(request.getPath())
+        && earlier.request.getReplace() == request.getReplace()
         && earlier.request.getFingerprint().equals(request.getFingerprint());
   }
 
   private void checkVacant(BeginPut request, Identity user) {
     if (request.getCode()) {
       code.checkVacant(request.getPath(), user);
+    } else if (request.getReplace()) {
+      names.checkReplaceable(request.getPath(), user);
     } else {
       names.checkVacant(request.getPath(), user);
     }

@@ -12,12 +12,36 @@ import org.deskfarm.format.wire.StorePart;
 
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int PART_BYTES = 900_000;
 
   private Snapshot() {}
 
-  static final class Writer {
+  /** Numbers a snapshot's files in the order in which they come, so that jobs can refer to them. */
+  abstract static class Numbering {
+    private final List<String> names = new ArrayList<>();
+    private final List<Node> files = new ArrayList<>();
+
+    void number(String name, Node file) {
+      file.numberInSnapshot = files.size();
+      names.add(name);
+      files.add(file);
+    }
+
+    boolean has(Node file) {
+      return file.numberInSnapshot < files.size() && files.get(file.numberInSnapshot).equals(file);
+    }
+
+    String name(int number) {
+      return names.get(number);
+    }
+
+    Node file(int number) {
+      return files.get(number);
+    }
+  }
+
+  static final class Writer extends Numbering {
     private final List<ByteString> parts = new ArrayList<>();
     private final StorePart.Builder part = StorePart.newBuilder();
     private int bytes;
@@ -43,7 +67,7 @@ final class Snapshot {
     }
   }
 
-  static final class Reader {
+  static final class Reader extends Numbering {
     private final Iterator<ByteString> parts;
     private final Deque<StoreFact> facts = new ArrayDeque<>();
 
@@ -65,7 +89,7 @@ final class Snapshot {
       while (facts.isEmpty() && parts.hasNext()) {
         try {
           StorePart part = StorePart.parseFrom(parts.next());
-          if (part.getVersion() != VERSION) {
+          if (part.getVersion() < 1 || part.getVersion() > VERSION) {
             throw new IllegalArgumentException(
                 "the catalogue's snapshot has version " + part.getVersion() + ", not " + VERSION);
           }

@@ -85,7 +85,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     if (call.caller().role() == Identity.Role.PEER && !request.hasPlace() && !request.hasLocate()) {
       throw new Refused(FORBIDDEN, "a peer's credentials can't read or change files");
     }
-    var record = StoreRecord.newBuilder();
+    var record = StoreRecord.newBuilder().setOwned(true);
     switch (request.getKindCase()) {
       case BEGIN_PUT -> change(call, record.setBeginPut(request.getBeginPut()));
       case ADD_CHUNKS -> change(call, record.setAddChunks(request.getAddChunks()));

@@ -56,7 +56,7 @@ final class Trash {
   }
 
   void destroy(Node node) {
-    node.forEachFile(Paths.ROOT, (_, file) -> holdings.release(file));
+    node.files().forEach(file -> file.packed().forEachObject(holdings::release));
   }
 
   void expire() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -41,8 +42,9 @@ class NamespaceTest {
             "/old/claims/a",
             "/old/claims/a.csv",
             "/old/claims/b");
-    assertThat(catalogue.inputFiles(List.of("/old/claims/b", "old", "/old/claims/_SUCCESS")))
-        .extracting(NamedFile::getPath)
+    FileList files =
+        catalogue.select(List.of("/old/claims/b", "old", "/old/claims/_SUCCESS")).files();
+    assertThat(IntStream.range(0, files.count()).mapToObj(files::path))
         .containsExactly(
             "/old/claims/_SUCCESS", "/old/claims/a.csv", "/old/claims/a/z", "/old/claims/b");
     assertThat(catalogue.names.open("/in").getEmptyFoldersList()).containsExactly("/in");

@@ -33,7 +33,7 @@ class PutTest {
     office.send(lease, 1, 2);
     assertThatThrownBy(() -> office.commit(lease, 3))
         .hasMessage("the chunks of /a don't fit it at byte 0");
-    assertThatThrownBy(() -> office.catalogue.inputFiles(List.of("/a")))
+    assertThatThrownBy(() -> office.catalogue.select(List.of("/a")))
         .hasMessage("/a does not exist");
     office.ask(StoreRequest.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)));
     office.run(200);

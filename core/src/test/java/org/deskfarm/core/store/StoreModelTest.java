@@ -120,7 +120,9 @@ class StoreModelTest {
       var listed = new TreeMap<String, List<Long>>();
       office
           .catalogue
-          .inputFiles(List.of("/"))
+          .names
+          .open("/")
+          .getFilesList()
           .forEach(
               file ->
                   listed.put(

@@ -20,7 +20,11 @@ public final class Splits {
    * indivisible file belong to its first chunk.
    */
   public static List<Chunk> chunksOf(Manifest manifest, int index, RecordKind kind) {
-    List<Chunk> chunks = manifest.getChunksList();
+    return chunksOf(manifest, manifest.getChunksList(), index, kind);
+  }
+
+  private static List<Chunk> chunksOf(
+      Manifest manifest, List<Chunk> chunks, int index, RecordKind kind) {
     if (manifest.getIndivisible()) {
       return index == 0 ? chunks : List.of();
     }
@@ -39,22 +43,35 @@ public final class Splits {
 
   /** The file's first chunk, if a reader of this one must go there for the header. */
   public static @Nullable Chunk headOf(Manifest manifest, int index, RecordKind kind) {
+    return headOf(manifest, manifest.getChunksList(), index, kind);
+  }
+
+  private static @Nullable Chunk headOf(
+      Manifest manifest, List<Chunk> chunks, int index, RecordKind kind) {
     return manifest.getJoined() && kind == RecordKind.CSV_ROWS && index > 0
-        ? manifest.getChunks(0)
+        ? chunks.getFirst()
         : null;
   }
 
   /** The split that has all the records of one chunk of a file. */
   public static Split.Builder of(NamedFile file, int index, RecordKind kind) {
     Manifest manifest = file.getManifest();
+    return of(manifest, manifest.getChunksList(), index, kind).setPath(file.getPath());
+  }
+
+  /** The same without its path, for a manifest whose chunks are kept apart from it. */
+  public static Split.Builder of(
+      Manifest manifest, List<Chunk> chunks, int index, RecordKind kind) {
     Split.Builder split =
         Split.newBuilder()
-            .setPath(file.getPath())
             .setKey(manifest.getKey())
-            .addAllChunks(chunksOf(manifest, index, kind))
+            .addAllChunks(chunksOf(manifest, chunks, index, kind))
             .setWholeFile(manifest.getIndivisible())
             .setSlices(1);
-    Chunk head = headOf(manifest, index, kind);
+    if (manifest.hasReading()) {
+      split.setReading(manifest.getReading());
+    }
+    Chunk head = headOf(manifest, chunks, index, kind);
     return head == null ? split : split.setHead(head);
   }
 

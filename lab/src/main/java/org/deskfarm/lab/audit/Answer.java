@@ -10,6 +10,8 @@ record Answer(Kind kind, String detail) {
     DONE,
     NOT_FOUND,
     EXISTS,
+    /** A job would have replaced its own input. */
+    OVERLAP,
     /** It failed for want of peers, and claims to have changed nothing. */
     FAILED,
     /** No leader answered. It may have taken effect, or may yet at any time, or never. */
@@ -21,6 +23,7 @@ record Answer(Kind kind, String detail) {
   static final Answer DONE = found("");
   static final Answer NOT_FOUND = new Answer(Kind.NOT_FOUND, "");
   static final Answer EXISTS = new Answer(Kind.EXISTS, "");
+  static final Answer OVERLAP = new Answer(Kind.OVERLAP, "");
   static final Answer UNKNOWN = new Answer(Kind.UNKNOWN, "");
 
   static Answer found(Object what) {
@@ -33,7 +36,10 @@ record Answer(Kind kind, String detail) {
 
   /** Whether it says something about the names at one moment. */
   boolean isDefinite() {
-    return kind == Kind.DONE || kind == Kind.NOT_FOUND || kind == Kind.EXISTS;
+    return kind == Kind.DONE
+        || kind == Kind.NOT_FOUND
+        || kind == Kind.EXISTS
+        || kind == Kind.OVERLAP;
   }
 
   @Override

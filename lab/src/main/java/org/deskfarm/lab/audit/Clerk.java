@@ -211,7 +211,10 @@ final class Clerk implements AutoCloseable {
             case NOT_FOUND -> Answer.NOT_FOUND;
             case EXISTS -> Answer.EXISTS;
             case UNAVAILABLE -> new Answer(Answer.Kind.FAILED, refused.toString());
-            default -> Answer.wrong("a sound request was refused: " + refused.getMessage());
+            default ->
+                refused.toMessage().getMessage().contains("the job's own input")
+                    ? Answer.OVERLAP
+                    : Answer.wrong("a sound request was refused: " + refused.getMessage());
           };
     }
     note(shelf, start, call, answer);

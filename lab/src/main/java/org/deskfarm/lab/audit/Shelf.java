@@ -53,7 +53,12 @@ record Shelf(Map<String, Content> files, Map<String, Content> reserved) {
       return unchanged(Answer.NOT_FOUND);
     }
     String output = submit.output();
-    return (submit.replace() ? reserved.containsKey(output) : isTaken(output))
+    if (output.equals(submit.input())) {
+      return unchanged(Answer.OVERLAP);
+    }
+    Content old = files.get(output);
+    boolean replaceable = submit.replace() && old != null && old.job() != 0;
+    return (replaceable ? reserved.containsKey(output) : isTaken(output))
         ? unchanged(Answer.EXISTS)
         : done(files, with(reserved, output, input.after(submit.job())));
   }

@@ -103,9 +103,11 @@ final class HistoryTest {
   @Test
   void aReplacementThatLeavesAGapIsCaught() {
     add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Submit(9, "a", "a", true), DONE);
-    add(2, 8, new Call.Finish(9, "a", true), DONE);
-    assertCaughtBy(4, 5, new Call.Get("a"), NOT_FOUND);
+    add(2, 3, new Call.Submit(8, "a", "b", false), DONE);
+    add(2, 4, new Call.Finish(8, "b", true), DONE);
+    add(5, 6, new Call.Submit(9, "a", "b", true), DONE);
+    add(5, 11, new Call.Finish(9, "b", true), DONE);
+    assertCaughtBy(7, 8, new Call.Get("b"), NOT_FOUND);
   }
 
   @Test

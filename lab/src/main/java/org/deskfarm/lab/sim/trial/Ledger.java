@@ -3,9 +3,13 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +25,7 @@ import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +44,12 @@ final class Ledger {
   private final Contents contents;
   private final Map<RequestId, Reply> answers = new HashMap<>();
   private final Map<Integer, Put> puts = new TreeMap<>();
+
+  /**
+   * The lists of chunks that jobs committed, by identity: a moved or restored name keeps its list.
+   */
+  private final Set<List<Long>> outputs = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final List<Long> code = new ArrayList<>();
   private final Map<Long, Job> running = new TreeMap<>();
   private final Map<Long, JobStatus> ended = new TreeMap<>();
@@ -150,7 +161,7 @@ final class Ledger {
   private void job(JobRecord record, Reply reply) {
     JobStatus status = reply.getJob().getStatus();
     if (record.hasSubmit()) {
-      submit(record.getSubmit().getJob(), reply);
+      submit(record.getSubmit(), reply);
     }
     Job job = running.get(status.getJob());
     if (job == null) {
@@ -163,6 +174,7 @@ final class Ledger {
     }
     trace.note("job", status.getJob(), "is", status.getState(), status.getFailure());
     running.remove(status.getJob());
+    names.reservationChanged(status.getOutput());
     ended.put(status.getJob(), status);
     if (status.getState() == JobState.COMMITTED) {
       commit(job, status);
@@ -172,23 +184,46 @@ final class Ledger {
     }
   }
 
-  private void submit(SubmitJob spec, Reply reply) {
-    boolean free = spec.getReplace() ? !reserved(spec.getOutput()) : vacant(spec.getOutput());
-    if (granted(reply, free && spec.getInputsList().stream().allMatch(names::exists))) {
-      List<Long> input =
-          spec.getInputsList().stream()
-              .distinct()
-              .flatMap(name -> names.chunks(name).stream())
-              .toList();
-      running.put(reply.getJob().getStatus().getJob(), new Job(spec, input));
+  /** The leader decided some time ago, so it may have refused what would be allowed by now. */
+  private void submit(Submission submission, Reply reply) {
+    SubmitJob spec = submission.getJob();
+    String output = spec.getOutput();
+    int askedAt = Integer.parseInt(spec.getName());
+    boolean overtaken =
+        Stream.concat(spec.getInputsList().stream(), Stream.of(output))
+            .anyMatch(name -> names.touchedSince(askedAt, name));
+    if (overtaken && reply.hasRefusal()) {
+      return;
     }
+    List<String> read =
+        spec.getInputsList().stream()
+            .distinct()
+            .filter(name -> !readAsEmpty(submission, name, askedAt))
+            .toList();
+    boolean replaceable = spec.getReplace() && outputs.contains(names.chunks(output));
+    boolean free = !reserved(output) && (replaceable || !names.exists(output));
+    boolean apart = !spec.getInputsList().contains(output);
+    if (granted(reply, free && apart && read.stream().allMatch(names::exists))) {
+      List<Long> input = read.stream().flatMap(name -> names.chunks(name).stream()).toList();
+      running.put(reply.getJob().getStatus().getJob(), new Job(spec, input));
+      names.reservationChanged(output);
+    }
+  }
+
+  /** Whether the leader rightly found no files in a folder, whatever has been put there since. */
+  private boolean readAsEmpty(Submission submission, String name, int askedAt) {
+    return submission.hasAdmitted()
+        && names.heldSince(askedAt, name, Optional.of(List.of()))
+        && submission.getAdmitted().getInput().getFoldersList().stream()
+            .noneMatch(run -> run.getFolder().equals(name) || name.equals("/" + run.getFirst()));
   }
 
   /** Promises 2 and 5. Promise 3 follows, since the model's name changes here and nowhere else. */
   private void commit(Job job, JobStatus status) {
     String name = job.spec.getOutput();
     List<List<Long>> parts = office.history.books().files.getOrDefault(name, List.of());
-    List<Long> chunks = parts.stream().flatMap(List::stream).toList();
+    List<Long> chunks = new ArrayList<>();
+    parts.forEach(chunks::addAll);
     List<Long> expected =
         job.spec.getInputsCount() > 0
             ? contents.records(job.input)
@@ -207,6 +242,7 @@ final class Ledger {
         figures);
     requireSafe("promise 1: the output " + name, chunks);
     names.create(name, chunks);
+    outputs.add(chunks);
   }
 
   /** Whether each part file, after {@code _SUCCESS}, has just its partition's keys, in order. */

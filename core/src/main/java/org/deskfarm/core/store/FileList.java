@@ -1,0 +1,158 @@
+package org.deskfarm.core.store;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.FolderFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files under the paths that they had at one moment. It shares the tree's names and manifests, so a
+ * file costs it two references, however many chunks the file has.
+ */
+public final class FileList {
+  private final String[] names;
+  private final Node[] files;
+
+  /** Neighbours in one folder make a run. These are each run's folder, and its first file. */
+  private final String[] folders;
+
+  private final int[] runStarts;
+
+  private FileList(Builder builder) {
+    names = builder.names.toArray(new String[0]);
+    files = builder.files.toArray(new Node[0]);
+    folders = builder.folders.toArray(new String[0]);
+    runStarts = builder.runStarts.toIntArray();
+  }
+
+  public int count() {
+    return files.length;
+  }
+
+  public String path(int file) {
+    int found = Arrays.binarySearch(runStarts, file);
+    return Paths.join(folders[found >= 0 ? found : -found - 2], names[file]);
+  }
+
+  public PackedManifest manifest(int file) {
+    return files[file].packed();
+  }
+
+  public long bytes() {
+    return Arrays.stream(files).mapToLong(file -> file.packed().size()).sum();
+  }
+
+  public long chunks() {
+    return Arrays.stream(files).mapToLong(file -> file.packed().chunkCount()).sum();
+  }
+
+  public FileList withoutEmptyFiles() {
+    var kept = new Builder();
+    for (int run = 0; run < runs(); run++) {
+      for (int file = start(run); file < start(run + 1); file++) {
+        if (manifest(file).chunkCount() > 0) {
+          kept.add(folders[run], names[file], files[file]);
+        }
+      }
+    }
+    return kept.build();
+  }
+
+  /** The files by their ids, for the log. {@link #find} is the inverse. */
+  public ChosenFiles ids() {
+    var chosen = ChosenFiles.newBuilder();
+    for (int run = 0; run < runs(); run++) {
+      var folder = FolderFiles.newBuilder().setFolder(folders[run]).setFirst(names[start(run)]);
+      for (int file = start(run); file < start(run + 1); file++) {
+        folder.addIds(id(names[file], files[file]));
+      }
+      chosen.addFolders(folder);
+    }
+    return chosen.build();
+  }
+
+  /** The files with these ids, or null unless each still has its path. */
+  static @Nullable FileList find(ChosenFiles chosen, Node root) {
+    var files = new Builder();
+    for (FolderFiles run : chosen.getFoldersList()) {
+      Node folder = root.find(Paths.names(run.getFolder()));
+      if (folder == null) {
+        return null;
+      }
+      var children = folder.children().tailMap(run.getFirst(), true).entrySet().iterator();
+      for (int found = 0; found < run.getIdsCount(); ) {
+        if (!children.hasNext()) {
+          return null;
+        }
+        Map.Entry<String, Node> child = children.next();
+        Node node = child.getValue();
+        if (!node.isFolder() && id(child.getKey(), node) == run.getIds(found)) {
+          files.add(run.getFolder(), child.getKey(), node);
+          found++;
+        }
+      }
+    }
+    return files.build();
+  }
+
+  /**
+   * Tells a file from any other that its folder has ever had, since objects' ids are not reused.
+   */
+  private static long id(String name, Node file) {
+    PackedManifest manifest = file.packed();
+    long id = file.createdMillis;
+    if (manifest.chunkCount() > 0) {
+      // Small files share an object, and differ in where they lie in it.
+      id = ObjectIds.hash(manifest.object(0)) + manifest.chunk(0).getBodyStart();
+    }
+    for (int i = 0; i < name.length(); i++) {
+      id = ObjectIds.hash(id) + name.charAt(i);
+    }
+    return id;
+  }
+
+  int runs() {
+    return folders.length;
+  }
+
+  String folder(int run) {
+    return folders[run];
+  }
+
+  /** The first file of a run; past the last run, the number of files. */
+  int start(int run) {
+    return run < runStarts.length ? runStarts[run] : files.length;
+  }
+
+  String name(int file) {
+    return names[file];
+  }
+
+  Node node(int file) {
+    return files[file];
+  }
+
+  static final class Builder {
+    private final ObjectArrayList<String> names = new ObjectArrayList<>();
+    private final ObjectArrayList<Node> files = new ObjectArrayList<>();
+    private final ObjectArrayList<String> folders = new ObjectArrayList<>();
+    private final IntArrayList runStarts = new IntArrayList();
+
+    void add(String folder, String name, Node file) {
+      if (folders.isEmpty() || !folders.top().equals(folder)) {
+        folders.add(folder);
+        runStarts.add(files.size());
+      }
+      names.add(name);
+      files.add(file);
+    }
+
+    FileList build() {
+      return new FileList(this);
+    }
+  }
+}

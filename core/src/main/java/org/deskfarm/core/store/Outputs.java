@@ -1,0 +1,112 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Reservation;
+import org.jspecify.annotations.Nullable;
+
+/** Jobs' outputs in the tree: what one may replace, whose it is, and how it appears. */
+final class Outputs {
+  private static final String MARKER = "_SUCCESS";
+
+  private final StoreClock clock;
+  private final ObjectTable table;
+  private final Holdings holdings;
+  private final Namespace names;
+
+  Outputs(StoreClock clock, ObjectTable table, Holdings holdings, Namespace names) {
+    this.clock = clock;
+    this.table = table;
+    this.holdings = holdings;
+    this.names = names;
+  }
+
+  Reservation plan(String path, Identity user, boolean replace) {
+    checkWritable(path, user, replace);
+    Node old = names.find(path);
+    String stray = old == null ? null : notOutput(path, old);
+    if (stray != null) {
+      throw new Refused(
+          EXISTS,
+          "--replace only replaces a job's output, and "
+              + (stray.equals(path) ? path + " isn't one" : stray + " isn't part of one")
+              + "; move or remove it first");
+    }
+    return Reservation.newBuilder()
+        .setPath(path)
+        .setOwner(names.ownerAt(path, user.name()))
+        .setReplace(replace)
+        .build();
+  }
+
+  /** Checks again, since the tree may have changed since the leader planned this. */
+  void reserve(Reservation planned, Identity user) {
+    Reservation now = plan(planned.getPath(), user, planned.getReplace());
+    if (!now.getOwner().equals(planned.getOwner())) {
+      throw new Refused(EXISTS, planned.getPath() + " now belongs to " + now.getOwner());
+    }
+    names.reservations.add(planned);
+  }
+
+  String reserveAnything(String path, Identity user, boolean replace) {
+    checkWritable(path, user, replace);
+    names.reservations.add(Reservation.newBuilder().setPath(path).build());
+    return path;
+  }
+
+  void publish(String path, String submitter, List<NamedFile> files) {
+    Reservation reservation = names.reservations.remove(path);
+    boolean legacy = reservation.getJob() == 0;
+    String owner = legacy ? submitter : reservation.getOwner();
+    Node folder = Node.folder(owner, clock.date);
+    var chunks = new LongArrayList();
+    for (NamedFile file : files) {
+      Node node = Node.file(owner, clock.date, file.getManifest());
+      folder.attach(Paths.names(file.getPath()), node, owner, clock.date);
+      node.packed().forEachObject(chunks::add);
+    }
+    folder.origin = legacy ? null : new Node.Origin(reservation.getJob(), false);
+    chunks.forEach(holdings::hold);
+    holdings.groups.protect(chunks, Kind.OUTPUT);
+    names.attach(path, folder, legacy ? Node.SHARED : owner, true);
+  }
+
+  boolean holds(String path, long job) {
+    Node node = names.find(path);
+    return node != null && new Node.Origin(job, false).equals(node.origin);
+  }
+
+  private void checkWritable(String path, Identity user, boolean replace) {
+    if (replace) {
+      names.checkReplaceable(path, user);
+    } else {
+      names.checkVacant(path, user);
+    }
+  }
+
+  /**
+   * The path of something here that no job wrote, if there is any. This goes by the files and their
+   * objects, so it knows outputs from before folders named their jobs, and isn't misled by a copy
+   * of one of Hadoop's. An empty folder has nothing to lose.
+   */
+  private @Nullable String notOutput(String path, Node node) {
+    boolean marked = node.origin != null || node.children().containsKey(MARKER);
+    if (!node.isFolder() || !(marked || node.children().isEmpty())) {
+      return path;
+    }
+    return node.children().entrySet().stream()
+        .filter(child -> child.getValue().isFolder() || !writtenByJob(child.getValue().packed()))
+        .map(child -> Paths.join(path, child.getKey()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean writtenByJob(PackedManifest file) {
+    return file.chunkCount() == 0 || table.kind(file.object(0)) == Kind.OUTPUT;
+  }
+}

@@ -1,0 +1,176 @@
+package org.deskfarm.core.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+import java.util.function.LongConsumer;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.RecordKind;
+
+/**
+ * A file's manifest, kept serialised because that takes a quarter of the memory. Any one chunk can
+ * be read without parsing the others, so every job shares this one copy.
+ */
+public final class PackedManifest {
+  private final byte[] bytes;
+
+  /** Where each chunk's field starts in {@link #bytes}, and then where the last one ends. */
+  private final int[] starts;
+
+  private final long size;
+  private final int longestChunk;
+  private final boolean indivisible;
+  private final boolean lineInEveryChunk;
+  private final boolean rowInEveryChunk;
+
+  PackedManifest(Manifest manifest) {
+    bytes = manifest.toByteArray();
+    starts = chunkStarts(bytes);
+    size = manifest.getSize();
+    indivisible = manifest.getIndivisible();
+    int longest = 0;
+    boolean lines = true;
+    boolean rows = true;
+    for (Chunk chunk : manifest.getChunksList()) {
+      longest = Math.max(longest, chunk.getLength());
+      lines &= chunk.getLineStart() >= 0;
+      rows &= chunk.getRowStart() >= 0;
+    }
+    longestChunk = longest;
+    lineInEveryChunk = lines;
+    rowInEveryChunk = rows;
+  }
+
+  static PackedManifest parse(ByteString serialised) {
+    try {
+      return new PackedManifest(Manifest.parseFrom(serialised));
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  public long size() {
+    return size;
+  }
+
+  public int chunkCount() {
+    return starts.length - 1;
+  }
+
+  public int longestChunk() {
+    return longestChunk;
+  }
+
+  public boolean indivisible() {
+    return indivisible;
+  }
+
+  public boolean recordStartsInEveryChunk(RecordKind kind) {
+    return kind == RecordKind.CSV_ROWS ? rowInEveryChunk : lineInEveryChunk;
+  }
+
+  /** The manifest without its chunks. */
+  public Manifest.Builder head() {
+    int end = starts[chunkCount()];
+    try {
+      return Manifest.newBuilder()
+          .mergeFrom(bytes, 0, starts[0])
+          .mergeFrom(bytes, end, bytes.length - end);
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  public Chunk chunk(int index) {
+    try {
+      return Chunk.parseFrom(inside(index));
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  /** A view that parses a chunk each time that it is asked for one. */
+  public List<Chunk> chunks() {
+    return new Chunks();
+  }
+
+  /** The id of a chunk's object, several times as quickly as {@link #chunk} gives it. */
+  public long object(int index) {
+    try {
+      // The object is a chunk's first field, and the id is an object's.
+      CodedInputStream in = inside(index);
+      in.readTag();
+      in.readRawVarint32();
+      in.readTag();
+      return in.readFixed64();
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  void forEachObject(LongConsumer action) {
+    for (int index = 0; index < chunkCount(); index++) {
+      action.accept(object(index));
+    }
+  }
+
+  Manifest unpack() {
+    return head().addAllChunks(chunks()).build();
+  }
+
+  ByteString serialised() {
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private CodedInputStream inside(int index) throws IOException {
+    var in = CodedInputStream.newInstance(bytes, starts[index], starts[index + 1] - starts[index]);
+    in.readTag();
+    in.readRawVarint32();
+    return in;
+  }
+
+  /** Protobuf writes the elements of a repeated field one after another. */
+  private static int[] chunkStarts(byte[] bytes) {
+    var starts = new IntArrayList();
+    int end = 0;
+    var in = CodedInputStream.newInstance(bytes);
+    try {
+      while (!in.isAtEnd()) {
+        int start = in.getTotalBytesRead();
+        int tag = in.readTag();
+        in.skipField(tag);
+        if (WireFormat.getTagFieldNumber(tag) == Manifest.CHUNKS_FIELD_NUMBER) {
+          starts.add(start);
+          end = in.getTotalBytesRead();
+        }
+      }
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+    starts.add(end);
+    return starts.toIntArray();
+  }
+
+  private static IllegalStateException damaged(IOException cause) {
+    return new IllegalStateException("a manifest was damaged in memory", cause);
+  }
+
+  private final class Chunks extends AbstractList<Chunk> implements RandomAccess {
+    @Override
+    public Chunk get(int index) {
+      return chunk(index);
+    }
+
+    @Override
+    public int size() {
+      return chunkCount();
+    }
+  }
+}

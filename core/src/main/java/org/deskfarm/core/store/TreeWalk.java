@@ -1,0 +1,89 @@
+package org.deskfarm.core.store;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** Lists the files of a tree in the order of their whole paths, without building those paths. */
+final class TreeWalk {
+  private final FileList.Builder files;
+  private final BiPredicate<String, String> wanted;
+  private final Consumer<String> emptyFolders;
+
+  /**
+   * Leaves out the descendants that aren't wanted, given their folder and name, and all under them.
+   */
+  TreeWalk(
+      FileList.Builder files, BiPredicate<String, String> wanted, Consumer<String> emptyFolders) {
+    this.files = files;
+    this.wanted = wanted;
+    this.emptyFolders = emptyFolders;
+  }
+
+  /** The files at and under these paths, each once. */
+  static FileList files(Map<String, Node> named, BiPredicate<String, String> wanted) {
+    var ordered = new TreeMap<String, Node>();
+    named.forEach((path, node) -> ordered.put(node.isFolder() ? Paths.prefix(path) : path, node));
+    var files = new FileList.Builder();
+    var walk = new TreeWalk(files, wanted, _ -> {});
+    boolean nested = false;
+    String folder = null;
+    for (String path : ordered.keySet()) {
+      nested |= folder != null && path.startsWith(folder);
+      folder = path.endsWith("/") ? path : folder;
+    }
+    ordered.forEach((path, node) -> walk.add(Paths.tidy(path), node));
+    return nested ? sortedAndDistinct(files.build()) : files.build();
+  }
+
+  void add(String path, Node node) {
+    if (node.isFolder()) {
+      addFolder(path, node);
+    } else {
+      files.add(Paths.parent(path), Paths.name(path), node);
+    }
+  }
+
+  private void addFolder(String path, Node folder) {
+    if (folder.children().isEmpty()) {
+      emptyFolders.accept(path);
+    }
+    // A folder's files sort as its name and a slash would: "a.csv" comes before "a/z".
+    var waiting = new PriorityQueue<String>(Comparator.comparing(name -> name + "/"));
+    folder
+        .children()
+        .forEach(
+            (name, child) -> {
+              while (!waiting.isEmpty() && (waiting.element() + "/").compareTo(name) < 0) {
+                String next = waiting.remove();
+                addFolder(Paths.join(path, next), folder.child(next));
+              }
+              if (!wanted.test(path, name)) {
+                return;
+              }
+              if (child.isFolder()) {
+                waiting.add(name);
+              } else {
+                files.add(path, name, child);
+              }
+            });
+    while (!waiting.isEmpty()) {
+      String next = waiting.remove();
+      addFolder(Paths.join(path, next), folder.child(next));
+    }
+  }
+
+  private static FileList sortedAndDistinct(FileList files) {
+    var byPath = new TreeMap<String, Integer>();
+    for (int file = 0; file < files.count(); file++) {
+      byPath.put(files.path(file), file);
+    }
+    var sorted = new FileList.Builder();
+    byPath.forEach(
+        (path, file) -> sorted.add(Paths.parent(path), files.name(file), files.node(file)));
+    return sorted.build();
+  }
+}

@@ -1,0 +1,327 @@
+package org.deskfarm.core.jobs;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Cancellation;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.SubmitJob;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Submits, from the leader's decision to what every seat makes of its record. */
+class AdmissionTest {
+  private static final Identity ANN = new Identity(Identity.Role.USER, "ann");
+  private static final Identity BOB = new Identity(Identity.Role.USER, "bob");
+  private static final Identity ADMIN = new Identity(Identity.Role.ADMIN, "it");
+  private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+  private static final int CHUNK_BYTES = 1_000_000;
+
+  private Catalogue catalogue = new Catalogue();
+  private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
+
+  @BeforeEach
+  void joinThreePeers() {
+    for (int peer = 1; peer <= 3; peer++) {
+      var info =
+          PeerInfo.newBuilder().setDisk(peer).setContact(Contact.newBuilder().setName("" + peer));
+      store(ADMIN, StoreRecord.newBuilder().setJoined(info));
+    }
+  }
+
+  @Test
+  void aJobAddsAFewBytesForEachFileToASnapshotAndNoneForChunks() {
+    IntStream.range(0, 50).forEach(day -> put(ANN, "/claims/" + day, 200));
+    submit(ANN, job("/claims", "/first"));
+    long before = snapshotBytes();
+    IntStream.range(0, 100).forEach(each -> submit(ANN, job("/claims", "/out/" + each)));
+    assertThat((snapshotBytes() - before) / 100).isLessThan(300);
+    assertThat(input(101).count()).isEqualTo(10_000);
+  }
+
+  @Test
+  void frozenInputOutlivesItsNamesAndARestartAndThenGoes() {
+    put(ANN, "/in/a", 2);
+    put(ANN, "/in/b", 1);
+    put(ANN, "/in/c", 1);
+    long first = submit(ANN, job("/in", "/x"));
+    long second = submit(BOB, job("/in/[ab]", "/y"));
+    List<Split> splits = splits(first);
+    assertThat(splits)
+        .extracting(Split::getPath)
+        .containsExactly("/in/a", "/in/a", "/in/b", "/in/c");
+    remove("/in/a");
+    store(ANN, StoreRecord.newBuilder().setMove(Move.newBuilder().setFrom("/in/b").setTo("/d")));
+    restart();
+    assertThat(splits(first)).isEqualTo(splits);
+    cancel(first);
+    restart();
+    assertThat(splits(second)).isEqualTo(splits.subList(0, 3));
+    long purged = splits.getFirst().getChunks(0).getObject().getId();
+    assertThat(catalogue.copies(purged)).isEqualTo(3);
+    cancel(second);
+    assertThat(catalogue.copies(purged)).isZero();
+  }
+
+  @Test
+  void aPatternThatWasOvertakenByAReplacementIsDecidedAgain() {
+    put(ANN, "/a/part-0", 1);
+    Submission.Builder decided = new Admission(jobs).decide(job("/a/part-*", "/b").build(), ANN, 4);
+    remove("/a");
+    put(ANN, "/a/part-0", 1);
+    put(ANN, "/a/part-1", 1);
+    assertThatThrownBy(() -> apply(ANN, decided))
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Refusal.Reason.CHANGED));
+    assertThat(splits(submit(ANN, job("/a/part-*", "/b")))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/data/in, /data/in, own input",
+    "/data/in/a.csv, /data, own input",
+    "/data/*/a.csv, /data/in, own input",
+    "/data, /data/totals, next run would read it",
+    "/data/*, /data/totals/today, next run would read it",
+    "/, /totals, next run would read it",
+    "/data/in, /data/other, /data/other isn't one",
+    "/data/in, /data/other/b, isn't one",
+    "/data/in, /hadoop, /hadoop/part-00000 isn't part of one",
+  })
+  void anOutputNeverOverlapsTheInputNorReplacesWhatWasPut(String in, String out, String why) {
+    put(ANN, "/data/in/a.csv", 1);
+    put(ANN, "/data/other/b", 1);
+    put(ANN, "/hadoop/_SUCCESS", 0);
+    put(ANN, "/hadoop/part-00000", 1);
+    assertThatThrownBy(() -> submit(ANN, job(in, out).setReplace(true))).hasMessageContaining(why);
+    submit(ANN, job("/data/*/*.csv", "/data/totals"));
+  }
+
+  @Test
+  void aTokenStandsForOneJobOnOneInputWhileItsOutputIsInPlace() {
+    put(ANN, "/in/a", 0);
+    SubmitJob.Builder job = job("/in", "/out").setToken("night").setReplace(true).setReducers(0);
+    long first = submit(ANN, job);
+    assertThat(jobs.story(first).state()).isEqualTo(JobState.COMMITTED);
+    restart();
+    assertThat(submit(ANN, job.clone().setName("again").setPriority(-1))).isEqualTo(first);
+    assertThatThrownBy(() -> submit(ANN, job.clone().setOutput("/elsewhere")))
+        .hasMessageContaining("whose output is /out");
+
+    put(ANN, "/in/b", 0);
+    assertThatThrownBy(() -> submit(ANN, job.clone().setReplace(false)))
+        .hasMessageContaining("other code, options or input");
+    assertThat(submit(ANN, job)).isEqualTo(first + 1);
+    job.getProgramBuilder().putParameters("retention", "5");
+    assertThat(submit(ANN, job)).isEqualTo(first + 2);
+    remove("/out/_SUCCESS");
+    assertThat(submit(ANN, job)).isEqualTo(first + 3);
+    remove("/out");
+    assertThat(submit(ANN, job)).isEqualTo(first + 4);
+    assertThat(submit(ANN, job)).isEqualTo(first + 4);
+  }
+
+  @Test
+  void foldersAndOutputsStayWithTheirOwner() {
+    put(ANN, "/claims/2026/may", 0);
+    assertThatThrownBy(() -> put(BOB, "/claims/june", 0)).hasMessage("/claims belongs to ann");
+    SubmitJob.Builder job = job("/claims", "/risk/latest").setReplace(true).setReducers(0);
+    submit(ANN, job);
+    submit(ADMIN, job);
+    put(ADMIN, "/claims/july", 0);
+    assertThatThrownBy(() -> put(BOB, "/risk/mine", 0)).hasMessage("/risk belongs to ann");
+    submit(ANN, job);
+    remove("/claims");
+  }
+
+  @Test
+  void aSubmitOfProtocolOneGivesTheJobThatItGaveThen() {
+    put(ANN, "/in/a", 40);
+    put(ANN, "/in/Thumbs.db", 1);
+    SubmitJob.Builder job = job("/in", "/in").setReplace(true).setIndependentKeys(true);
+    long id = apply(ANN, Submission.newBuilder().setJob(job).setSlots(4));
+    JobStatus status = jobs.story(id).status();
+    assertThat(status.getInputFiles()).isEqualTo(2);
+    assertThat(status.getReducers()).isEqualTo(2);
+    assertThat(input(id).sliceBytes()).isEqualTo(10_250_000);
+  }
+
+  @Test
+  void aSnapshotWithCopiedInputsLoadsAsItsLogWouldReplay() {
+    put(ANN, "/in/a", 3);
+    put(ANN, "/in/b", 2);
+    List<ByteString> beforeJobs = catalogue.snapshot();
+    for (String output : List.of("/x", "/y")) {
+      apply(ANN, Submission.newBuilder().setJob(job("/in", output)).setSlots(4));
+    }
+    List<NamedFile> copies = new ArrayList<>();
+    for (int file = 0; file < 2; file++) {
+      var packed = input(1).files().manifest(file);
+      Manifest.Builder manifest = packed.head().addAllChunks(packed.chunks());
+      copies.add(
+          NamedFile.newBuilder()
+              .setPath(input(1).files().path(file))
+              .setManifest(manifest)
+              .build());
+    }
+    remove("/in/b");
+    List<ByteString> replayed = catalogue.snapshot();
+
+    catalogue = Catalogue.restore(beforeJobs);
+    CoordinatorImage.Builder old = image().toBuilder();
+    for (JobImage.Builder job : old.getJobsBuilderList()) {
+      job.clearInputInCatalogue().addAllInputs(copies);
+      catalogue.reserve(job.getSpec().getOutput(), ANN, false);
+      catalogue.openLease();
+      copies.stream()
+          .flatMap(file -> file.getManifest().getChunksList().stream())
+          .forEach(chunk -> catalogue.pin(chunk.getObject().getId()));
+    }
+    remove("/in/b");
+    jobs = new JobTable(catalogue, old.build());
+    assertThat(catalogue.snapshot()).isEqualTo(replayed);
+  }
+
+  @Test
+  void splitsTileChunksThatAreSlicedOrStartNoRecord() {
+    int lease = begin(ANN, "/in");
+    var add = AddChunks.newBuilder().setLease(lease);
+    int[] lineStarts = {0, -1, 7, 0};
+    for (int i = 0; i < lineStarts.length; i++) {
+      addChunk(add, i).setLineStart(lineStarts[i]);
+    }
+    commit(ANN, add);
+    List<Split> splits = splits(submit(ANN, job("/in", "/out").setMaps(8)));
+    assertThat(splits)
+        .map(
+            each ->
+                each.getChunks(0).getOffset() / CHUNK_BYTES
+                    + ":"
+                    + each.getSlice()
+                    + "+"
+                    + each.getChunksCount())
+        .containsExactly("0:0+3", "0:1+3", "2:0+1", "2:1+1", "3:0+1", "3:1+1");
+  }
+
+  private static SubmitJob.Builder job(String input, String output) {
+    return SubmitJob.newBuilder().addInputs(input).setOutput(output).setKey(KEY);
+  }
+
+  private long submit(Identity user, SubmitJob.Builder job) {
+    return apply(user, new Admission(jobs).decide(job.build(), user, 4));
+  }
+
+  private long apply(Identity user, Submission.Builder submission) {
+    var record = JobRecord.newBuilder().setSubmit(submission).build();
+    return jobs.apply(record, user, 1).getJob().getStatus().getJob();
+  }
+
+  private void cancel(long job) {
+    var record = JobRecord.newBuilder().setJob(job).setCancel(Cancellation.getDefaultInstance());
+    jobs.apply(record.build(), ADMIN, 1);
+  }
+
+  private JobInput input(long job) {
+    return requireNonNull(jobs.running(job)).splits;
+  }
+
+  private List<Split> splits(long job) {
+    return IntStream.range(0, input(job).count()).mapToObj(input(job)::describe).toList();
+  }
+
+  private CoordinatorImage image() {
+    var image = CoordinatorImage.newBuilder();
+    jobs.save(image);
+    return image.build();
+  }
+
+  private long snapshotBytes() {
+    return image().getSerializedSize()
+        + catalogue.snapshot().stream().mapToLong(ByteString::size).sum();
+  }
+
+  private void restart() {
+    List<ByteString> snapshot = catalogue.snapshot();
+    CoordinatorImage image = image();
+    catalogue = Catalogue.restore(snapshot);
+    jobs = new JobTable(catalogue, image);
+    assertThat(catalogue.snapshot()).isEqualTo(snapshot);
+  }
+
+  private void remove(String path) {
+    var remove = Remove.newBuilder().setPath(path).setRecursive(true).setPurge(true);
+    store(ANN, StoreRecord.newBuilder().setRemove(remove));
+  }
+
+  private void put(Identity user, String path, int chunks) {
+    var add = AddChunks.newBuilder().setLease(begin(user, path));
+    IntStream.range(0, chunks).forEach(index -> addChunk(add, index));
+    commit(user, add);
+  }
+
+  private int begin(Identity user, String path) {
+    var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
+    return store(user, StoreRecord.newBuilder().setBeginPut(begin))
+        .getStore()
+        .getPutBegun()
+        .getLease();
+  }
+
+  private static Chunk.Builder addChunk(AddChunks.Builder add, int index) {
+    PutChunk.Builder chunk = add.addChunksBuilder();
+    for (int peer = 1; peer <= 3; peer++) {
+      chunk.addCopiesBuilder().setPeer("" + peer).setDisk(peer);
+    }
+    var object = ObjectRef.newBuilder().setId(ObjectIds.first(add.getLease()) + index).setSize(100);
+    return chunk
+        .getChunkBuilder()
+        .setObject(object)
+        .setOffset((long) index * CHUNK_BYTES)
+        .setLength(CHUNK_BYTES);
+  }
+
+  private void commit(Identity user, AddChunks.Builder add) {
+    store(user, StoreRecord.newBuilder().setAddChunks(add));
+    var file = PutFile.newBuilder().setSize((long) add.getChunksCount() * CHUNK_BYTES);
+    var commit = CommitPut.newBuilder().setLease(add.getLease()).addFiles(file);
+    store(user, StoreRecord.newBuilder().setCommitPut(commit));
+  }
+
+  private Reply.Builder store(Identity user, StoreRecord.Builder record) {
+    return catalogue.apply(record.setOwned(true).build(), user, 1);
+  }
+}
