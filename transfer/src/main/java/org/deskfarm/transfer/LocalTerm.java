@@ -2,7 +2,6 @@ package org.deskfarm.transfer;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -10,7 +9,6 @@ import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectHeader;
 import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.object.SectionReader;
-import org.deskfarm.format.parity.Galois;
 import org.deskfarm.format.wire.Term;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +32,17 @@ final class LocalTerm implements Summand {
   }
 
   @Override
-  public void addTo(byte[] sum, int length, byte[] spare) throws IOException {
-    Galois.multiplyAndAdd(coefficient, spare, sum, read(spare, length));
+  public void addTo(SumBlock sum, int length, SumBlock spare) throws IOException {
+    sum.add(coefficient, spare, read(spare, length));
   }
 
   /** A term may be longer than the sum, and its last checksum comes after the bytes that count. */
   @Override
-  public void finish(byte[] spare) throws IOException {
+  public void finish(SumBlock spare) throws IOException {
     int count;
     do {
-      count = read(spare, spare.length);
-    } while (count == spare.length);
+      count = read(spare, spare.bytes.length);
+    } while (count == spare.bytes.length);
   }
 
   @Override
@@ -54,14 +52,15 @@ final class LocalTerm implements Summand {
     }
   }
 
-  private int read(byte[] into, int length) throws IOException {
+  private int read(SumBlock into, int length) throws IOException {
     try {
       if (content == null) {
         content = open();
       }
-      int count = content.readNBytes(into, 0, length);
+      int count = content.readNBytes(into.bytes, 0, length);
+      into.takeFold(count);
       if (verifier != null) {
-        verifier.update(ByteBuffer.wrap(into, 0, count));
+        verifier.update(into.view(count));
         if (count < length) {
           verifier.finish();
         }

@@ -20,8 +20,9 @@ public final class ParityObject {
     return ObjectRef.newBuilder().setId(id).setSize(ObjectWriter.paritySize(length)).build();
   }
 
-  public void write(byte[] sum, int length) throws IOException {
-    writer.write(sum, 0, length);
+  /** Takes the next block, which lies in an array. */
+  public void write(ByteBuffer sum) throws IOException {
+    writer.write(sum.array(), sum.arrayOffset() + sum.position(), sum.remaining());
   }
 
   public void finish() throws IOException {

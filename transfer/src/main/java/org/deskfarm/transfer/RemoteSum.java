@@ -3,7 +3,6 @@ package org.deskfarm.transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.deskfarm.format.parity.Galois;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
 import org.deskfarm.format.wire.Recipe;
@@ -35,10 +34,11 @@ final class RemoteSum implements Summand {
     byte[] allWell = new byte[0];
     try {
       new Sum(holders, request.getRecipe(), request.getLength())
-          .writeTo(
-              block -> {
+          .compute(
+              (block, length) -> {
                 stream.sendMessage(allWell);
-                stream.send(block);
+                stream.send(block.view(length));
+                stream.send(ByteBuffer.wrap(block.fold));
               });
       stream.sendMessage(allWell);
     } catch (Sum.TermFailed e) {
@@ -47,13 +47,13 @@ final class RemoteSum implements Summand {
   }
 
   @Override
-  public void addTo(byte[] sum, int length, byte[] spare) throws IOException {
+  public void addTo(SumBlock sum, int length, SumBlock spare) throws IOException {
     receive(spare, length);
-    Galois.multiplyAndAdd(1, spare, sum, length);
+    sum.add(1, spare, length);
   }
 
   @Override
-  public void finish(byte[] spare) throws IOException {
+  public void finish(SumBlock spare) throws IOException {
     receive(spare, 0);
   }
 
@@ -62,14 +62,17 @@ final class RemoteSum implements Summand {
     stream.close();
   }
 
-  private void receive(byte[] into, int length) throws IOException {
+  private void receive(SumBlock into, int length) throws IOException {
     try {
       byte[] status = stream.receiveMessage();
       if (status.length > 0) {
         HolderFailure failure = HolderFailure.parseFrom(status);
         throw new Sum.TermFailed(failure.getPeer(), failure.getObject(), failure.getReason());
       }
-      stream.receive(ByteBuffer.wrap(into, 0, length));
+      if (length > 0) {
+        stream.receive(into.view(length));
+        stream.receive(ByteBuffer.wrap(into.fold));
+      }
     } catch (BulkStream.Broken e) {
       throw unreachable(e);
     }

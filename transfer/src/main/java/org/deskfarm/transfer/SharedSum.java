@@ -1,11 +1,8 @@
 package org.deskfarm.transfer;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.deskfarm.format.parity.Galois;
 import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Term;
@@ -21,6 +18,7 @@ final class SharedSum implements Bytes {
     final Delivery delivery;
     final Chain chain;
     final ParityObject object;
+    final SumBlock sum = new SumBlock();
 
     Outlet(Delivery delivery) throws IOException {
       this.delivery = delivery;
@@ -72,26 +70,27 @@ final class SharedSum implements Bytes {
   /** Returns only if every term passed its checks, the last of which follow its bytes. */
   private void compute(List<Summand> terms, List<Outlet> outlets, BulkStream.Sink sink)
       throws IOException {
-    byte[] term = new byte[BLOCK_BYTES];
-    byte[] spare = new byte[BLOCK_BYTES];
-    byte[] own = new byte[BLOCK_BYTES];
-    byte[][] others = new byte[outlets.size()][BLOCK_BYTES];
+    var term = new SumBlock();
+    var spare = new SumBlock();
+    var own = new SumBlock();
     for (long left = length; left > 0; left -= BLOCK_BYTES) {
       int count = (int) Math.min(left, BLOCK_BYTES);
       for (int i = 0; i < terms.size(); i++) {
-        Arrays.fill(term, (byte) 0);
+        term.clear();
         terms.get(i).addTo(term, count, spare);
-        Galois.multiplyAndAdd(recipe.getTerms(i).getCoefficient(), term, own, count);
-        for (int j = 0; j < others.length; j++) {
-          Galois.multiplyAndAdd(outlets.get(j).delivery.getCoefficients(i), term, others[j], count);
+        own.add(recipe.getTerms(i).getCoefficient(), term, count);
+        for (Outlet outlet : outlets) {
+          outlet.sum.add(outlet.delivery.getCoefficients(i), term, count);
         }
       }
-      for (int j = 0; j < others.length; j++) {
-        outlets.get(j).object.write(others[j], count);
-        Arrays.fill(others[j], (byte) 0);
+      for (Outlet outlet : outlets) {
+        outlet.object.write(outlet.sum.view(count));
+        outlet.sum.verify(count);
+        outlet.sum.clear();
       }
-      sink.accept(ByteBuffer.wrap(own, 0, count));
-      Arrays.fill(own, (byte) 0);
+      sink.accept(own.view(count));
+      own.verify(count);
+      own.clear();
     }
     for (Summand each : terms) {
       each.finish(spare);

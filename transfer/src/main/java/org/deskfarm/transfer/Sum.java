@@ -1,10 +1,8 @@
 package org.deskfarm.transfer;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,20 +59,30 @@ final class Sum implements Bytes {
     this.length = length;
   }
 
+  /** Takes each block of the sum in turn, and must not keep it. */
+  interface BlockSink {
+    void accept(SumBlock block, int length) throws IOException;
+  }
+
   @Override
   public void writeTo(BulkStream.Sink sink) throws IOException {
+    compute((block, count) -> sink.accept(block.view(count)));
+  }
+
+  void compute(BlockSink sink) throws IOException {
     List<Summand> summands = new ArrayList<>();
     try {
       open(summands);
-      byte[] sum = new byte[BLOCK_BYTES];
-      byte[] spare = new byte[BLOCK_BYTES];
+      var sum = new SumBlock();
+      var spare = new SumBlock();
       for (long left = length; left > 0; left -= BLOCK_BYTES) {
         int count = (int) Math.min(left, BLOCK_BYTES);
-        Arrays.fill(sum, (byte) 0);
+        sum.clear();
         for (Summand summand : summands) {
           summand.addTo(sum, count, spare);
         }
-        sink.accept(ByteBuffer.wrap(sum, 0, count));
+        sink.accept(sum, count);
+        sum.verify(count);
       }
       for (Summand summand : summands) {
         summand.finish(spare);

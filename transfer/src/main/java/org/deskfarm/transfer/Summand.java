@@ -6,8 +6,8 @@ import java.io.IOException;
 /** One part of a {@link Sum}, read block by block in step with the others. */
 interface Summand extends Closeable {
   /** Adds its next {@code length} bytes to {@code sum}. It may overwrite {@code spare}. */
-  void addTo(byte[] sum, int length, byte[] spare) throws IOException;
+  void addTo(SumBlock sum, int length, SumBlock spare) throws IOException;
 
   /** Fails unless all that it added was good. It may overwrite {@code spare}. */
-  void finish(byte[] spare) throws IOException;
+  void finish(SumBlock spare) throws IOException;
 }

@@ -35,9 +35,10 @@ final class Batch {
   private final List<Part> parts = new ArrayList<>();
   private long storedBytes;
 
-  static List<Batch> of(List<NamedFile> files) {
+  static List<Batch> of(List<NamedFile> files) throws IOException {
     List<Batch> batches = new ArrayList<>();
     for (int number = 0; number < files.size(); number++) {
+      requireTiled(files.get(number));
       for (Chunk chunk : files.get(number).getManifest().getChunksList()) {
         if (batches.isEmpty() || batches.getLast().isFull()) {
           batches.add(new Batch());
@@ -46,6 +47,20 @@ final class Batch {
       }
     }
     return batches;
+  }
+
+  /** Chunks are written at their offsets, so a wrong one would give a wrong file. */
+  private static void requireTiled(NamedFile file) throws IOException {
+    long end = 0;
+    boolean tiled = true;
+    for (Chunk chunk : file.getManifest().getChunksList()) {
+      tiled &= chunk.getOffset() == end;
+      end += chunk.getLength();
+    }
+    if (!tiled || end != file.getManifest().getSize()) {
+      throw new IOException(
+          "the manifest of " + file.getPath() + " is damaged: its chunks don't fit");
+    }
   }
 
   private void add(Part part) {

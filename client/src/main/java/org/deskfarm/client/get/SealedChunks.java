@@ -5,9 +5,13 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.transfer.Piece;
 
 /** A batch's chunks as they were fetched: still compressed and encrypted. */
@@ -24,8 +28,21 @@ final class SealedChunks {
     this.bodies = bodies;
   }
 
-  /** Writes the file's own bytes, a frame at a time. */
+  /**
+   * Writes the file's own bytes, a frame at a time, and fails if they aren't those that were put.
+   */
   void unseal(Batch.Part part, OutputStream out) throws IOException {
+    // This stream takes its checksum after each write, so it vouches for what was written.
+    var checked = new CheckedOutputStream(out, new CRC32C());
+    decode(part, checked);
+    Chunk chunk = part.chunk();
+    if (chunk.hasChecksum() && chunk.getChecksum() != (int) checked.getChecksum().getValue()) {
+      throw new CorruptionException(
+          "the chunk at byte " + chunk.getOffset() + " of " + part.file().getPath());
+    }
+  }
+
+  private void decode(Batch.Part part, OutputStream out) throws IOException {
     int start = part.chunk().getBodyStart();
     long end = (long) start + part.chunk().getLength();
     if (part.id() == decodedObject && end <= decodedLength) {

@@ -31,7 +31,7 @@ final class Lease {
   private static final long RENEW_SECONDS = 60;
   private static final int MOST_OBJECTS_A_REQUEST = 256;
 
-  private record Place(int file, long offset, int length) {}
+  private record Place(int file, long offset, int length, int checksum) {}
 
   private final Requests requests;
   private final int number;
@@ -63,7 +63,7 @@ final class Lease {
     return nextId.getAndIncrement();
   }
 
-  /** Whether the put that this one resumes stored that chunk. */
+  /** Whether the put that this one resumes stored that chunk, with the same bytes. */
   boolean hasArrived(int file, Chunk chunk) {
     return arrived.contains(place(file, chunk));
   }
@@ -122,7 +122,7 @@ final class Lease {
   }
 
   private static Place place(int file, Chunk chunk) {
-    return new Place(file, chunk.getOffset(), chunk.getLength());
+    return new Place(file, chunk.getOffset(), chunk.getLength(), chunk.getChecksum());
   }
 
   private StoreReply ask(StoreRequest.Builder request) throws Unreachable, InterruptedException {

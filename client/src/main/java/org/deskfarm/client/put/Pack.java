@@ -2,11 +2,14 @@ package org.deskfarm.client.put;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PutChunk;
@@ -42,12 +45,22 @@ final class Pack {
     return body.size();
   }
 
-  ObjectRef seal(long id, byte[] key, WritableByteChannel out) throws IOException {
+  /** Writes the object to an empty buffer, and checks each file by reading it back. */
+  ObjectRef seal(long id, byte[] key, ObjectBuffer out) throws IOException {
     var writer = new ObjectWriter(id, key, out);
     // A file's first chunk repeats no rows, so the head section is empty.
     writer.endSection();
     writer.write(body.toByteArray(), 0, body.size());
     writer.endSection();
-    return writer.finish();
+    ObjectRef object = writer.finish();
+    var decoded = new ByteArrayOutputStream(body.size());
+    ReadBack.decode(object, key, Cut.BODY_SECTION, ByteSource.of(out.bytes()), decoded::write);
+    byte[] text = Arrays.copyOf(decoded.toByteArray(), body.size());
+    for (PutChunk each : chunks) {
+      Chunk file = each.getChunk();
+      ReadBack.require(
+          file.getChecksum(), ReadBack.checksum(text, file.getBodyStart(), file.getLength()));
+    }
+    return object;
   }
 }

@@ -17,6 +17,7 @@ import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
@@ -65,7 +66,10 @@ public final class Upload {
     this.files = new PutFile[source.files.size()];
   }
 
-  /** Returns once the name exists. A put that lacked only peers or a leader can be resumed. */
+  /**
+   * Returns once the name exists. A put that lacked only peers or a leader, or met a fault of
+   * memory, can be resumed.
+   */
   public static PutResult run(
       Requests requests,
       Transfers transfers,
@@ -89,9 +93,10 @@ public final class Upload {
     } catch (Unreachable e) {
       throw e;
     } catch (IOException | Refused e) {
-      boolean lacksPeers =
-          e instanceof Refused refused && refused.reason() == Refusal.Reason.UNAVAILABLE;
-      if (!(lacksPeers && lease.holdsChunks() && source.isRepeatable())) {
+      boolean transitory =
+          e instanceof CorruptionException
+              || (e instanceof Refused refused && refused.reason() == Refusal.Reason.UNAVAILABLE);
+      if (!(transitory && lease.holdsChunks() && source.isRepeatable())) {
         lease.abort();
       }
       throw e;

@@ -1,13 +1,9 @@
 package org.deskfarm.engine.job;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -106,8 +102,8 @@ public final class LocalWorkloads {
 
   private Chunk store(Cut cut) throws IOException {
     long id = nextObject++;
-    try (FileChannel file = FileChannel.open(inputFile(id), CREATE_NEW, WRITE)) {
-      return cut.seal(id, key, file);
+    try {
+      return cut.seal(id, key, inputFile(id));
     } finally {
       cut.release();
     }

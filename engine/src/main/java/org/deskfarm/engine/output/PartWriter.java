@@ -1,18 +1,15 @@
 package org.deskfarm.engine.output;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ref.WeakReference;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
@@ -67,12 +64,20 @@ public final class PartWriter extends OutputStream {
 
   @Override
   public void write(int b) throws IOException {
-    cutter.write(b);
+    try {
+      cutter.write(b);
+    } catch (CorruptionException e) {
+      throw corrupted(e);
+    }
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    cutter.write(bytes, offset, length);
+    try {
+      cutter.write(bytes, offset, length);
+    } catch (CorruptionException e) {
+      throw corrupted(e);
+    }
   }
 
   /** Writes what is left, and returns {@code TaskOutput.chunks}: none if nothing was written. */
@@ -80,7 +85,11 @@ public final class PartWriter extends OutputStream {
     if (failure != null) {
       throw failure;
     }
-    cutter.close();
+    try {
+      cutter.close();
+    } catch (CorruptionException e) {
+      throw corrupted(e);
+    }
     return List.copyOf(chunks);
   }
 
@@ -96,12 +105,18 @@ public final class PartWriter extends OutputStream {
           "One task's output is limited to " + ObjectIds.PER_ATTEMPT + " chunks; use more tasks.");
     }
     long id = attempt + chunks.size();
-    try (var file = FileChannel.open(scratch.resolve(ObjectIds.name(id)), CREATE_NEW, WRITE)) {
-      chunks.add(cut.seal(id, key, file));
+    try {
+      chunks.add(cut.seal(id, key, scratch.resolve(ObjectIds.name(id))));
+    } catch (CorruptionException e) {
+      throw corrupted(e);
     } catch (IOException e) {
       throw fail(Blame.HOST, "Could not write the task's output: " + e);
     }
     cut.release();
+  }
+
+  private TaskException corrupted(CorruptionException e) {
+    return fail(Blame.CORRUPTION, "The task's output failed its check: " + e.getMessage() + ".");
   }
 
   private TaskException fail(Blame blame, String message) {

@@ -1,11 +1,7 @@
 package org.deskfarm.engine.worker;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -57,8 +53,8 @@ public final class Shipment {
   private Chunk store(Cut cut) throws IOException {
     long id = ObjectIds.first(1) + extents.size();
     Path path = folder.resolve(ObjectIds.name(id));
-    try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
-      Chunk chunk = cut.seal(id, key, file);
+    try {
+      Chunk chunk = cut.seal(id, key, path);
       extents.add(ObjectIndex.extent(id, path, Cut.HEAD_SECTION, 2));
       return chunk;
     } finally {

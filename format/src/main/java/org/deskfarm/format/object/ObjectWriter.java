@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import javax.crypto.SecretKey;
+import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.wire.ObjectRef;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,11 @@ public final class ObjectWriter {
 
   private int frameNumber;
 
+  // Parity can't be read back against a text. Instead these must agree: the checksums of the bytes
+  // as they were given, and as they lay in frames that had their own checksums already.
+  private final CRC32C given = new CRC32C();
+  private final CRC32C framed = new CRC32C();
+
   /** {@code key} is a file's or a job's. */
   public ObjectWriter(long id, byte[] key, WritableByteChannel out) {
     this(id, objectKey(key, id), out);
@@ -93,6 +100,9 @@ public final class ObjectWriter {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     requireUnfinished();
+    if (key == null) {
+      given.update(bytes, offset, length);
+    }
     while (length > 0) {
       int count = Math.min(length, FRAME_BYTES - gatheredLength);
       if (count == FRAME_BYTES) {
@@ -116,6 +126,9 @@ public final class ObjectWriter {
     requireUnfinished();
     if (length > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException("a frame of " + length + " bytes is too large");
+    }
+    if (key == null) {
+      given.update(bytes, offset, length);
     }
     addGathered();
     if (length > 0) {
@@ -161,6 +174,9 @@ public final class ObjectWriter {
     requireUnfinished();
     if (pending != null || gatheredLength > 0) {
       throw new IllegalStateException("the last section was not ended");
+    }
+    if (given.getValue() != framed.getValue()) {
+      throw new CorruptionException("a parity object");
     }
     finished = true;
     byte[] encoded = index.encode(id);
@@ -232,6 +248,9 @@ public final class ObjectWriter {
       }
     }
     int checksum = frame.checksum(id, frameNumber++, output, outputLength);
+    if (key == null) {
+      framed.update(output, outputLength + Frame.HEADER_BYTES, frame.storedLength());
+    }
     outputLength += frame.totalLength();
     ByteBuffer.wrap(output).putInt(outputLength - Frame.CHECKSUM_BYTES, checksum);
     if (outputLength >= FRAME_BYTES) {

@@ -6,10 +6,14 @@ import static org.deskfarm.format.wire.RecordKind.LINES;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.CRC32C;
+import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.wire.Chunk;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It doesn't know how the file will be read, so it cuts at a CSV row's end if one is near, else
  * at a line's end, else at the chunk size. The cuts depend on the bytes and the chunk size alone,
  * not on how the bytes arrive. An empty file has no chunks.
+ *
+ * <p>Bytes are checksummed before they enter the buffer. A cut is handed over only if the buffer
+ * still matches, and carries a checksum of its own from there on.
  */
 public final class ChunkCutter extends OutputStream {
   public static final int DEFAULT_CHUNK_SIZE = 22_000_000;
@@ -30,6 +37,7 @@ public final class ChunkCutter extends OutputStream {
   private static final int FIRST_BUFFER_BYTES = 16 << 10;
   private static final int GROWTH = 8;
   private static final int SMALL_FILE_BYTES = 4 << 20;
+  private static final int READ_BYTES = 32 << 10;
   private static final byte[] NO_HEAD = {};
 
   /** Takes each cut, in order, on the thread that writes. */
@@ -44,7 +52,12 @@ public final class ChunkCutter extends OutputStream {
   private final Queue<byte[]> spareBuffers;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private int filled;
+
+  /** Of the {@code filled} bytes in the buffer, as they arrived. */
+  private final CRC32C arrived = new CRC32C();
+
   private byte @Nullable [] head;
+  private int headChecksum;
   private boolean indivisible;
   private boolean closed;
 
@@ -67,6 +80,7 @@ public final class ChunkCutter extends OutputStream {
   @Override
   public void write(int b) throws IOException {
     makeRoom();
+    arrived.update(b);
     buffer[filled++] = (byte) b;
   }
 
@@ -75,22 +89,18 @@ public final class ChunkCutter extends OutputStream {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     for (int done = 0; done < length; ) {
       int count = Math.min(makeRoom(), length - done);
+      arrived.update(bytes, offset + done, count);
       System.arraycopy(bytes, offset + done, buffer, filled, count);
       filled += count;
       done += count;
     }
   }
 
-  /** Writes the rest of a stream, with one copy fewer than {@link InputStream#transferTo}. */
+  /** Writes the rest of a stream. Only one small block at a time is without a checksum. */
   public void readFrom(InputStream input) throws IOException {
-    while (true) {
-      // The JDK reads files through a native buffer as large as the request.
-      int room = Math.min(makeRoom(), 256 << 10);
-      int count = input.read(buffer, filled, room);
-      if (count < 0) {
-        return;
-      }
-      filled += count;
+    byte[] block = new byte[READ_BYTES];
+    for (int count = input.read(block); count >= 0; count = input.read(block)) {
+      write(block, 0, count);
     }
   }
 
@@ -138,32 +148,45 @@ public final class ChunkCutter extends OutputStream {
   private void cut() throws IOException {
     if (head == null) {
       head = Head.of(buffer, filled);
+      headChecksum = ReadBack.checksum(buffer, 0, head.length);
       indivisible = FileKind.of(buffer, filled) != FileKind.TEXT;
     }
+    List<Cut> cuts = new ArrayList<>();
+    byte[] full = buffer;
     int start = 0;
     while (filled - start > (closed ? 0 : chunkSize)) {
-      byte[] repeated = scanner.offset() == 0 ? NO_HEAD : head;
       Chunk chunk = scan(start);
       int end = start + chunk.getLength();
-      if (start == 0 && chunkSize >= Head.MAX_BYTES) {
-        sink.accept(handOverBuffer(chunk, repeated));
-      } else {
-        sink.accept(new Cut(chunk, repeated, Arrays.copyOfRange(buffer, start, end), () -> {}));
-        start = end;
-      }
+      byte[] repeated = chunk.getOffset() == 0 ? NO_HEAD : head;
+      // A large chunk leaves with the buffer, and the few bytes after it are copied instead.
+      boolean takesBuffer = start == 0 && chunkSize >= Head.MAX_BYTES;
+      cuts.add(
+          new Cut(
+              chunk,
+              repeated,
+              chunk.getOffset() == 0 ? 0 : headChecksum,
+              takesBuffer ? full : Arrays.copyOfRange(full, start, end),
+              takesBuffer && full.length == capacity ? () -> spareBuffers.add(full) : () -> {}));
+      start = end;
     }
-    System.arraycopy(buffer, start, buffer, 0, filled - start);
-    filled -= start;
+    keepFrom(start);
+    for (Cut cut : cuts) {
+      sink.accept(cut);
+    }
   }
 
-  /** A large chunk leaves with the buffer, and the few bytes after it are copied instead. */
-  private Cut handOverBuffer(Chunk chunk, byte[] repeated) {
+  /** Checks the buffer, now that its parts have checksums, and drops what has been cut. */
+  private void keepFrom(int start) throws CorruptionException {
+    int asRead = (int) arrived.getValue();
+    arrived.reset();
+    arrived.update(buffer, start, filled - start);
+    ReadBack.require(asRead, ReadBack.checksum(buffer, 0, filled));
     byte[] full = buffer;
-    filled -= chunk.getLength();
-    buffer = closed ? new byte[filled] : fullSizeBuffer();
-    System.arraycopy(full, chunk.getLength(), buffer, 0, filled);
-    return new Cut(
-        chunk, repeated, full, full.length == capacity ? () -> spareBuffers.add(full) : () -> {});
+    filled -= start;
+    if (chunkSize >= Head.MAX_BYTES) {
+      buffer = closed ? new byte[0] : fullSizeBuffer();
+    }
+    System.arraycopy(full, start, buffer, 0, filled);
   }
 
   private byte[] fullSizeBuffer() {
@@ -185,6 +208,7 @@ public final class ChunkCutter extends OutputStream {
     scanner.advance(buffer, nearLimit, end);
     return chunk
         .setLength(end - start)
+        .setChecksum(ReadBack.checksum(buffer, start, end - start))
         .setLineStart(firstLine < end ? firstLine - start : -1)
         .setRowStart(firstRow < end ? firstRow - start : -1)
         .build();

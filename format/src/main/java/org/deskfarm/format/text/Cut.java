@@ -1,9 +1,19 @@
 package org.deskfarm.format.text;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.Path;
+import org.deskfarm.format.CorruptionException;
+import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.ObjectRef;
 
 /** A chunk that has been cut and not yet stored. It may be handed to another thread. */
 public final class Cut {
@@ -15,18 +25,20 @@ public final class Cut {
 
   private final Chunk chunk;
   private final byte[] head;
+  private final int headChecksum;
   private final byte[] bytes;
   private final Runnable recycle;
   private boolean released;
 
-  Cut(Chunk chunk, byte[] head, byte[] bytes, Runnable recycle) {
+  Cut(Chunk chunk, byte[] head, int headChecksum, byte[] bytes, Runnable recycle) {
     this.chunk = chunk;
     this.head = head;
+    this.headChecksum = headChecksum;
     this.bytes = bytes;
     this.recycle = recycle;
   }
 
-  /** The chunk's place in its file, with no object yet. */
+  /** The chunk's place in its file and its checksum, with no object yet. */
   public Chunk chunk() {
     return chunk;
   }
@@ -39,14 +51,36 @@ public final class Cut {
     return bytes;
   }
 
-  /** Writes the chunk as the object {@code id}, and returns its entry for the manifest. */
-  public Chunk seal(long id, byte[] key, WritableByteChannel out) throws IOException {
+  /**
+   * Writes the chunk to an empty buffer as the object {@code id}, reads it back, and returns its
+   * entry for the manifest.
+   *
+   * @throws CorruptionException if the object doesn't hold the bytes that the cutter was given
+   */
+  public Chunk seal(long id, byte[] key, ObjectBuffer out) throws IOException {
+    return verified(write(id, key, out), key, ByteSource.of(out.bytes()));
+  }
+
+  /** The same, to a new file. */
+  public Chunk seal(long id, byte[] key, Path file) throws IOException {
+    try (var out = FileChannel.open(file, CREATE_NEW, READ, WRITE)) {
+      return verified(write(id, key, out), key, ByteSource.of(out));
+    }
+  }
+
+  private ObjectRef write(long id, byte[] key, WritableByteChannel out) throws IOException {
     var writer = new ObjectWriter(id, key, out);
     writer.write(head, 0, head.length);
     writer.endSection();
     new Body(bytes(), chunk.getLength(), writer).write(chunk.getOffset() == 0);
     writer.endSection();
-    return chunk.toBuilder().setObject(writer.finish()).build();
+    return writer.finish();
+  }
+
+  private Chunk verified(ObjectRef object, byte[] key, ByteSource sealed) throws IOException {
+    ReadBack.require(headChecksum, object, key, HEAD_SECTION, sealed);
+    ReadBack.require(chunk.getChecksum(), object, key, BODY_SECTION, sealed);
+    return chunk.toBuilder().setObject(object).build();
   }
 
   /** Lets the cutter use the bytes' memory again. Optional. */

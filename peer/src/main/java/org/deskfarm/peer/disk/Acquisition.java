@@ -67,13 +67,7 @@ final class Acquisition {
         ParityObject.ref(id(), order.getObject().getSize()),
         sink -> {
           var parity = new ParityObject(id(), sink);
-          byte[] copy = new byte[Bytes.BLOCK_BYTES];
-          payload.writeTo(
-              block -> {
-                int length = block.remaining();
-                block.get(copy, 0, length);
-                parity.write(copy, length);
-              });
+          payload.writeTo(parity::write);
           parity.finish();
         });
   }

@@ -231,12 +231,14 @@ final class ObjectStore implements LocalStore {
 
     @Override
     public void write(ByteBuffer bytes) throws IOException {
-      verifier.update(bytes);
+      ByteBuffer written = bytes.duplicate();
       holdings.willWrite(bytes.remaining());
       left -= bytes.remaining();
       while (bytes.hasRemaining()) {
         file.write(bytes);
       }
+      // Checked afterwards, so that no change in memory can come between the check and the write.
+      verifier.update(written);
     }
 
     @Override
