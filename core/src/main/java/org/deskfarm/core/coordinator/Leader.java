@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.access.Porter;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
@@ -181,7 +182,27 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
     @Override
     public void read(Supplier<Reply.Builder> read) {
-      log.read(() -> answer(Answers.orRefusal(read)));
+      log.read(
+          () -> {
+            try {
+              answer(Answers.orRefusal(read));
+            } catch (DamagedState damage) {
+              refuseAndStop(damage);
+            }
+          });
+    }
+
+    /** The caller is told first, or nobody might learn that this PC needs looking at. */
+    private void refuseAndStop(DamagedState damage) {
+      String why =
+          "the leader, %s, found damage in its memory and is stopping. Nothing is lost: try again"
+              .formatted(log.seating().getLeader().getName());
+      answer(Reply.newBuilder().setRefusal(new Refused(Reason.UNAVAILABLE, why).toMessage()));
+      loop.after(
+          TICK_MILLIS,
+          () -> {
+            throw damage;
+          });
     }
 
     @Override

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.LogRecord;
@@ -33,6 +35,7 @@ final class Machine implements StateMachine {
   private Consumer<Reply> listener = _ -> {};
   private long snapshotBytes;
   private long bytesSinceSnapshot;
+  private boolean damaged;
 
   Machine(Loop loop, Replica replica, long epoch) {
     this.loop = loop;
@@ -97,26 +100,38 @@ final class Machine implements StateMachine {
 
   @Override
   public Object runOperation(long index, Object operation) {
-    if (operation instanceof RaftOperation entry) {
-      if (entry.hasReign()) {
-        position = entry.getReign().toBuilder().setEpoch(epoch).setIndex(index).build();
-        reigns.add(position);
-        if (reigns.size() > REIGNS_KEPT) {
-          reigns.removeFirst();
-        }
-      } else {
-        position = position.toBuilder().setIndex(index).build();
-        bytesSinceSnapshot += entry.getSerializedSize();
-        entry.getBatch().getRecordsList().forEach(this::apply);
+    try {
+      if (!damaged && operation instanceof RaftModels.Held held) {
+        run(index, held.checked());
       }
+    } catch (DamagedState damage) {
+      // The other seats apply this entry, so its callers must hear nothing from this one.
+      damaged = true;
+      raise(damage);
     }
     return operation;
+  }
+
+  private void run(long index, RaftOperation entry) {
+    if (entry.hasReign()) {
+      position = entry.getReign().toBuilder().setEpoch(epoch).setIndex(index).build();
+      reigns.add(position);
+      if (reigns.size() > REIGNS_KEPT) {
+        reigns.removeFirst();
+      }
+    } else {
+      position = position.toBuilder().setIndex(index).build();
+      bytesSinceSnapshot += entry.getSerializedSize();
+      entry.getBatch().getRecordsList().forEach(this::apply);
+    }
   }
 
   private void apply(ByteString record) {
     Reply reply;
     try {
       reply = replica.apply(LogRecord.parseFrom(record));
+    } catch (DamagedState damage) {
+      throw damage;
     } catch (InvalidProtocolBufferException | RuntimeException fault) {
       raise(fault);
       var refused = new Refused(Refusal.Reason.INVALID, "the coordinator failed: " + fault);
@@ -144,9 +159,12 @@ final class Machine implements StateMachine {
   @Override
   public void takeSnapshot(long index, Consumer<Object> parts) {
     try {
+      if (damaged) {
+        throw new DamagedState("an entry of the log");
+      }
       List<ByteString> snapshot = snapshotOf(reigns, replica.snapshot());
       weigh(snapshot);
-      snapshot.forEach(parts);
+      snapshot.stream().map(Checksummed::new).forEach(parts);
     } catch (RuntimeException fault) {
       raise(fault);
       throw fault;
@@ -156,7 +174,7 @@ final class Machine implements StateMachine {
   @Override
   public void installSnapshot(long index, List<Object> snapshot) {
     try {
-      install(index, snapshot.stream().map(ByteString.class::cast).toList());
+      install(index, snapshot.stream().map(part -> ((Checksummed) part).bytes()).toList());
     } catch (RuntimeException fault) {
       raise(fault);
       throw fault;
@@ -185,6 +203,6 @@ final class Machine implements StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return RaftOperation.newBuilder().setReign(claim).build();
+    return RaftModels.decode(RaftOperation.newBuilder().setReign(claim).build());
   }
 }

@@ -6,8 +6,10 @@ import io.microraft.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.SeatMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the Raft library's messages until its step is over, and some until the disk has synced. */
 final class Outbox implements Transport {
@@ -23,6 +25,9 @@ final class Outbox implements Transport {
   private final LongSupplier lastIndex;
   private final List<Outgoing> held = new ArrayList<>();
 
+  /** Thrown after the step, since the library would swallow it. */
+  private @Nullable DamagedState damage;
+
   Outbox(Journal journal, Sender sender, LongSupplier lastIndex) {
     this.journal = journal;
     this.sender = sender;
@@ -31,9 +36,13 @@ final class Outbox implements Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    held.add(
-        new Outgoing(
-            RaftModels.member(target), RaftMessages.encode(message, lastIndex.getAsLong())));
+    try {
+      held.add(
+          new Outgoing(
+              RaftModels.member(target), RaftMessages.encode(message, lastIndex.getAsLong())));
+    } catch (DamagedState e) {
+      damage = e;
+    }
   }
 
   @Override
@@ -46,6 +55,9 @@ final class Outbox implements Transport {
   }
 
   void flush() {
+    if (damage != null) {
+      throw damage;
+    }
     List<Outgoing> messages = List.copyOf(held);
     held.clear();
     messages.forEach(this::dispatch);

@@ -3,7 +3,6 @@ package org.deskfarm.core.seats;
 import static org.deskfarm.core.seats.RaftModels.FACTORY;
 import static org.deskfarm.core.seats.RaftModels.GROUP;
 
-import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
@@ -118,8 +117,7 @@ final class RaftMessages {
     SnapshotChunk chunk = request.getSnapshotChunk();
     return chunk == null
         ? part
-        : part.setNumber(chunk.getSnapshotChunkIndex())
-            .setContent((ByteString) chunk.getOperation());
+        : part.setNumber(chunk.getSnapshotChunkIndex()).setContent(RaftModels.content(chunk));
   }
 
   private static RaftMessage decodeAppend(RaftEndpoint sender, int term, RaftAppend append) {

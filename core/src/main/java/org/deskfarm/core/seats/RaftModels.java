@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.RaftEntry;
@@ -48,6 +49,14 @@ final class RaftModels {
     @Override
     public int hashCode() {
       return Long.hashCode(id);
+    }
+  }
+
+  /** An operation in MicroRaft's log, from which it may be sent to a new member days later. */
+  record Held(RaftOperation operation, int checksum) {
+    RaftOperation checked() {
+      Checksummed.require(checksum, operation.getBatch().getRecordsList());
+      return operation;
     }
   }
 
@@ -91,7 +100,7 @@ final class RaftModels {
   /** What MicroRaft's log holds for an operation. */
   static Object decode(RaftOperation operation) {
     if (!operation.hasMembership()) {
-      return operation;
+      return new Held(operation, Checksummed.checksum(operation.getBatch().getRecordsList()));
     }
     Membership membership = operation.getMembership();
     // MicroRaft reads the endpoint and mode only to stop a member that removes itself; none does.
@@ -119,7 +128,7 @@ final class RaftModels {
       Membership membership = membership(change.getMembers(), change.getVotingMembers());
       return encoded.setOperation(RaftOperation.newBuilder().setMembership(membership)).build();
     }
-    return encoded.setOperation((RaftOperation) entry.getOperation()).build();
+    return encoded.setOperation(((Held) entry.getOperation()).checked()).build();
   }
 
   static RaftSnapshotHead head(long index, int term, int parts, RaftGroupMembersView members) {
@@ -140,8 +149,12 @@ final class RaftModels {
         .setSnapshotChunkIndex(number)
         .setSnapshotChunkCount(head.getParts())
         .setGroupMembersView(view(head.getMembershipIndex(), head.getMembership()))
-        .setOperation(content)
+        .setOperation(new Checksummed(content))
         .build();
+  }
+
+  static ByteString content(SnapshotChunk chunk) {
+    return ((Checksummed) chunk.getOperation()).bytes();
   }
 
   static RestoredRaftState restore(StoredSeat stored) {
@@ -191,7 +204,7 @@ final class RaftModels {
     List<ByteString> parts = new ArrayList<>();
     if (log.snapshotIndex() > 0) {
       for (Object chunk : (List<?>) snapshot.getOperation()) {
-        parts.add((ByteString) ((SnapshotChunk) chunk).getOperation());
+        parts.add(content((SnapshotChunk) chunk));
       }
       head =
           head(

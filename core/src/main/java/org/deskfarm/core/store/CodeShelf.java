@@ -8,11 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.CodeFact;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.StoreFact;
+import org.jspecify.annotations.Nullable;
 
 /** Job code, named by its owner and its hash. It is in no listing, and goes when it is unused. */
 final class CodeShelf {
@@ -22,7 +24,7 @@ final class CodeShelf {
   private final StoreClock clock;
   private final ObjectTable table;
   private final Holdings holdings;
-  private final Map<String, CodeFact> files = new TreeMap<>();
+  private final Map<String, Checksummed> files = new TreeMap<>();
 
   CodeShelf(StoreClock clock, ObjectTable table, Holdings holdings) {
     this.clock = clock;
@@ -36,7 +38,7 @@ final class CodeShelf {
     if (!path.startsWith(Paths.prefix(own))) {
       throw new Refused(FORBIDDEN, "the job code of " + user.name() + " belongs under " + own);
     }
-    CodeFact file = files.get(path);
+    CodeFact file = find(path);
     if (file != null
         && file.getManifest().getChunksList().stream()
             .allMatch(chunk -> table.copies(chunk.getObject().getId()) > 0)) {
@@ -48,23 +50,24 @@ final class CodeShelf {
 
   void add(String path, Manifest manifest) {
     var file = CodeFact.newBuilder().setPath(path).setManifest(manifest).setUsed(clock.elapsed);
-    CodeFact old = files.put(path, file.build());
+    CodeFact old = find(path);
+    keep(file.build());
     if (old != null) {
       holdings.release(old.getManifest());
     }
   }
 
   Manifest use(String path) {
-    CodeFact file = files.get(path);
+    CodeFact file = find(path);
     if (file == null) {
       throw new Refused(NOT_FOUND, "the job code " + path + " isn't in the store; submit again");
     }
-    files.put(path, file.toBuilder().setUsed(clock.elapsed).build());
+    keep(file.toBuilder().setUsed(clock.elapsed).build());
     return file.getManifest();
   }
 
   void expire() {
-    for (CodeFact file : List.copyOf(files.values())) {
+    for (CodeFact file : all()) {
       if (clock.elapsed - file.getUsed() >= KEPT_MILLIS) {
         files.remove(file.getPath());
         holdings.release(file.getManifest());
@@ -73,13 +76,25 @@ final class CodeShelf {
   }
 
   void save(Snapshot.Writer out) {
-    files.values().forEach(file -> out.add(StoreFact.newBuilder().setCode(file)));
+    all().forEach(file -> out.add(StoreFact.newBuilder().setCode(file)));
   }
 
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.CODE)) {
-      CodeFact file = in.next().getCode();
-      files.put(file.getPath(), file);
+      keep(in.next().getCode());
     }
+  }
+
+  private void keep(CodeFact file) {
+    files.put(file.getPath(), new Checksummed(file.toByteString()));
+  }
+
+  private @Nullable CodeFact find(String path) {
+    Checksummed file = files.get(path);
+    return file == null ? null : file.parse(CodeFact.parser());
+  }
+
+  private List<CodeFact> all() {
+    return files.values().stream().map(file -> file.parse(CodeFact.parser())).toList();
   }
 }
