@@ -77,7 +77,7 @@ record StoredSeat(
           entries.subList(before, entries.size()).clear();
           entries.add(record.getEntry());
         }
-        case KIND_NOT_SET -> throw new IllegalStateException("the log is from a newer deskfarm");
+        case COPY_PIECE, KIND_NOT_SET -> throw new IllegalStateException("the log is from a newer deskfarm");
       }
     }
     return charter == null || parts.size() != snapshot.getParts()

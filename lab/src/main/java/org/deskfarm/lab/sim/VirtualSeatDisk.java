@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.deskfarm.core.seats.CopyShelf;
@@ -31,6 +32,7 @@ public final class VirtualSeatDisk {
   private CatalogueCopy copy = CatalogueCopy.getDefaultInstance();
   private Seating remembered = Seating.getDefaultInstance();
   private LongSupplier syncMicros = () -> 1_000;
+  private long seatsChangedAt;
 
   public VirtualSeatDisk(Timeline timeline, boolean founding) {
     this.timeline = timeline;
@@ -58,6 +60,11 @@ public final class VirtualSeatDisk {
       log.subList(timeline.random().nextInt(log.size()), log.size()).clear();
       condition = SeatDisk.Condition.DAMAGED;
     }
+  }
+
+  /** When a change of members was last written to the log. */
+  public long seatsChangedAt() {
+    return seatsChangedAt;
   }
 
   public boolean holdsLog() {
@@ -117,6 +124,9 @@ public final class VirtualSeatDisk {
 
     @Override
     public void append(SeatRecord record) {
+      if (record.getEntry().getOperation().hasMembership()) {
+        seatsChangedAt = timeline.millis();
+      }
       unsynced.add(() -> log.add(record));
     }
 
