@@ -8,7 +8,7 @@ import org.deskfarm.format.wire.Release;
 /** Which releases of deskfarm can be in one cluster. */
 public final class Releases {
   /** To be raised by any change to messages or log records that an older peer would misread. */
-  private static final int PROTOCOL = 1;
+  private static final int PROTOCOL = 2;
 
   private Releases() {}
 

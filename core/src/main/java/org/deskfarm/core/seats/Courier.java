@@ -8,6 +8,7 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.SeatMessage;
 
 /**
@@ -25,13 +26,15 @@ final class Courier {
   private final AddressBook addresses;
   private final Contact contact;
   private final long boot;
+  private final int protocol;
   private final Map<Member, Speaker> speakers = new HashMap<>();
 
-  Courier(Loop loop, Network network, AddressBook addresses, Contact contact) {
+  Courier(Loop loop, Network network, AddressBook addresses, PeerInfo self) {
     this.loop = loop;
     this.network = network;
     this.addresses = addresses;
-    this.contact = contact;
+    contact = self.getContact();
+    protocol = self.getRelease().getProtocol();
     boot = loop.random().nextLong();
   }
 
@@ -41,6 +44,11 @@ final class Courier {
 
   long boot() {
     return boot;
+  }
+
+  /** False for a message from a release that might apply the log differently. */
+  boolean understands(SeatMessage message) {
+    return message.getProtocol() == protocol;
   }
 
   /** False if another process is speaking as this member. */
@@ -74,7 +82,8 @@ final class Courier {
   }
 
   void send(Link link, SeatMessage.Builder message) {
-    link.send(Message.newBuilder().setSeat(message.setSender(contact).setBoot(boot)).build());
+    message.setSender(contact).setBoot(boot).setProtocol(protocol);
+    link.send(Message.newBuilder().setSeat(message).build());
   }
 
   /** Answers as the member that was addressed, unless the answer names another. */

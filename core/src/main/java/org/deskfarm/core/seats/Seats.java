@@ -59,7 +59,7 @@ public final class Seats implements Network.Receiver {
     this.network = network;
     this.directory = directory;
     directory.speakFor(self.getContact());
-    courier = new Courier(loop, network, directory.addresses(), self.getContact());
+    courier = new Courier(loop, network, directory.addresses(), self);
     tenure = new Tenure(loop, courier, directory, disk, replicas, self.getMayHoldSeat());
     archivist = new Archivist(loop, network, shelf, this::lead);
     keeper = new Keeper(loop, directory, shelf, tenure, replicas);
@@ -96,7 +96,7 @@ public final class Seats implements Network.Receiver {
         }
       }
       case SEAT -> {
-        if (fromPeer) {
+        if (fromPeer && courier.understands(message.getSeat())) {
           tenure.receive(from, message.getSeat());
         }
       }
