@@ -55,7 +55,12 @@ final class Chair {
   private long remindAt;
   private long tidyAt;
   private boolean planPending;
-  private boolean awaitingAnswers;
+  private long beats;
+
+  /** The change that awaits a majority's answer to the beat numbered {@link #pendingBeat}. */
+  private @Nullable Membership pending;
+
+  private long pendingBeat;
   private boolean seatingStale;
   private boolean closed;
 
@@ -138,14 +143,10 @@ final class Chair {
     if (standing == SeatEcho.Standing.DORMANT && others().contains(member)) {
       readmissions.asked(link, member, message);
     }
-    if (turnout.echoed(link, member, standing)) {
+    if (turnout.echoed(link, member, message.getEcho())) {
       consensus.resend(member);
       planSoon();
-      if (standing == SeatEcho.Standing.LAPSED) {
-        // It can be dropped as soon as the others have shown that they are still there.
-        beat();
-      }
-    } else if (awaitingAnswers) {
+    } else if (pending != null) {
       planSoon();
     }
   }
@@ -219,8 +220,10 @@ final class Chair {
 
   private void beat() {
     beatAt = loop.now() + BEAT_MILLIS;
+    beats++;
     for (Member member : others()) {
-      var beat = SeatBeat.newBuilder().setAcknowledged(consensus.acknowledged(member));
+      var beat =
+          SeatBeat.newBuilder().setNumber(beats).setAcknowledged(consensus.acknowledged(member));
       send(member, SeatMessage.newBuilder().setBeat(beat));
     }
   }
@@ -247,27 +250,36 @@ final class Chair {
       return;
     }
     boolean tidy = loop.now() >= tidyAt;
+    if ((tidy && pending == null) || sizeIsStale(leadership)) {
+      publish(leadership.candidates());
+    }
+    Membership next = plan.next(invitations.accepted(), tidy);
+    if (!next.equals(membership) && !confirmed(next)) {
+      return;
+    }
+    pending = null;
+    invitations.settle();
     if (tidy) {
       tidyAt = loop.now() + TIDY_MILLIS;
     }
-    if (tidy || sizeIsStale(leadership)) {
-      publish(leadership.candidates());
-    }
-    Membership next = plan.next(invitations.takeAccepted(), tidy);
-    awaitingAnswers = !canCommit(next);
-    if (!next.equals(membership) && !awaitingAnswers) {
+    if (!next.equals(membership)) {
       consensus.propose(RaftOperation.newBuilder().setMembership(next).build());
     }
   }
 
   /**
-   * A membership counts from the moment that it is proposed. One that drops a lapsed seat, while
-   * another is destroyed, would shut out the very log that could restore the quorum.
+   * A membership counts from the moment that it is proposed, and members may have gone unnoticed
+   * since their last echo. So a majority of its voters must first answer a new beat.
    */
-  private boolean canCommit(Membership next) {
-    return next.getVotersCount() >= membership.getVotersCount()
-        || 1 + next.getVotersList().stream().filter(turnout::answers).count()
-            > next.getVotersCount() / 2;
+  private boolean confirmed(Membership next) {
+    if (pending == null || !pending.getVotersList().equals(next.getVotersList())) {
+      pending = next;
+      beat();
+      pendingBeat = beats;
+    }
+    long answers =
+        next.getVotersList().stream().filter(voter -> turnout.answers(voter, pendingBeat)).count();
+    return 1 + answers > next.getVotersCount() / 2;
   }
 
   private void invite(SeatPlan plan) {

@@ -37,12 +37,15 @@ final class Invitations {
     return invited;
   }
 
-  /** Those who have accepted since this was last asked. */
-  List<Member> takeAccepted() {
-    List<Member> newcomers = List.copyOf(accepted.values());
+  /** Those who have accepted since {@link #settle}. */
+  List<Member> accepted() {
+    return List.copyOf(accepted.values());
+  }
+
+  /** Those who accepted have been taken in, or are not needed. */
+  void settle() {
     accepted.keySet().forEach(invitedAt::remove);
     accepted.clear();
-    return newcomers;
   }
 
   private long age(String name, long now) {

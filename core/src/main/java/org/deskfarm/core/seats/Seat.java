@@ -191,6 +191,7 @@ final class Seat {
     }
     var echo =
         SeatEcho.newBuilder()
+            .setBeat(message.getBeat().getNumber())
             .setStanding(retiring() ? SeatEcho.Standing.RETIRING : SeatEcho.Standing.SERVING);
     courier.answer(link, message, SeatMessage.newBuilder().setTerm(consensus.term()).setEcho(echo));
   }

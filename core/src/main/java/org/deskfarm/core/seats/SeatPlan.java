@@ -83,16 +83,15 @@ final class SeatPlan {
       vacateWithoutStandby(vacant).ifPresent(nextVoters::remove);
     } else if (live() > wanted + STANDBYS) {
       nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
-    } else if (tidy && voters.size() > 1 && !ready.isEmpty()) {
+    } else if (tidy && voters.size() > 1 && vacatesFirst() && !ready.isEmpty()) {
       Member worst = mostCrowded(voters);
       List<Member> rest = voters.stream().filter(voter -> !voter.equals(worst)).toList();
       int toBeat = crowding(worst.getName(), rest);
-      promoted =
-          ready.stream()
-              .filter(standby -> crowding(standby.getName(), rest) < toBeat)
-              .findFirst()
-              .orElse(null);
-      if (promoted == null && outsiders().anyMatch(name -> crowding(name, voters) < toBeat)) {
+      if (ready.stream().anyMatch(standby -> crowding(standby.getName(), rest) < toBeat)) {
+        // The next step promotes the best standby, which is this one again if the others have gone.
+        nextVoters.remove(worst);
+        nextStandbys.add(worst);
+      } else if (outsiders().anyMatch(name -> crowding(name, voters) < toBeat)) {
         nextStandbys.remove(ready.getFirst());
       }
     }

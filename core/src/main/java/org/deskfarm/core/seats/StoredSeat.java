@@ -77,7 +77,8 @@ record StoredSeat(
           entries.subList(before, entries.size()).clear();
           entries.add(record.getEntry());
         }
-        case COPY_PIECE, KIND_NOT_SET -> throw new IllegalStateException("the log is from a newer deskfarm");
+        case COPY_PIECE, KIND_NOT_SET ->
+            throw new IllegalStateException("the log is from a newer deskfarm");
       }
     }
     return charter == null || parts.size() != snapshot.getParts()

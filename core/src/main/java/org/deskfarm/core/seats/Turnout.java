@@ -42,7 +42,7 @@ final class Turnout {
     long heardAt;
     long currentAt = Long.MIN_VALUE / 2;
     long goal;
-    long heardAfterLapses = -1;
+    long echoedBeat;
     boolean everReady;
     boolean unreachable;
     SeatEcho.Standing standing = SeatEcho.Standing.SERVING;
@@ -53,7 +53,6 @@ final class Turnout {
   private final Consensus consensus;
   private final Directory directory;
   private final Map<Member, Seen> members = new LinkedHashMap<>();
-  private long lapses;
 
   Turnout(Loop loop, Consensus consensus, Directory directory) {
     this.directory = directory;
@@ -77,7 +76,8 @@ final class Turnout {
   }
 
   /** Returns whether the member has only now begun to answer, so may have missed messages. */
-  boolean echoed(Link link, Member member, SeatEcho.Standing standing) {
+  boolean echoed(Link link, Member member, SeatEcho echo) {
+    SeatEcho.Standing standing = echo.getStanding();
     Seen seen = members.get(member);
     if (seen == null) {
       return false;
@@ -86,10 +86,7 @@ final class Turnout {
     seen.link = link;
     seen.heardAt = loop.now();
     seen.unreachable = false;
-    if (standing == SeatEcho.Standing.LAPSED && seen.standing != standing) {
-      lapses++;
-    }
-    seen.heardAfterLapses = lapses;
+    seen.echoedBeat = Math.max(seen.echoedBeat, echo.getBeat());
     seen.standing = standing;
     return back;
   }
@@ -124,12 +121,12 @@ final class Turnout {
         && loop.now() - seen.heardAt <= millis;
   }
 
-  /** Whether a member is known to vote: it has answered lately, and since any other lapsed. */
-  boolean answers(Member member) {
+  /** Whether a member is known to vote: it has answered lately, and this beat or a later one. */
+  boolean answers(Member member, long beat) {
     Seen seen = members.get(member);
     return seen != null
         && seen.link != null
-        && seen.heardAfterLapses == lapses
+        && seen.echoedBeat >= beat
         && heardWithin(member, SILENT_MILLIS);
   }
 

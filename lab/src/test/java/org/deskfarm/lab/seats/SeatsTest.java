@@ -9,6 +9,8 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.RollCall;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.WhoLeads;
 import org.deskfarm.lab.sim.VirtualLoop;
@@ -17,6 +19,7 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeatsTest {
   @ParameterizedTest
@@ -81,6 +84,59 @@ class SeatsTest {
     going.forEach(Pc::crash);
 
     assertThat(client.await(true, 5_000)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 150, 300, 450, 600})
+  void aMajorityCarriesOnWhenTheOthersFallAsleepJustBeforeASeatIsMoved(int leadMillis) {
+    // A first run finds when a working seat is moved, and a second one replays up to just before
+    // it.
+    Office rehearsal = seatedOnOneFloor();
+    List<Pc> first = rehearsal.seats();
+    assertThat(rehearsal.timeline.runUntil(() -> !rehearsal.seats().equals(first), 400_000))
+        .isTrue();
+
+    for (int skipped = 0; skipped <= 3; skipped++) {
+      Office office = seatedOnOneFloor();
+      office.timeline.runFor(rehearsal.timeline.millis() - leadMillis - office.timeline.millis());
+      List<Pc> standbys = office.members().subList(7, 9);
+      Stream.concat(office.followers().stream().skip(skipped).limit(3), standbys.stream())
+          .forEach(pc -> pc.freezeFor(600_000));
+      office.timeline.runFor(4_000);
+      assertThat(office.client().await(true, 5_000)).isPresent();
+    }
+  }
+
+  private static Office seatedOnOneFloor() {
+    var office = new Office(1, 14);
+    for (Pc pc : office.pcs.subList(7, 14)) {
+      pc.crash();
+      office.timeline.runFor(1_500);
+    }
+    office.pcs.forEach(Pc::start);
+    office.awaitFullSeats();
+    return office;
+  }
+
+  @Test
+  void aSeatOfAnotherProtocolCountsForNothingUntilItIsBackOnTheClusters() {
+    var office = new Office(1, 3);
+    Client client = office.client();
+    List<Pc> followers = office.followers();
+    Pc other = followers.getFirst();
+    PeerInfo usual = other.info;
+    other.crash();
+    other.info = usual.toBuilder().setRelease(Release.newBuilder().setProtocol(99)).build();
+    other.start();
+    office.timeline.runFor(3_000);
+
+    followers.getLast().crash();
+    assertThat(client.await(true, 10_000)).isEmpty();
+
+    other.crash();
+    other.info = usual;
+    other.start();
+    assertThat(client.await(true, 10_000)).isPresent();
   }
 
   @Test
@@ -260,9 +316,11 @@ class SeatsTest {
   void theRollCallCountsAChangeOfSeatsThatWasNeverCommitted() {
     var office = new Office(1, 12);
     List<Pc> followers = office.followers();
-    followers.subList(0, 3).forEach(pc -> pc.freezeFor(3_600_000));
     Pc dropped = followers.get(3);
     dropped.crash();
+    long crashedAt = office.timeline.millis();
+    office.timeline.runUntil(() -> office.leader().disk.seatsChangedAt() >= crashedAt, 1_000);
+    followers.subList(0, 3).forEach(pc -> pc.freezeFor(3_600_000));
     Client client = office.client();
     assertThat(client.await(false, 5_000)).isEmpty();
     RollCall call = client.await(client.directory::rollCall);
