@@ -104,6 +104,9 @@ public final class Changes {
       case REVOKE ->
           (change.getRevoke().getPeer() ? "revoke peer " : "revoke ")
               + change.getRevoke().getName();
+      case QUARANTINE ->
+          (change.getQuarantine().getClear() ? "clear peer " : "quarantine peer ")
+              + change.getQuarantine().getPeer();
       case DRAIN -> "drain peer " + change.getDrain();
       default -> "";
     };

@@ -117,7 +117,8 @@ public final class Porter {
           read(call, reply -> reply.setReliance(departures.reliance(request.getRelianceOn())));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
+      case QUARANTINE, KIND_NOT_SET ->
+          throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
 
