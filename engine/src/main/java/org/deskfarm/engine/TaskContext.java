@@ -21,6 +21,7 @@ public final class TaskContext {
   private final Map<String, Long> counters = new TreeMap<>();
   private final AtomicBoolean showedLife = new AtomicBoolean();
   private volatile double progress;
+  private volatile boolean reportsOwnProgress;
   private volatile String status = "";
   private volatile boolean started;
   private volatile boolean cancelled;
@@ -58,7 +59,16 @@ public final class TaskContext {
 
   /** As {@link #alive}, with the share of the task that is done, from 0 to 1. */
   public void progress(double fraction) {
-    progress = fraction;
+    if (!reportsOwnProgress) {
+      progress = fraction;
+    }
+    alive();
+  }
+
+  /** As {@link #progress}, from the job's own code. From then on only its word counts. */
+  public void reportedProgress(double fraction) {
+    reportsOwnProgress = true;
+    progress = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
     alive();
   }
 

@@ -33,11 +33,8 @@ final class LocalTrial {
     for (String input : expand(job.getInputsList())) {
       collect(Path.of(input).toRealPath(), files);
     }
-    int reducers = job.hasReducers() ? job.getReducers() : 1;
     var out = new BufferedOutputStream(terminal.bytes());
-    TaskResult result =
-        LocalStreaming.run(
-            job.getProgram(), job.getShippedList(), List.copyOf(files), reducers, sample, out);
+    TaskResult result = LocalStreaming.run(job, List.copyOf(files), sample, out);
     out.flush();
     if (result.hasFailure()) {
       terminal.message("deskfarm: " + result.getFailure().getMessage());

@@ -11,9 +11,14 @@ public interface InputPipe extends Closeable {
     return process.getOutputStream();
   }
 
-  /** How many bytes have been written and not read; 0 if that can't be told. */
+  /** More than 0 if some bytes have been written and not read; 0 if that can't be told. */
   default int unread() throws IOException {
     return 0;
+  }
+
+  /** Whether a correct reader may take the byte 0x1A for the end, as C's does on Windows. */
+  default boolean mayEndAtControlZ() {
+    return false;
   }
 
   /** Makes writes fail, the one that is waiting too, once the process has ended. */

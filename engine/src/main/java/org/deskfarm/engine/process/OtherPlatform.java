@@ -1,6 +1,7 @@
 package org.deskfarm.engine.process;
 
 import java.io.File;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -37,8 +38,8 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public InputPipe pipeInto(ProcessBuilder reader) {
-    return new InputPipe() {};
+  public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
+    return WINDOWS ? new WindowsPipe(reader) : new InputPipe() {};
   }
 
   @Override

@@ -92,13 +92,18 @@ final class Executables {
             ? Pattern.compile(File.pathSeparator)
                 .splitAsStream(searchPath)
                 .map(workingFolder::resolve)
-                .flatMap(
-                    folder -> Stream.of(folder.resolve(program), folder.resolve(program + ".exe")))
+                .flatMap(folder -> fileNames(program).map(folder::resolve))
             : Stream.of(workingFolder.resolve(program));
     return candidates
         .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
         .map(Path::toString)
         .findFirst();
+  }
+
+  /** Python's installers for Windows make no python3.exe. */
+  private static Stream<String> fileNames(String program) {
+    return Stream.of(
+        program, program + ".exe", program.replaceFirst("^python3$", "python") + ".exe");
   }
 
   private static TaskException missing(String program) {

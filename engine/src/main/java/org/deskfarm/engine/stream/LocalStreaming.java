@@ -1,66 +1,74 @@
 package org.deskfarm.engine.stream;
 
-import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.shipped.ShippedFiles;
-import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.object.ObjectIndex;
-import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
-import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.ShippedFile;
-import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
 
-/** Tries a Streaming job on local files, with no cluster, through the code that peers run. */
+/**
+ * Tries a Streaming job on local files, with no cluster, through the code that peers run. It cuts
+ * the files that a cluster would cut, and partitions alike, so that a trial shows a script's
+ * faults.
+ */
 public final class LocalStreaming {
+  /** What a cluster aims for, where the job leaves the choice to it. */
+  private static final long SPLIT_BYTES = 4_000_000;
+
+  private static final long REDUCER_BYTES = 16_000_000;
+
+  /** More would show nothing new, and each costs a process. */
+  private static final int MOST_CHOSEN = 8;
+
+  private final SubmitJob job;
+  private final Program program;
   private final Path folder;
   private final Path installed;
-  private final Task.Builder task;
+  private final LocalWorkloads workloads;
   private final TaskContext context;
   private final LogTail log;
 
   /**
-   * Runs one map and, unless {@code reducers} is 0, one reduce, and writes the job's lines.
+   * Runs the job's tasks one after another, and writes its parts in order.
    *
-   * @param shipped with {@code path} naming a local file; no digest or manifest is needed
+   * @param job its shipped files' {@code path} names a local file
    * @param sampleRecords how many records to read in all, shared among the files
    * @return the counts and counters, or the failure; and the end of the scripts' standard error
    */
   public static TaskResult run(
-      Program program,
-      List<ShippedFile> shipped,
-      List<Path> inputs,
-      int reducers,
-      long sampleRecords,
-      OutputStream out)
+      SubmitJob job, List<Path> inputs, long sampleRecords, OutputStream out)
       throws IOException, InterruptedException {
     List<Source> sources = new ArrayList<>();
     for (Path input : inputs) {
       sources.add(Source.ofFile(input));
     }
-    long recordsPerFile = Math.ceilDiv(sampleRecords, Math.max(1, sources.size()));
     TaskResult.Builder result = TaskResult.newBuilder();
     LogTail log = new LogTail();
     Path folder = Files.createTempDirectory("deskfarm-local-");
     try {
-      LocalStreaming local = new LocalStreaming(folder, program, Math.min(reducers, 1), log);
-      local.install(shipped);
-      result.setOutput(local.runJob(sources, recordsPerFile, out));
+      LocalStreaming local = new LocalStreaming(job, folder, log);
+      local.install();
+      result.setOutput(local.runJob(sources, sampleRecords, out));
     } catch (TaskException e) {
       if (e.getCause() instanceof InterruptedException interruption) {
         throw interruption;
@@ -72,58 +80,114 @@ public final class LocalStreaming {
     return result.setLog(log.text()).build();
   }
 
-  private LocalStreaming(Path folder, Program program, int reducers, LogTail log)
-      throws IOException {
+  private LocalStreaming(SubmitJob job, Path folder, LogTail log) throws IOException {
+    this.job = job;
     this.folder = folder;
     this.log = log;
+    program = job.getProgram();
     installed = Files.createDirectory(folder.resolve("shipped"));
+    workloads = new LocalWorkloads(folder);
     context =
         new TaskContext(Math.min(program.getMemoryBytes(), Runtime.getRuntime().maxMemory()) / 2);
-    byte[] key = new byte[32];
-    new SecureRandom().nextBytes(key);
-    task =
-        Task.newBuilder()
-            .setAttempt(ObjectIds.first(1))
-            .setUser(System.getProperty("user.name"))
-            .setProgram(program)
-            .setKey(ByteString.copyFrom(key))
-            .setReducers(reducers);
   }
 
-  private void install(List<ShippedFile> shipped) throws IOException {
-    for (ShippedFile file : shipped) {
+  private void install() throws IOException {
+    for (ShippedFile file : job.getShippedList()) {
       Path content = Files.createTempFile(folder, "content-", "");
       Files.copy(Path.of(file.getPath()), content, StandardCopyOption.REPLACE_EXISTING);
       ShippedFiles.install(file, content, installed, context);
     }
   }
 
-  private TaskOutput runJob(List<Source> sources, long recordsPerFile, OutputStream out)
+  private TaskOutput runJob(List<Source> sources, long sampleRecords, OutputStream out)
       throws IOException {
-    Workload map = workload("map", task.setMap(MapTask.getDefaultInstance())).build();
-    StreamingTasks mapping = new StreamingTasks(map, installed, context, log);
-    if (task.getReducers() == 0) {
-      return mapping
-          .mapOnly(sources, recordsPerFile, out)
-          .putAllCounters(context.counters())
-          .build();
+    long bytes = sources.stream().mapToLong(Source::size).sum();
+    int reducers =
+        job.hasReducers() ? job.getReducers() : Math.clamp(bytes / REDUCER_BYTES, 1, MOST_CHOSEN);
+    List<List<Portion>> maps = maps(sources, bytes, sampleRecords);
+    List<MapOutput> shuffled = new ArrayList<>();
+    long read = 0;
+    long written = 0;
+    for (int index = 0; index < maps.size(); index++) {
+      StreamingTasks map = tasks(workloads.generator(program, reducers, index, maps.size()));
+      TaskOutput.Builder output =
+          reducers == 0 ? map.mapOnly(maps.get(index), out) : map.mapIntoShuffle(maps.get(index));
+      read += output.getInputRecords();
+      written += reducers == 0 ? output.getOutputRecords() : 0;
+      shuffled.add(output.getMap());
     }
-    TaskOutput.Builder mapped = mapping.mapIntoShuffle(sources, recordsPerFile);
-    long id = mapped.getMap().getObject().getId();
-    Workload reduce =
-        workload("reduce", task.setReduce(ReduceTask.getDefaultInstance()))
-            .addExtents(ObjectIndex.extent(id, Path.of(map.getScratch(), ObjectIds.name(id)), 0, 1))
-            .build();
-    return new StreamingTasks(reduce, installed, context, log)
-        .reduce(out)
-        .setInputRecords(mapped.getInputRecords())
+    for (int partition = 0; partition < reducers; partition++) {
+      Workload reduce = workloads.reduce(program, reducers, partition, shuffled);
+      written += tasks(reduce).reduce(out).getOutputRecords();
+    }
+    return TaskOutput.newBuilder()
+        .setInputRecords(read)
+        .setOutputRecords(written)
         .putAllCounters(context.counters())
         .build();
   }
 
-  private Workload.Builder workload(String name, Task.Builder stage) throws IOException {
-    return Workload.newBuilder()
-        .setTask(stage)
-        .setScratch(Files.createDirectory(folder.resolve(name)).toString());
+  /** A map for each portion of each file's sample. Files that may share a process share a map. */
+  private List<List<Portion>> maps(List<Source> sources, long inputBytes, long sampleRecords)
+      throws IOException {
+    var settings = new StreamingSettings(program);
+    SplitRule rule = SplitRule.of(settings.given, program.getRecords(), job.getMaps());
+    long sample = Math.ceilDiv(sampleRecords, Math.max(1, sources.size()));
+    List<List<Portion>> maps = new ArrayList<>();
+    List<Portion> combined = new ArrayList<>();
+    for (Source source : sources) {
+      List<Portion> portions = cut(source, rule, sample, splits(source, rule, inputBytes));
+      if (settings.combinesFiles && portions.size() == 1) {
+        combined.addAll(portions);
+      } else {
+        portions.forEach(portion -> maps.add(List.of(portion)));
+      }
+    }
+    if (!combined.isEmpty()) {
+      maps.add(combined);
+    }
+    return maps;
+  }
+
+  private List<Portion> cut(Source source, SplitRule rule, long sample, long splits)
+      throws IOException {
+    if (rule.linesPerMap() > 0) {
+      return Portion.cut(source, program, rule.linesPerMap(), 0, sample, context);
+    }
+    if (splits == 1) {
+      return List.of(new Portion(source, 0, sample, 0, source.size()));
+    }
+    long records =
+        Portion.cut(source, program, sample, 0, sample, context).stream()
+            .mapToLong(Portion::records)
+            .sum();
+    return Portion.cut(source, program, Math.ceilDiv(records, splits), 0, records, context);
+  }
+
+  private long splits(Source source, SplitRule rule, long inputBytes) throws IOException {
+    if (source.size() <= rule.wholeFileBytes() || isIndivisible(Path.of(source.path()))) {
+      return 1;
+    } else if (rule.largestSplitBytes() > 0) {
+      return Math.ceilDiv(source.size(), rule.largestSplitBytes());
+    } else if (job.getMaps() > 0) {
+      return Math.max(1, Math.round((double) source.size() * job.getMaps() / inputBytes));
+    }
+    return Math.clamp(Math.round((double) source.size() / SPLIT_BYTES), 1, MOST_CHOSEN);
+  }
+
+  /** As a put would judge it, from the file's first bytes. */
+  private static boolean isIndivisible(Path file) throws IOException {
+    var cutter = new ChunkCutter(1 << 16, Cut::release);
+    try (cutter;
+        InputStream in = Files.newInputStream(file)) {
+      cutter.readFrom(new ByteArrayInputStream(in.readNBytes(1 << 16)));
+    }
+    return cutter.indivisible();
+  }
+
+  private StreamingTasks tasks(Workload workload) throws IOException {
+    Workload.Builder own = workload.toBuilder();
+    own.getTaskBuilder().setUser(System.getProperty("user.name"));
+    return new StreamingTasks(own.build(), installed, context, log);
   }
 }

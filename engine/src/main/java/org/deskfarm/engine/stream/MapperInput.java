@@ -33,35 +33,34 @@ final class MapperInput {
   private final List<String> command;
   private final boolean combinesFiles;
   private final CsvLines csv;
-  private final List<Source> sources;
-  private final long recordsPerSource;
+  private final boolean keepsPortionsApart;
+  private final MapperFormat format;
+  private final List<Portion> portions;
   private final TaskContext context;
   private final long totalBytes;
   private long bytesDone;
+  private long offset;
 
   MapperInput(
-      Program program,
-      StreamingSettings settings,
-      List<Source> sources,
-      long recordsPerSource,
-      TaskContext context) {
+      Program program, StreamingSettings settings, List<Portion> portions, TaskContext context) {
     this.program = program;
     this.command = settings.mapper;
     this.combinesFiles = settings.combinesFiles;
     this.csv = new CsvLines(settings.csvColumns);
-    this.sources = sources;
-    this.recordsPerSource = recordsPerSource;
+    this.keepsPortionsApart = settings.linesPerMap > 0;
+    this.format = settings.mapInput;
+    this.portions = portions;
     this.context = context;
-    totalBytes = Math.max(1, sources.stream().mapToLong(Source::size).sum());
+    totalBytes = Math.max(1, portions.stream().mapToLong(Portion::length).sum());
   }
 
   /** Returns how many records were read. */
   long map(Scripts scripts, LineSplitter.Receiver output) throws IOException {
-    if (sources.isEmpty()) {
-      return scripts.run("The mapper", command, Map.of(), _ -> {}, output);
+    if (portions.isEmpty() && !keepsPortionsApart) {
+      return scripts.run("The mapper", command, Map.of(), _ -> {}, Tolerance.NONE, output);
     }
-    Map<Map<String, String>, List<Source>> partsByVariables = new LinkedHashMap<>();
-    for (List<Source> parts : byFile()) {
+    Map<Map<String, String>, List<Portion>> partsByVariables = new LinkedHashMap<>();
+    for (List<Portion> parts : byFile()) {
       partsByVariables.computeIfAbsent(variables(parts), _ -> new ArrayList<>()).addAll(parts);
     }
     long records = 0;
@@ -71,22 +70,25 @@ final class MapperInput {
     return records;
   }
 
-  private Collection<List<Source>> byFile() {
-    return sources.stream()
-        .collect(Collectors.groupingBy(Source::path, LinkedHashMap::new, Collectors.toList()))
+  private Collection<List<Portion>> byFile() {
+    if (keepsPortionsApart) {
+      return portions.stream().map(List::of).toList();
+    }
+    return portions.stream()
+        .collect(Collectors.groupingBy(Portion::path, LinkedHashMap::new, Collectors.toList()))
         .values();
   }
 
   /** What a mapper is told of one file. Files of which it is told the same share a process. */
-  private Map<String, String> variables(List<Source> parts) throws IOException {
-    Source first = parts.getFirst();
+  private Map<String, String> variables(List<Portion> parts) throws IOException {
+    Portion first = parts.getFirst();
     Map<String, String> variables = new HashMap<>();
     if (!combinesFiles) {
-      long length = parts.stream().mapToLong(Source::size).sum();
+      long length = parts.stream().mapToLong(Portion::length).sum();
       variables.putAll(ScriptEnvironment.ofInputFile(first.path(), first.start(), length));
     }
     if (program.getRecords() == RecordKind.CSV_ROWS) {
-      try (RowReader rows = new RowReader(first, program.getText())) {
+      try (RowReader rows = new RowReader(first.source(), program.getText())) {
         String header = csv.header(rows, context);
         if (header.length() <= MAX_HEADER_LENGTH) {
           variables.put(HEADER_VARIABLE, header);
@@ -97,7 +99,7 @@ final class MapperInput {
   }
 
   private long run(
-      List<Source> parts,
+      List<Portion> parts,
       Map<String, String> variables,
       Scripts scripts,
       LineSplitter.Receiver output)
@@ -106,34 +108,36 @@ final class MapperInput {
     String last = parts.getLast().path();
     String reading = first.equals(last) ? first : "files from " + first + " to " + last;
     Scripts.Feed feed =
-        new Scripts.Feed() {
-          @Override
-          public void writeTo(LineWriter input) throws IOException {
-            for (Source part : parts) {
-              copy(part, input);
-            }
-          }
-
-          // Hadoop starts no map without input, so a generator is given a line to ignore.
-          @Override
-          public int dummyLines() {
-            return 1;
+        input -> {
+          for (Portion part : parts) {
+            copy(part, input);
           }
         };
-    return scripts.run("The mapper, reading " + reading + ",", command, variables, feed, output);
+    return scripts.run(
+        "The mapper, reading " + reading + ",",
+        command,
+        variables,
+        feed,
+        Tolerance.ONE_LINE,
+        output);
   }
 
-  private void copy(Source source, LineWriter input) throws IOException {
+  private void copy(Portion part, LineWriter input) throws IOException {
+    Source source = part.source();
     try (RecordReader reader = RecordReader.open(source, program.getRecords(), program.getText())) {
-      for (long records = 0; records < recordsPerSource && reader.next(); records++) {
+      for (long skipped = 0; skipped < part.skipped() && reader.next(); skipped++) {
+        context.alive();
+      }
+      offset = part.start();
+      for (long records = 0; records < part.records() && reader.next(); records++) {
         copyRecord(reader, input);
         if (records % RECORDS_PER_REPORT == 0) {
-          double taken = Math.max(0, reader.progress() * source.size() - BUFFERED_BYTES);
+          double taken = Math.max(0, reader.progress() * part.length() - BUFFERED_BYTES);
           context.progress((bytesDone + taken) / totalBytes);
         }
       }
     }
-    bytesDone += source.size();
+    bytesDone += part.length();
   }
 
   private void copyRecord(RecordReader reader, LineWriter input) throws IOException {
@@ -143,9 +147,12 @@ final class MapperInput {
       } catch (BadRecordException e) {
         throw reader.blame(e);
       }
-    } else {
+    } else if (format.isPlain()) {
       Text line = reader.text();
       input.write(line.bytes(), line.offset(), line.length());
+    } else {
+      format.write(reader.text(), offset, input);
+      offset += MapperFormat.savedLength(reader.text());
     }
     input.endLine();
   }

@@ -2,7 +2,9 @@ package org.deskfarm.engine.stream;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Task;
@@ -10,58 +12,134 @@ import org.deskfarm.format.wire.Task;
 /** The variables that Hadoop gives a script, under their current names and their older ones. */
 final class ScriptEnvironment {
   private static final Pattern PUNCTUATION = Pattern.compile("[^A-Za-z0-9]");
+  private static final Pattern ASSIGNMENT = Pattern.compile("(?s)\\s*([A-Za-z_]\\w*)=(.*)");
+  private static final Pattern REFERENCE = Pattern.compile("\\$(?:([A-Za-z_]\\w*)|\\{(\\w+)})");
+  private static final String EVERY_TASK = "mapred.child.env";
+  private static final String ADMINISTRATORS = "mapreduce.admin.user.env";
 
   private ScriptEnvironment() {}
 
-  static void fill(Map<String, String> environment, Task task, Path temporaryFolder) {
+  static void fill(
+      Map<String, String> environment,
+      Task task,
+      HadoopSettings settings,
+      Path workingFolder,
+      Path temporaryFolder) {
+    Map<String, String> fromSettings = assignments(settings, task.hasMap());
     Map<String, String> own = task.getProgram().getStreaming().getEnvironmentMap();
     // The same on every PC, so that sort, awk and R order and print things alike everywhere.
     environment.keySet().removeIf(ScriptEnvironment::isLocale);
-    if (own.keySet().stream().noneMatch(ScriptEnvironment::isLocale)) {
+    if (own.keySet().stream().noneMatch(ScriptEnvironment::isLocale)
+        && fromSettings.keySet().stream().noneMatch(ScriptEnvironment::isLocale)) {
       environment.put("LC_ALL", "C.UTF-8");
     }
+    // Python on Windows ignores LC_ALL, and would read its pipes in the ANSI code page.
+    environment.put("PYTHONUTF8", "1");
+    environment.remove("PYTHONIOENCODING");
+    // Otherwise hash() of one string differs from map to map.
+    environment.put("PYTHONHASHSEED", "0");
     // Set for a service's own logs, this would cost a script a system call for each line.
     environment.remove("PYTHONUNBUFFERED");
     environment.put("TZ", "UTC");
+    environment.put("PWD", workingFolder.toString());
     environment.put("TMPDIR", temporaryFolder.toString());
-    task.getProgram()
-        .getParametersMap()
-        .forEach(
-            (name, value) -> environment.put(PUNCTUATION.matcher(name).replaceAll("_"), value));
+    fromSettings.forEach((name, value) -> environment.put(name, expand(value, environment)));
 
+    Map<String, String> exported = new HashMap<>(settings.all());
+    exported.put("mapreduce.job.local.dir", temporaryFolder.toString());
+    describe(task, exported);
+    environment.putAll(asVariables(exported));
+    environment.putAll(own);
+  }
+
+  private static void describe(Task task, Map<String, String> settings) {
     int number = task.hasMap() ? task.getMap().getIndex() : task.getReduce().getPartition();
     String job = "deskfarm_%04d".formatted(task.getJob());
     String name = "%s_%s_%06d".formatted(job, task.hasMap() ? "m" : "r", number);
     long attempt = Long.divideUnsigned(task.getAttempt(), ObjectIds.PER_ATTEMPT);
-    put(environment, "mapreduce_job_id", "mapred_job_id", "job_" + job);
-    put(environment, "mapreduce_job_user_name", "user_name", task.getUser());
-    put(environment, "mapreduce_job_reduces", "mapred_reduce_tasks", task.getReducers());
-    put(environment, "mapreduce_task_id", "mapred_tip_id", "task_" + name);
-    put(
-        environment,
-        "mapreduce_task_attempt_id",
-        "mapred_task_id",
-        "attempt_" + name + "_" + attempt);
-    put(environment, "mapreduce_task_ismap", "mapred_task_is_map", task.hasMap());
-    put(environment, "mapreduce_task_partition", "mapred_task_partition", number);
-    environment.putAll(own);
+    settings.put("mapreduce.job.id", "job_" + job);
+    settings.put("mapreduce.job.user.name", task.getUser());
+    settings.put(HadoopNames.REDUCES, Integer.toString(task.getReducers()));
+    settings.put(HadoopNames.TIMEOUT, Long.toString(task.getProgram().getTimeoutMillis()));
+    settings.put("mapreduce.task.id", "task_" + name);
+    settings.put("mapreduce.task.attempt.id", "attempt_" + name + "_" + attempt);
+    settings.put("mapreduce.task.ismap", Boolean.toString(task.hasMap()));
+    settings.put("mapreduce.task.partition", Integer.toString(number));
   }
 
   static Map<String, String> ofInputFile(String path, long start, long length) {
+    return asVariables(
+        Map.of(
+            "mapreduce.map.input.file", path,
+            "mapreduce.map.input.start", Long.toString(start),
+            "mapreduce.map.input.length", Long.toString(length)));
+  }
+
+  /** Whether this is one of the settings that {@link #assignments} reads. */
+  static boolean setsVariables(String setting) {
+    return setting.equals(EVERY_TASK)
+        || setting.equals(ADMINISTRATORS)
+        || (setting + ".").startsWith(HadoopNames.MAP_ENVIRONMENT + ".")
+        || (setting + ".").startsWith(HadoopNames.REDUCE_ENVIRONMENT + ".");
+  }
+
+  /**
+   * What settings such as {@code mapreduce.map.env=A=1,B=2} and {@code mapreduce.map.env.C=3} give
+   * a map or a reduce. As in Hadoop, a stage's own list replaces the one for every task.
+   *
+   * @throws IllegalArgumentException if a list is malformed
+   */
+  static Map<String, String> assignments(HadoopSettings settings, boolean forMap) {
+    String stage = forMap ? HadoopNames.MAP_ENVIRONMENT : HadoopNames.REDUCE_ENVIRONMENT;
+    Map<String, String> variables = new LinkedHashMap<>();
+    addList(settings, ADMINISTRATORS, variables);
+    addList(settings, settings.has(stage) ? stage : EVERY_TASK, variables);
+    settings
+        .all()
+        .forEach(
+            (name, value) -> {
+              if (name.startsWith(stage + ".")) {
+                add(name, name.substring(stage.length() + 1) + "=" + value, variables);
+              }
+            });
+    return variables;
+  }
+
+  private static void addList(HadoopSettings settings, String name, Map<String, String> variables) {
+    Pattern.compile(",")
+        .splitAsStream(settings.text(name, ""))
+        .filter(assignment -> !assignment.isBlank())
+        .forEach(assignment -> add(name, assignment, variables));
+  }
+
+  private static void add(String setting, String assignment, Map<String, String> variables) {
+    Matcher parts = ASSIGNMENT.matcher(assignment);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "%s has '%s', which is not NAME=VALUE. For a value with a comma, use --cmdenv."
+              .formatted(setting, assignment));
+    }
+    variables.put(parts.group(1), parts.group(2));
+  }
+
+  private static String expand(String value, Map<String, String> environment) {
+    return REFERENCE
+        .matcher(value)
+        .replaceAll(
+            found -> {
+              String name = found.group(found.group(1) != null ? 1 : 2);
+              return Matcher.quoteReplacement(environment.getOrDefault(name, ""));
+            });
+  }
+
+  private static Map<String, String> asVariables(Map<String, String> settings) {
     Map<String, String> variables = new HashMap<>();
-    put(variables, "mapreduce_map_input_file", "map_input_file", path);
-    put(variables, "mapreduce_map_input_start", "map_input_start", start);
-    put(variables, "mapreduce_map_input_length", "map_input_length", length);
+    HadoopNames.withOlder(settings)
+        .forEach((name, value) -> variables.put(PUNCTUATION.matcher(name).replaceAll("_"), value));
     return variables;
   }
 
   private static boolean isLocale(String name) {
     return name.equals("LANG") || name.startsWith("LC_");
-  }
-
-  private static void put(
-      Map<String, String> environment, String name, String older, Object value) {
-    environment.put(name, value.toString());
-    environment.put(older, value.toString());
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.InputPipe;
 
@@ -13,27 +14,29 @@ import org.deskfarm.engine.process.InputPipe;
  * The verdict thus depends on neither the size of the pipe or a buffer, nor on a race.
  */
 final class ScriptInput extends OutputStream {
+  private static final byte CONTROL_Z = 0x1A;
   private static final long SHORTEST_PAUSE_NANOS = 100_000;
   private static final long LONGEST_PAUSE_NANOS = 20_000_000;
 
   private final InputPipe pipe;
   private final OutputStream out;
-  private final long ignorableLines;
+  private final Tolerance tolerance;
   private final LineWriter lines;
 
-  // The feeding thread alone uses this.
+  // The feeding thread alone uses these, until it has ended.
   private boolean ending;
+  private long bytesWritten;
+  private boolean controlZ;
 
   private volatile boolean unread;
 
   // Guarded by this.
   private boolean scriptEnded;
 
-  /** An input of up to {@code ignorableLines} need not be read. */
-  ScriptInput(InputPipe pipe, Process script, long ignorableLines, TaskContext context) {
+  ScriptInput(InputPipe pipe, Process script, Tolerance tolerance, TaskContext context) {
     this.pipe = pipe;
     this.out = pipe.into(script);
-    this.ignorableLines = ignorableLines;
+    this.tolerance = tolerance;
     this.lines = new LineWriter(this, context);
   }
 
@@ -70,7 +73,12 @@ final class ScriptInput extends OutputStream {
   }
 
   private boolean mustBeRead() {
-    return lines() > ignorableLines;
+    return controlZ || !tolerance.covers(lines(), bytesWritten);
+  }
+
+  /** Whether the input had a byte that the script may have taken for its end, through no fault. */
+  boolean mayHaveEndedAtControlZ() {
+    return controlZ;
   }
 
   long lines() {
@@ -84,6 +92,10 @@ final class ScriptInput extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    bytesWritten += length;
+    if (pipe.mayEndAtControlZ() && !controlZ) {
+      controlZ = IntStream.range(offset, offset + length).anyMatch(at -> bytes[at] == CONTROL_Z);
+    }
     if (ending && mustBeRead() && length > 0) {
       send(bytes, offset, length - 1);
       long start = System.nanoTime();

@@ -87,6 +87,13 @@ final class ScriptRun {
       reader.join();
       feeder.join();
       pumps.check();
+      if (input.wasLeftUnread() && input.mayHaveEndedAtControlZ()) {
+        throw new TaskException(
+            Blame.HOST,
+            subject
+                + " stopped reading an input that has the byte 0x1A (Ctrl-Z), which ends text on"
+                + " Windows. Have it read in binary mode, or remove that byte.");
+      }
       if (input.wasLeftUnread()) {
         throw new TaskException(
             Blame.PROGRAM,

@@ -20,11 +20,6 @@ final class Scripts {
   /** Writes all of a script's input. */
   interface Feed {
     void writeTo(LineWriter input) throws IOException;
-
-    /** An input of no more lines than this may only be there to start the script. */
-    default int dummyLines() {
-      return 0;
-    }
   }
 
   private static final int MAX_LINE_BYTES = 128 << 20;
@@ -65,6 +60,7 @@ final class Scripts {
       List<String> command,
       Map<String, String> variables,
       Feed feed,
+      Tolerance tolerance,
       LineSplitter.Receiver receiver)
       throws IOException {
     LineSplitter output = new LineSplitter(refusingLongLines(subject, receiver), maxLineBytes());
@@ -80,7 +76,7 @@ final class Scripts {
     try (InputPipe pipe = Platform.CURRENT.pipeInto(builder)) {
       ProcessFamily family = start(subject, builder);
       context.start();
-      long ignorable = settings.unreadInputFails ? feed.dummyLines() : Long.MAX_VALUE;
+      Tolerance ignorable = settings.unreadInputFails ? tolerance : Tolerance.ANY;
       var input = new ScriptInput(pipe, family.head(), ignorable, context);
       return new ScriptRun(subject, family, settings, memoryBytes, context)
           .run(input, feed, output, errors);
@@ -116,7 +112,7 @@ final class Scripts {
       throws IOException {
     ProcessBuilder builder = new ProcessBuilder().directory(workingFolder.toFile());
     Map<String, String> environment = builder.environment();
-    ScriptEnvironment.fill(environment, task, temporaryFolder);
+    ScriptEnvironment.fill(environment, task, settings.given, workingFolder, temporaryFolder);
     environment.putAll(variables);
     String path = environment.getOrDefault("PATH", environment.getOrDefault("Path", ""));
     return builder.command(new Executables(workingFolder, path).resolve(command));

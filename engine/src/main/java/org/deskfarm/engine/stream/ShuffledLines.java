@@ -3,10 +3,12 @@ package org.deskfarm.engine.stream;
 import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.engine.shuffle.Layout;
 import org.deskfarm.engine.shuffle.RecordCursor;
 import org.deskfarm.engine.shuffle.RecordSink;
+import org.deskfarm.engine.stream.StreamingSettings.KeyValueSplit;
 
 /** Lines into the shuffle and out of it. A record is a key and a value, after any sort key. */
 final class ShuffledLines {
@@ -27,34 +29,78 @@ final class ShuffledLines {
         keyField == 0 ? List.of(TEXT, TEXT) : List.of(TEXT, TEXT, TEXT), 0, valueField);
   }
 
-  /** Takes a mapper's or a combiner's lines. */
-  LineSplitter.Receiver into(RecordSink sink) {
-    SortKey sortKey = new SortKey(settings.sortBy, settings.keyFields);
-    StreamingSettings.KeyValueSplit split = settings.mapOutput;
+  /** Takes a mapper's lines. */
+  LineSplitter.Receiver fromMapper(RecordSink sink) {
+    var emitter = new Emitter(sink);
+    return (line, start, end) -> emitter.split(settings.mapOutput, line, start, end);
+  }
+
+  /**
+   * Takes a combiner's lines, which are split as a reducer's. One that lacks that separator is
+   * split as a mapper's: were it all key, its value would choose its partition.
+   */
+  LineSplitter.Receiver fromCombiner(RecordSink sink) {
+    var emitter = new Emitter(sink);
+    KeyValueSplit usual = settings.combinerOutput;
     return (line, start, end) -> {
-      int keyEnd = split.keyEnd(line, start, end);
-      int valueStart = split.fields().after(keyEnd, end);
-      if (keyField != SORT_KEY) {
-        sortKey.set(line, start, keyEnd);
-        sink.setText(SORT_KEY, sortKey.bytes(), 0, sortKey.length());
-      }
-      sink.setText(keyField, line, start, keyEnd - start);
-      sink.setText(valueField, line, valueStart, end - valueStart);
-      sink.emit(partitionHash(line, start, keyEnd));
+      boolean fits = usual.keyEnd(line, start, end) < end;
+      emitter.split(fits ? usual : settings.mapOutput, line, start, end);
     };
   }
 
-  /** Writes a combiner's or a reducer's input. */
-  Scripts.Feed from(RecordCursor records, byte[] separator) {
-    return input -> write(records, separator, input);
+  Aggregate.Pairs pairsInto(RecordSink sink) {
+    var emitter = new Emitter(sink);
+    return (key, value) -> emitter.emit(key, 0, key.length, value, 0, value.length);
   }
 
-  private void write(RecordCursor records, byte[] separator, LineWriter input) throws IOException {
+  /** Writes each record as a line: its key and, if wanted, a separator and its value. */
+  Scripts.Feed lines(RecordCursor records, boolean withValues, byte[] separator) {
+    return input -> {
+      while (records.next()) {
+        input.write(records.bytes(), records.offset(keyField), records.length(keyField));
+        if (withValues) {
+          input.write(separator);
+          input.write(records.bytes(), records.offset(valueField), records.length(valueField));
+        }
+        input.endLine();
+      }
+    };
+  }
+
+  void aggregate(RecordCursor records, Aggregate aggregate) throws IOException {
     while (records.next()) {
-      input.write(records.bytes(), records.offset(keyField), records.length(keyField));
-      input.write(separator);
-      input.write(records.bytes(), records.offset(valueField), records.length(valueField));
-      input.endLine();
+      aggregate.add(copy(records, keyField), copy(records, valueField));
+    }
+    aggregate.finishKey();
+  }
+
+  private static byte[] copy(RecordCursor records, int field) {
+    int start = records.offset(field);
+    return Arrays.copyOfRange(records.bytes(), start, start + records.length(field));
+  }
+
+  private final class Emitter {
+    private final RecordSink sink;
+    private final SortKey sortKey = new SortKey(settings.sortBy, settings.keyFields);
+
+    Emitter(RecordSink sink) {
+      this.sink = sink;
+    }
+
+    void split(KeyValueSplit split, byte[] line, int start, int end) throws IOException {
+      int keyEnd = split.keyEnd(line, start, end);
+      emit(line, start, keyEnd, line, split.fields().after(keyEnd, end), end);
+    }
+
+    void emit(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd)
+        throws IOException {
+      if (keyField != SORT_KEY) {
+        sortKey.set(key, keyStart, keyEnd);
+        sink.setText(SORT_KEY, sortKey.bytes(), 0, sortKey.length());
+      }
+      sink.setText(keyField, key, keyStart, keyEnd - keyStart);
+      sink.setText(valueField, value, valueStart, valueEnd - valueStart);
+      sink.emit(partitionHash(key, keyStart, keyEnd));
     }
   }
 

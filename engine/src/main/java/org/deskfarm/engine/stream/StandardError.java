@@ -8,12 +8,16 @@ import java.util.regex.Pattern;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.LogTail;
 
-/** Takes counters and status lines out of a script's standard error, and logs the rest. */
+/**
+ * Takes counters, status lines and progress out of a script's standard error, and logs the rest.
+ */
 final class StandardError implements LineSplitter.Receiver {
   private static final byte[] REPORTER = "reporter:".getBytes(UTF_8);
   private static final String STATUS = "reporter:status:";
   private static final Pattern COUNTER =
       Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),([-+]?\\d{1,18})\\s*");
+  private static final Pattern PROGRESS =
+      Pattern.compile("reporter:progress:\\s*(\\d*\\.?\\d+(?:[eE]-\\d{1,3})?)\\s*(%?)\\s*");
 
   private final TaskContext context;
   private final LogTail log;
@@ -36,6 +40,12 @@ final class StandardError implements LineSplitter.Receiver {
   private boolean obey(String line) {
     if (line.startsWith(STATUS)) {
       context.status(line.substring(STATUS.length()).strip());
+      return true;
+    }
+    Matcher progress = PROGRESS.matcher(line);
+    if (progress.matches()) {
+      double amount = Double.parseDouble(progress.group(1));
+      context.reportedProgress(progress.group(2).isEmpty() ? amount : amount / 100);
       return true;
     }
     Matcher counter = COUNTER.matcher(line);

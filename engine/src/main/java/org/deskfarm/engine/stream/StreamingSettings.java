@@ -2,8 +2,8 @@ package org.deskfarm.engine.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
@@ -17,13 +17,25 @@ public final class StreamingSettings {
   private static final Pattern IDENTITY =
       Pattern.compile("org\\.apache\\.hadoop\\..*\\.Identity(Mapper|Reducer)");
 
+  private static final Pattern AGGREGATORS =
+      Pattern.compile(
+          "(?i)aggregate|org\\.apache\\.hadoop\\..*\\.ValueAggregator(Reducer|Combiner)");
+
+  /** Stands for Hadoop's built-in reducer of that name. */
+  static final List<String> AGGREGATE = List.of("aggregate");
+
+  final HadoopSettings given;
+
   /** An empty command passes its lines on as they are. */
   final List<String> mapper;
 
   final List<String> combiner;
   final List<String> reducer;
+  final MapperFormat mapInput;
   final KeyValueSplit mapOutput;
+  final KeyValueSplit combinerOutput;
   final KeyValueSplit reduceOutput;
+  final boolean reducerReadsValues;
   final byte[] reduceInputSeparator;
   final byte[] outputSeparator;
   final Fields keyFields;
@@ -40,15 +52,16 @@ public final class StreamingSettings {
   /** Whether one mapper may read several files, and is then not told their names. */
   final boolean combinesFiles;
 
+  /** If not 0, a mapper process gets so many lines. */
+  final int linesPerMap;
+
   final boolean badExitFails;
   final boolean unreadInputFails;
 
-  private final Map<String, String> settings;
-
   /** A line's key is its first {@code keyFields} fields, or all of it if it has no more. */
-  record KeyValueSplit(Fields fields, int keyFields) {
+  record KeyValueSplit(Fields fields, int keyFields, boolean hasValue) {
     int keyEnd(byte[] line, int start, int end) {
-      return fields.endOf(keyFields, line, start, end);
+      return hasValue ? fields.endOf(keyFields, line, start, end) : end;
     }
   }
 
@@ -62,100 +75,110 @@ public final class StreamingSettings {
   }
 
   StreamingSettings(Program program) {
-    settings = HadoopNames.checked(program.getParametersMap());
+    given = new HadoopSettings(program.getParametersMap());
     StreamingProgram commands = program.getStreaming();
     mapper = command(commands.getMapperList());
-    combiner = command(commands.getCombinerList());
     reducer = command(commands.getReducerList());
+    combiner =
+        reducer.equals(AGGREGATE) && commands.getCombinerCount() == 0
+            ? AGGREGATE
+            : command(commands.getCombinerList());
+    require(!mapper.equals(AGGREGATE), "aggregate is a reducer, not a mapper.");
     commands.getEnvironmentMap().forEach(StreamingSettings::checkVariable);
-    mapOutput = split("map");
-    reduceOutput = split("reduce");
-    reduceInputSeparator = text("stream.reduce.input.field.separator").getBytes(UTF_8);
-    outputSeparator = text(HadoopNames.OUTPUT_SEPARATOR).getBytes(UTF_8);
-    keyFields = fields(HadoopNames.KEY_FIELD_SEPARATOR);
-    int leadingFields = number("num.key.fields.for.partition", 0, 0);
+    ScriptEnvironment.assignments(given, true).forEach(StreamingSettings::checkVariable);
+    ScriptEnvironment.assignments(given, false).forEach(StreamingSettings::checkVariable);
+    mapInput = new MapperFormat(given);
+    mapOutput = split("map", 1);
+    reduceOutput = split("reduce", 1);
+    combinerOutput = split("reduce", reducerIsFedMapOutputAsWritten() ? mapOutput.keyFields() : 1);
+    reducerReadsValues = !given.is("stream.reduce.input", "keyonlytext");
+    reduceInputSeparator = given.separator("stream.reduce.input.field.separator").getBytes(UTF_8);
+    outputSeparator = given.separator(HadoopNames.OUTPUT_SEPARATOR).getBytes(UTF_8);
+    keyFields = new Fields(given.separator(HadoopNames.KEY_FIELD_SEPARATOR));
+    int leadingFields = given.number("num.key.fields.for.partition", 0, 0);
     partitionBy =
         leadingFields > 0
             ? List.of(new KeyPart(1, 1, leadingFields, 0, false, false))
             : parts(HadoopNames.PARTITIONER_OPTIONS);
     sortBy = parts(HadoopNames.COMPARATOR_OPTIONS);
-    if (!sortBy.isEmpty() && !settings.containsKey(HadoopNames.COMPARATOR)) {
-      // Hadoop would ignore the options, which can't be what was meant.
-      throw new IllegalArgumentException(
-          "%s needs %s=KeyFieldBasedComparator."
-              .formatted(HadoopNames.COMPARATOR_OPTIONS, HadoopNames.COMPARATOR));
-    }
+    // Hadoop would ignore the options, which can't be what was meant.
+    require(
+        sortBy.isEmpty() || given.has(HadoopNames.COMPARATOR),
+        "%s needs %s=KeyFieldBasedComparator."
+            .formatted(HadoopNames.COMPARATOR_OPTIONS, HadoopNames.COMPARATOR));
+    require(
+        partitionBy.isEmpty() || !given.is(HadoopNames.PARTITIONER, "HashPartitioner"),
+        "HashPartitioner takes the whole key. To name fields, use KeyFieldBasedPartitioner.");
     csvColumns =
         Pattern.compile(",")
-            .splitAsStream(settings.getOrDefault(CSV_COLUMNS, ""))
+            .splitAsStream(given.text(CSV_COLUMNS, ""))
             .map(String::strip)
             .filter(name -> !name.isEmpty())
             .toList();
-    if (!csvColumns.isEmpty() && program.getRecords() != RecordKind.CSV_ROWS) {
-      throw new IllegalArgumentException(CSV_COLUMNS + " needs --csv.");
+    boolean csv = program.getRecords() == RecordKind.CSV_ROWS;
+    require(csv || csvColumns.isEmpty(), CSV_COLUMNS + " needs --csv.");
+    require(
+        !csv || mapInput.isPlain(),
+        "--csv gives a mapper rows alone, and can't go with an input format that gives it keys.");
+    combinesFiles = given.is(HadoopNames.INPUT_FORMAT, "CombineTextInputFormat");
+    linesPerMap = SplitRule.linesPerMap(given);
+    badExitFails = given.flag("stream.non.zero.exit.is.failure", true);
+    unreadInputFails = given.flag(UNREAD_INPUT_FAILS, true) && badExitFails;
+  }
+
+  /** How much input a reducer may leave unread. To stop early is the very purpose of head. */
+  Tolerance reducerTolerance() {
+    if (given.has(UNREAD_INPUT_FAILS)) {
+      return Tolerance.NONE;
     }
-    combinesFiles =
-        settings.getOrDefault(HadoopNames.INPUT_FORMAT, "").endsWith("CombineTextInputFormat");
-    badExitFails = flag("stream.non.zero.exit.is.failure");
-    unreadInputFails = badExitFails && flag(UNREAD_INPUT_FAILS);
+    return new File(reducer.getFirst()).getName().equals("head")
+        ? Tolerance.ANY
+        : Tolerance.ONE_PIPE;
   }
 
   private static List<String> command(List<String> words) {
     String program = words.isEmpty() ? "" : words.getFirst();
     if (IDENTITY.matcher(program).matches()) {
       return List.of();
-    } else if (program.startsWith("org.apache.hadoop.") || words.equals(List.of("aggregate"))) {
-      throw new IllegalArgumentException(program + " is part of Hadoop: give a script instead.");
+    } else if (words.size() == 1 && AGGREGATORS.matcher(program).matches()) {
+      return AGGREGATE;
     }
+    require(
+        !program.startsWith("org.apache.hadoop."),
+        program + " is part of Hadoop: give a script instead.");
     return words;
   }
 
   private static void checkVariable(String name, String value) {
-    if (name.isEmpty() || name.contains("=") || (name + value).contains("\0")) {
-      throw new IllegalArgumentException("'" + name + "' can't be an environment variable.");
-    }
+    require(
+        !name.isEmpty() && !name.contains("=") && !(name + value).contains("\0"),
+        "'" + name + "' can't be an environment variable.");
   }
 
-  private KeyValueSplit split(String stage) {
+  private KeyValueSplit split(String stage, int usualKeyFields) {
     return new KeyValueSplit(
-        fields("stream." + stage + ".output.field.separator"),
-        number("stream.num." + stage + ".output.key.fields", 1, 1));
+        new Fields(given.separator("stream." + stage + ".output.field.separator")),
+        given.number("stream.num." + stage + ".output.key.fields", usualKeyFields, 1),
+        !given.is("stream." + stage + ".output", "keyonlytext"));
   }
 
-  private Fields fields(String name) {
-    if (text(name).isEmpty()) {
-      throw new IllegalArgumentException(name + " can't be empty.");
-    }
-    return new Fields(text(name));
-  }
-
-  /** A separator. A tab is hard to type, so \t stands for one. */
-  private String text(String name) {
-    String separator = settings.getOrDefault(name, "\t");
-    if (separator.contains("\n") || separator.contains("\r")) {
-      throw new IllegalArgumentException(name + " can't hold a line break.");
-    }
-    return separator.equals("\\t") ? "\t" : separator;
+  /**
+   * Hadoop splits a combiner's lines as a reducer's, which by default cuts a key of several fields
+   * short and undoes its sort. Where one separator serves throughout, the key is kept whole.
+   */
+  private boolean reducerIsFedMapOutputAsWritten() {
+    String separator = given.separator("stream.map.output.field.separator");
+    return separator.equals(given.separator("stream.reduce.input.field.separator"))
+        && separator.equals(given.separator("stream.reduce.output.field.separator"));
   }
 
   private List<KeyPart> parts(String name) {
-    return KeyPart.parse(name, settings.getOrDefault(name, "").strip());
+    return KeyPart.parse(name, given.text(name, "").strip());
   }
 
-  private int number(String name, int otherwise, int least) {
-    String value = settings.getOrDefault(name, Integer.toString(otherwise)).strip();
-    if (!value.matches("\\d{1,6}") || Integer.parseInt(value) < least) {
-      throw new IllegalArgumentException(
-          "%s should be a whole number from %d, not '%s'.".formatted(name, least, value));
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new IllegalArgumentException(message);
     }
-    return Integer.parseInt(value);
-  }
-
-  private boolean flag(String name) {
-    String value = settings.getOrDefault(name, "true").strip();
-    if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
-      throw new IllegalArgumentException(name + " should be true or false, not '" + value + "'.");
-    }
-    return Boolean.parseBoolean(value);
   }
 }

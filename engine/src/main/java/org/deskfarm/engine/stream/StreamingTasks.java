@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.shuffle.RecordCursor;
@@ -40,13 +39,10 @@ public final class StreamingTasks {
     Task task = workload.getTask();
     TaskOutput.Builder output;
     if (task.hasMap() && task.getReducers() > 0) {
-      output = run.mapIntoShuffle(Source.ofSplits(workload), Long.MAX_VALUE);
+      output = run.mapIntoShuffle(run.portions());
     } else {
       PartWriter part = new PartWriter(workload);
-      output =
-          task.hasMap()
-              ? run.mapOnly(Source.ofSplits(workload), Long.MAX_VALUE, part)
-              : run.reduce(part);
+      output = task.hasMap() ? run.mapOnly(run.portions(), part) : run.reduce(part);
       output.addAllChunks(part.finish());
     }
     return output.putAllCounters(context.counters()).build();
@@ -66,13 +62,12 @@ public final class StreamingTasks {
     scripts = new Scripts(task, settings, shipped, Path.of(workload.getScratch()), context, log);
   }
 
-  TaskOutput.Builder mapIntoShuffle(List<Source> sources, long recordsPerSource)
-      throws IOException {
+  TaskOutput.Builder mapIntoShuffle(List<Portion> input) throws IOException {
     try (ShuffleWriter writer =
         settings.combiner.isEmpty()
             ? ShuffleWriter.plain(shuffled.layout(), workload, context)
             : ShuffleWriter.combining(shuffled.layout(), workload, context, this::combine)) {
-      long records = map(sources, recordsPerSource, shuffled.into(writer.sink()));
+      long records = map(input, shuffled.fromMapper(writer.sink()));
       return TaskOutput.newBuilder()
           .setInputRecords(records)
           .setOutputRecords(writer.sink().records())
@@ -80,10 +75,9 @@ public final class StreamingTasks {
     }
   }
 
-  TaskOutput.Builder mapOnly(List<Source> sources, long recordsPerSource, OutputStream out)
-      throws IOException {
+  TaskOutput.Builder mapOnly(List<Portion> input, OutputStream out) throws IOException {
     LineWriter lines = new LineWriter(out, context);
-    long records = map(sources, recordsPerSource, asOutput(settings.mapOutput, lines));
+    long records = map(input, asOutput(settings.mapOutput, lines));
     lines.flush();
     return TaskOutput.newBuilder().setInputRecords(records).setOutputRecords(lines.lines());
   }
@@ -97,14 +91,18 @@ public final class StreamingTasks {
     try (ShuffleReader reader = new ShuffleReader(shuffled.layout(), workload, context)) {
       RecordCursor records = reader.open();
       if (settings.reducer.isEmpty() || reader.records() == 0) {
-        shuffled.from(records, settings.outputSeparator).writeTo(lines);
+        shuffled
+            .lines(records, settings.mapOutput.hasValue(), settings.outputSeparator)
+            .writeTo(lines);
+      } else if (settings.reducer.equals(StreamingSettings.AGGREGATE)) {
+        shuffled.aggregate(records, new Aggregate(false, asOutput(lines)));
       } else {
-        Scripts.Feed feed = shuffled.from(records, settings.reduceInputSeparator);
         scripts.run(
             "The reducer",
             settings.reducer,
             Map.of(),
-            feed,
+            asInput(records),
+            settings.reducerTolerance(),
             asOutput(settings.reduceOutput, lines));
       }
       lines.flush();
@@ -115,20 +113,35 @@ public final class StreamingTasks {
     }
   }
 
-  private long map(List<Source> sources, long recordsPerSource, LineSplitter.Receiver output)
-      throws IOException {
-    return new MapperInput(task.getProgram(), settings, sources, recordsPerSource, context)
-        .map(scripts, output);
+  private List<Portion> portions() throws IOException {
+    return Portion.ofMap(workload, settings.linesPerMap, context);
   }
 
-  /** One process for all partitions: it reads as a reducer does, and writes as a mapper does. */
+  private long map(List<Portion> input, LineSplitter.Receiver output) throws IOException {
+    return new MapperInput(task.getProgram(), settings, input, context).map(scripts, output);
+  }
+
+  /** One process for all partitions. */
   private void combine(RecordCursor sorted, RecordSink combined) {
-    Scripts.Feed feed = shuffled.from(sorted, settings.reduceInputSeparator);
     try {
-      scripts.run("The combiner", settings.combiner, Map.of(), feed, shuffled.into(combined));
+      if (settings.combiner.equals(StreamingSettings.AGGREGATE)) {
+        shuffled.aggregate(sorted, new Aggregate(true, shuffled.pairsInto(combined)));
+      } else {
+        scripts.run(
+            "The combiner",
+            settings.combiner,
+            Map.of(),
+            asInput(sorted),
+            Tolerance.NONE,
+            shuffled.fromCombiner(combined));
+      }
     } catch (IOException e) {
       throw TaskException.of(e);
     }
+  }
+
+  private Scripts.Feed asInput(RecordCursor records) {
+    return shuffled.lines(records, settings.reducerReadsValues, settings.reduceInputSeparator);
   }
 
   /** The separator is always written, so a line that is all key gains one at its end. */
@@ -137,8 +150,19 @@ public final class StreamingTasks {
       int keyEnd = split.keyEnd(line, start, end);
       int valueStart = split.fields().after(keyEnd, end);
       out.write(line, start, keyEnd - start);
+      if (split.hasValue()) {
+        out.write(settings.outputSeparator);
+        out.write(line, valueStart, end - valueStart);
+      }
+      out.endLine();
+    };
+  }
+
+  private Aggregate.Pairs asOutput(LineWriter out) {
+    return (key, value) -> {
+      out.write(key);
       out.write(settings.outputSeparator);
-      out.write(line, valueStart, end - valueStart);
+      out.write(value);
       out.endLine();
     };
   }

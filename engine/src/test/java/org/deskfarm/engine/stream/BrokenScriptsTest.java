@@ -60,16 +60,16 @@ class BrokenScriptsTest {
   }
 
   @Test
-  void onlyAMapperMayIgnoreADummyLine() throws IOException {
+  void aMapperMayIgnoreADummyLineButACombinerMayNot() throws IOException {
     job.input("x".repeat(200_000)).mapper("echo made up");
     assertThat(job.run(0)).containsExactly("made up\t\n");
-    job.reducer("true");
-    assertFails(1, Blame.PROGRAM, "The reducer exited without reading");
+    job.combiner("true");
+    assertFails(1, Blame.PROGRAM, "The combiner exited without reading");
   }
 
   @Test
   void aReducerThatLeavesInputUnreadFails() throws IOException {
-    job.input(LARGE).mapper("cat").reducer("head -n 1");
+    job.input(LARGE).mapper("cat").reducer("sed 1q");
     assertFails(1, Blame.PROGRAM, "The reducer exited without reading");
   }
 

@@ -28,7 +28,8 @@ class ScriptRunTest {
         new LineSplitter(
             (line, start, end) -> lines.add(new String(line, start, end - start, UTF_8)), 100);
     var errors = new LineSplitter((_, _, _) -> {}, 100);
-    var input = new ScriptInput(new InputPipe() {}, family.head(), 0, new TaskContext(MEMORY));
+    var input =
+        new ScriptInput(new InputPipe() {}, family.head(), Tolerance.NONE, new TaskContext(MEMORY));
     var run =
         new FutureTask<>(
             () -> script.run(input, feed -> feed.write("late".getBytes(UTF_8)), output, errors));

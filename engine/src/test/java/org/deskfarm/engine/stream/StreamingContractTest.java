@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.BeforeEach;
@@ -260,8 +261,8 @@ class StreamingContractTest {
     job.mapper("map.sh").reducer(SUM);
     var shipped = ShippedFile.newBuilder().setName("map.sh").setPath(script.toString()).build();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    TaskResult result =
-        LocalStreaming.run(job.program.build(), List.of(shipped), inputs, 5, 4, out);
+    var submit = SubmitJob.newBuilder().setProgram(job.program).addShipped(shipped).setReducers(1);
+    TaskResult result = LocalStreaming.run(submit.build(), inputs, 4, out);
 
     assertThat(out.toString(UTF_8)).isEqualTo("a\t1\nb\t2\nc\t1\n");
     assertThat(result.getOutput().getInputRecords()).isEqualTo(4);

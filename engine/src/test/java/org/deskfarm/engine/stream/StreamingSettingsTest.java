@@ -19,11 +19,16 @@ class StreamingSettingsTest {
     "mapreduce.job.partitioner.class, com.example.ByRegion",
     "mapred.output.compress, true",
     "stream.map.output, typedbytes",
-    "stream.map.input.ignoreKey, false",
+    "stream.num.map.output.key.field, 2",
+    "mapreduce.job.reducers, 5",
+    "mapreduce.job.output.group.comparator.class, ByYear",
+    "mapreduce.input.linerecordreader.line.maxlength, 80",
+    "mapreduce.input.lineinputformat.linespermap, 5",
+    "mapreduce.input.pathFilter.class, OnlyCsv",
+    "mapreduce.map.env, 'A=1,2'",
     "textinputformat.record.delimiter, ;",
     "stream.num.map.output.key.fields, 0",
     "stream.num.map.output.key.fields, two",
-    "stream.map.output.field.separator, ''",
     "mapreduce.partition.keypartitioner.options, -k0",
     "mapreduce.partition.keycomparator.options, -n",
     "stream.non.zero.exit.is.failure, no",
@@ -41,6 +46,9 @@ class StreamingSettingsTest {
     "mapreduce.map.output.compress, true",
     "mapred.partitioner.class, org.apache.hadoop.mapred.lib.KeyFieldBasedPartitioner",
     "mapred.text.key.partitioner.options, '-k1.1,1.4 -k 3,3'",
+    "mapred.map.tasks.speculative.execution, false",
+    "mapreduce.job.reduce.slowstart.completedmaps, 0.9",
+    "yarn.app.mapreduce.am.resource.mb, 2048",
     "my.own.rate, 0.04"
   })
   void tuningAndTheScriptsOwnSettingsPass(String name, String value) {
