@@ -10,8 +10,10 @@ from fleet_steps.answer import totals
 from harness.tools import ROOT, java, output_of
 
 from .desk import Desk
+from .holdings import Holdings
 
 PORT = 7401
+NEARLY_NONE = 0.2
 
 
 def digester(desk: Desk) -> list[str]:
@@ -38,10 +40,17 @@ def expect(desk: Desk) -> None:
         print(f"the answer has {totals(shares)[0]} lines, worked out in {time.time() - began:.0f} s", flush=True)
 
 
-def is_right(desk: Desk, output: str) -> bool:
+def readers(desk: Desk, before: Holdings, after: Holdings) -> list[int]:
+    """The trunk is still capped, so an answer that only one floor has is read there."""
+    near = [pcs for pcs in desk.by_floor if after.share_missing_from(pcs, besides=before.sizes) < NEARLY_NONE]
+    return sorted(pc for pcs in near or desk.by_floor for pc in pcs)
+
+
+def is_right(desk: Desk, output: str, pcs: list[int]) -> bool:
     listing = desk.steps.on_client(lambda: json.loads(layout.ask(desk.options, "ls", output, "--json")))
     parts = [entry["path"] for entry in listing if entry["name"].startswith("part-")]
-    shares = desk.steps.on_pcs(lambda: digest(desk, parts[desk.index :: len(desk.pcs)]))
+    own = parts[pcs.index(desk.index) :: len(pcs)] if desk.index in pcs else []
+    shares = desk.steps.on_pcs(lambda: digest(desk, own))
     return bool(desk.steps.on_client(lambda: totals(shares) == json.loads(expected_file(desk).read_text())))
 
 

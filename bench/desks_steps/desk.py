@@ -25,6 +25,7 @@ class Desk:
         self.floors = layout.floors(options)
         self.pcs = list(self.floors)
         self.index = self.pcs.index(options.host) if options.host in self.floors else -1
+        self.by_floor = [{pc for pc, name in enumerate(self.pcs) if self.floors[name] == floor} for floor in "01"]
         self.trunk = TRUNK_BITS_PER_PC * len(self.pcs)
         self.root: Path = options.folder
         self.records: Path = options.records

@@ -11,8 +11,7 @@ ROUNDS = 4
 
 def figures(desk: Desk, report: Any, before: Holdings, after: Holdings, left: dict[int, float]) -> dict[str, Any]:
     """`left` says when each PC went, in seconds from the submit."""
-    floors = [{pc for pc, name in enumerate(desk.pcs) if desk.floors[name] == floor} for floor in "01"]
-    at_start = [{pc for pc in floor if left.get(pc, 1) > 0} for floor in floors]
+    at_start = [{pc for pc in floor if left.get(pc, 1) > 0} for floor in desk.by_floor]
     lacking = [before.share_missing_from(pcs) for pcs in at_start]
     nowhere = before.share_missing_from(at_start[0] | at_start[1])
     only = [lacking[1] - nowhere, lacking[0] - nowhere]

@@ -22,5 +22,6 @@ class Holdings:
         """Of one copy."""
         return sum(self.sizes[name] for name in self.data if name not in besides)
 
-    def share_missing_from(self, pcs: set[int]) -> float:
-        return sum(self.sizes[name] for name in self.data if not self.holders[name] & pcs) / self.data_bytes()
+    def share_missing_from(self, pcs: set[int], besides: Collection[str] = ()) -> float:
+        missing = (name for name in self.data if name not in besides and not self.holders[name] & pcs)
+        return sum(self.sizes[name] for name in missing) / max(1, self.data_bytes(besides))

@@ -99,7 +99,10 @@ class Trial:
         if report["state"] != "committed":
             return
         desk.start_everyone(*speeds)
-        self.record["right"] = answer.is_right(desk, OUTPUT)
+        after = Holdings(steps.on_pcs(desk.objects))
+        readers = steps.on_client(lambda: answer.readers(desk, before, after))
+        self.record["right"] = answer.is_right(desk, OUTPUT, readers)
+        # By now the shuffle has been deleted.
         after = Holdings(steps.on_pcs(desk.objects))
         if steps.is_client:
             left = {index: pc["left_at"] - began for index, pc in enumerate(usage) if pc["left_at"]}
