@@ -1,12 +1,16 @@
 package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
+import static org.deskfarm.core.store.Layout.COPIES_PER_FLOOR;
 
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which peers should have less: those that miss the jobs, those with crowded disks, and those
@@ -28,6 +32,7 @@ final class Balance {
   private final Members members;
   private final BitSet shunned = new BitSet();
   private final BitSet crowded = new BitSet();
+  private final Map<String, Integer> welcomingByFloor = new TreeMap<>();
   private double meanFill = 1;
   private long surveyAt = Long.MIN_VALUE;
   private long draw;
@@ -40,9 +45,44 @@ final class Balance {
   }
 
   void tick(long now) {
-    if (now < surveyAt) {
-      return;
+    List<Member> present = members.everyReconciled();
+    if (now >= surveyAt) {
+      survey(now, present);
+    } else {
+      updateMeanFill(present);
     }
+    welcomingByFloor.clear();
+    for (Member member : present) {
+      if (welcomes(member) && member.peer.stays() && !member.failing()) {
+        welcomingByFloor.merge(member.floor(), 1, Integer::sum);
+      }
+    }
+  }
+
+  /**
+   * A floor that has less than its share of these copies while another has more, if it has a peer
+   * where one could stay.
+   */
+  @Nullable String shortFloor(List<Peer> holders) {
+    if (holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
+      return null;
+    }
+    return welcomingByFloor.entrySet().stream()
+        .filter(floor -> on(floor.getKey(), holders) < Math.min(COPIES_PER_FLOOR, floor.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static int on(String floor, List<Peer> holders) {
+    int count = 0;
+    for (Peer holder : holders) {
+      count += holder.floor().equals(floor) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void survey(long now, List<Member> present) {
     surveyAt = now + SURVEY_MILLIS;
     draw = now / DRAW_MILLIS;
     shunned.clear();
@@ -52,7 +92,13 @@ final class Balance {
       // The store would pile up on a few PCs, and lose more in spread than it gained.
       shunned.clear();
     }
-    List<Member> present = members.everyReconciled();
+    updateMeanFill(present);
+    unwelcoming = (int) present.stream().filter(member -> !welcomes(member)).count();
+    crowded.clear();
+    present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + margin()));
+  }
+
+  private void updateMeanFill(List<Member> present) {
     double used = 0;
     double room = 0;
     for (Member member : present) {
@@ -62,9 +108,6 @@ final class Balance {
       }
     }
     meanFill = room == 0 ? 1 : used / room;
-    unwelcoming = (int) present.stream().filter(member -> !welcomes(member)).count();
-    crowded.clear();
-    present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + margin()));
   }
 
   /** Whether new copies should go elsewhere, if they can. */

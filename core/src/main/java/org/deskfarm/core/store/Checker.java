@@ -17,8 +17,10 @@ final class Checker {
   private final ObjectTable table;
   private final Members members;
   private final Locator locator;
+  private final Balance balance;
 
-  Checker(Catalogue catalogue, Members members, Locator locator) {
+  Checker(Catalogue catalogue, Members members, Locator locator, Balance balance) {
+    this.balance = balance;
     this.catalogue = catalogue;
     this.members = members;
     this.locator = locator;
@@ -88,8 +90,10 @@ final class Checker {
     if (table.copies(id) < catalogue.holdings.wantedCopies(id)) {
       return takers.stream().anyMatch(taker -> !holders.contains(taker.peer));
     }
-    return members.confined(holders)
-        && takers.stream().anyMatch(taker -> !taker.floor().equals(holders.getFirst().floor()));
+    return balance.shortFloor(holders) != null
+        || (members.confined(holders)
+            && takers.stream()
+                .anyMatch(taker -> !taker.floor().equals(holders.getFirst().floor())));
   }
 
   private static String where(String path, Chunk chunk) {

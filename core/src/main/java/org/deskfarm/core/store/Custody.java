@@ -25,9 +25,6 @@ final class Custody implements Roster.Listener, Holdings.Watcher {
 
   private static final int DELETES_PER_TICK = 20_000;
 
-  /** So few peers can finish a tick's orders early. With more, a pass for each would be waste. */
-  private static final int FEW_PEERS = 32;
-
   private final Catalogue catalogue;
   private final Roster roster;
   private final Recorder recorder;
@@ -66,6 +63,7 @@ final class Custody implements Roster.Listener, Holdings.Watcher {
       // Whatever happens before it is admitted shows in its digest.
       return;
     }
+    member.reportsSinceEviction++;
     Reconciler reconciler = reconciler(member);
     for (StoreEvent event : report.getStoreList()) {
       switch (event.getKindCase()) {
@@ -162,10 +160,8 @@ final class Custody implements Roster.Listener, Holdings.Watcher {
             repairBytes,
             () -> {
               repairer.underway.acquired(member, object.getId());
-              if (member.acquiring == 0
-                  && roster.settled()
-                  && members.reconciledCount() <= FEW_PEERS) {
-                repairer.pass();
+              if (member.acquiring == 0 && roster.settled()) {
+                repairer.passEarly();
               }
             });
   }

@@ -18,18 +18,23 @@ final class Group {
   /** The length of each parity object's payload: that of the longest chunk. */
   final long length;
 
-  /** How many copies each chunk should have. */
+  /** The copies of each chunk that its parity was sized for. */
+  private final int plannedCopies;
+
+  /** How many copies each chunk should have. It is derived, and no record depends on it. */
   final int copies;
 
   /** The width that the cluster allowed, if a larger one would have made it wider; else 0. */
   final int widthLimit;
 
-  Group(GroupFact fact) {
+  Group(GroupFact fact, ObjectTable table) {
     data = fact.getDataList().stream().mapToLong(Long::longValue).toArray();
     firstParity = fact.getFirstParity();
     parityCount = fact.getParityCount();
     length = fact.getLength();
-    copies = fact.getCopies();
+    plannedCopies = fact.getCopies();
+    double parityShare = (double) parityCount * length / data().map(table::size).sum();
+    copies = Math.max(plannedCopies, Layout.copiesBeside(parityShare));
     widthLimit = fact.getWidthLimit();
   }
 
@@ -76,7 +81,7 @@ final class Group {
         .setFirstParity(firstParity)
         .setParityCount(parityCount)
         .setLength(length)
-        .setCopies(copies)
+        .setCopies(plannedCopies)
         .setWidthLimit(widthLimit);
   }
 }

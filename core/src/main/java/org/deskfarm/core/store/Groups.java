@@ -109,7 +109,7 @@ final class Groups {
 
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.GROUP)) {
-      var group = new Group(in.next().getGroup());
+      var group = new Group(in.next().getGroup(), table);
       enter(group);
       if (group.data().anyMatch(id -> table.holds(id) == 0)) {
         broken.put(group.key(), group);
@@ -142,9 +142,10 @@ final class Groups {
                   .setFirstParity(next)
                   .setParityCount(count)
                   .setLength(sizes.getMax())
-                  .setCopies(Layout.copies(data.size()))
+                  .setCopies(Layout.plannedCopies(data.size()))
                   .setWidthLimit(cramped ? width : 0)
-                  .build());
+                  .build(),
+              table);
       for (int i = 0; i < count; i++) {
         table.insert(ObjectRef.newBuilder().setId(next++).setSize(paritySize).build(), Kind.PARITY);
       }

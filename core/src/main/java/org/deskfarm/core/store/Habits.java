@@ -42,12 +42,13 @@ final class Habits {
     return peer.missedUsually > USUALLY_AWAY;
   }
 
+  /** True too while no job has ever run. */
   boolean jobsDue() {
     double soon = 0;
     for (int ahead = 0; ahead < DUE_HOURS; ahead++) {
       soon += workByHour[hour(ahead)];
     }
-    return soon > DUE_SHARE * Arrays.stream(workByHour).sum();
+    return soon >= DUE_SHARE * Arrays.stream(workByHour).sum();
   }
 
   /** Called once the clock has advanced by {@code millis}. */

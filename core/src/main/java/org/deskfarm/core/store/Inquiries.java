@@ -52,7 +52,7 @@ final class Inquiries {
     this.members = members;
     this.locator = locator;
     this.placer = placer;
-    checker = new Checker(catalogue, members, locator);
+    checker = new Checker(catalogue, members, locator, placer.balance);
   }
 
   void list(ListFiles request, Call call) {

@@ -115,7 +115,7 @@ final class Inspector {
     looks += coverMatters ? LOOKS_PER_GROUP : 0;
     boolean rebuildable = coverMatters && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
-    if (committed && members.confined(holders)) {
+    if (committed && (members.confined(holders) || balance.shortFloor(holders) != null)) {
       wanted = holders.size() + 1;
     }
     RepairQueue.Need need =
@@ -127,11 +127,12 @@ final class Inspector {
   }
 
   /**
-   * In an office a third of all chunks come down to one copy each night, and parity covers them. A
-   * rescue then only saves a rebuild, so it waits until a job reads the chunk or is about to.
+   * A fifth of all chunks come down to one copy each night, and parity covers them. A rescue then
+   * only saves a rebuild, so it is made as jobs come near. A running job reads the chunk sooner
+   * than a rescue would, or has read it already.
    */
   private boolean worthRescuing(long id) {
-    return !Layout.office(catalogue.peers.members()) || jobsDue || awaited(id);
+    return jobsDue && !awaited(id);
   }
 
   /** A copy moves in two steps: another is made, and then it is the surplus. */

@@ -7,6 +7,12 @@ final class Layout {
   /** The most that the disks hold, over one copy of the data. */
   static final int DISK_LIMIT = 6;
 
+  /** The part of that limit that a layout leaves for rescued copies. */
+  private static final double RESCUE_ROOM = 0.25;
+
+  /** With 30% of its PCs away, a floor then lacks 9% of the chunks, and with one copy 30%. */
+  static final int COPIES_PER_FLOOR = 2;
+
   /** For a chunk that has no parity. */
   static final int LONE_COPIES = 5;
 
@@ -19,12 +25,12 @@ final class Layout {
   static final int MIDDLING = 12;
   private static final int WIDE = 32;
 
-  /** From this width on, parity averages out bad luck well enough to do without a fourth copy. */
+  /** From this width on, one parity object for each chunk averages out bad luck well enough. */
   private static final int NEARLY_WIDE = 24;
 
   private Layout() {}
 
-  /** Whether a cluster is so large that disk and traffic cost it more than a short wait does. */
+  /** Whether a cluster has a peer for each block of the widest group. */
   static boolean office(int peers) {
     return peers >= 2 * WIDE;
   }
@@ -37,14 +43,22 @@ final class Layout {
     return peers >= 2 * MIDDLING ? MIDDLING : Math.min(NARROW, peers * 2 / 3);
   }
 
-  static int copies(int width) {
+  /** Two on each of two floors, unless parity of this many copies' worth leaves no room. */
+  static int copiesBeside(double parity) {
+    return 2 * COPIES_PER_FLOOR + parity <= DISK_LIMIT - RESCUE_ROOM
+        ? 2 * COPIES_PER_FLOOR
+        : COPIES;
+  }
+
+  /** The copies that {@link #parityCount} leaves room for. */
+  static int plannedCopies(int width) {
     return width >= NEARLY_WIDE ? COPIES : COPIES + 1;
   }
 
   /** Parity is as long as the longest chunk, so a group of uneven chunks gets fewer blocks. */
   static int parityCount(int width, long totalBytes, long paritySize) {
     int wanted = width >= NEARLY_WIDE ? width : width * 3 / 2;
-    double room = DISK_LIMIT - copies(width) - 0.25;
+    double room = DISK_LIMIT - plannedCopies(width) - RESCUE_ROOM;
     return Math.clamp((long) (room * totalBytes / paritySize), 1, wanted);
   }
 }

@@ -39,6 +39,12 @@ final class Member {
   /** How many copies it has been ordered to acquire, and has not yet answered for. */
   int acquiring;
 
+  /** How many of its objects are being evicted, and when that last began. */
+  int evicting;
+
+  long evictedAt = Long.MIN_VALUE;
+  long reportsSinceEviction;
+
   private int failures;
   private long restsUntil = Long.MIN_VALUE;
 

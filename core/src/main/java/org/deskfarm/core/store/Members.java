@@ -23,11 +23,6 @@ final class Members {
 
   private static final int SAMPLE = 12;
 
-  /** An office's usual exodus is a tenth as quick as this. */
-  private static final double STORM_SHARE = 0.03;
-
-  private static final double RECENT_MILLIS = 10_000;
-
   private final Loop loop;
   private final Roster roster;
   private final Map<String, Member> byName = new HashMap<>();
@@ -41,13 +36,10 @@ final class Members {
   private final LongArrayList graceUntil = new LongArrayList();
 
   private int reconciledCount;
-  private double departures;
-  private long departedAt;
 
   Members(Loop loop, Roster roster) {
     this.loop = loop;
     this.roster = roster;
-    departedAt = loop.now();
   }
 
   @Nullable Member named(String name) {
@@ -77,15 +69,6 @@ final class Members {
 
   boolean crowded() {
     return roster.crowded();
-  }
-
-  /** Whether a crowd's peers are leaving so fast that several go while one copy is made. */
-  boolean stormy() {
-    return crowded() && recentDepartures() > STORM_SHARE * reconciledCount;
-  }
-
-  private double recentDepartures() {
-    return departures * Math.exp((departedAt - loop.now()) / RECENT_MILLIS);
   }
 
   int reconciledCount() {
@@ -168,8 +151,6 @@ final class Members {
   }
 
   void remove(Member member) {
-    departures = recentDepartures() + 1;
-    departedAt = loop.now();
     byName.remove(member.name());
     byNumber.set(member.peer.number, null);
     here.clear(member.peer.number);

@@ -31,6 +31,7 @@ final class Placer {
   private final Members members;
   final Depots depots;
   final Balance balance;
+  final Headroom headroom;
 
   Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
     this.depots = depots;
@@ -38,6 +39,7 @@ final class Placer {
     peers = catalogue.peers;
     this.members = members;
     balance = new Balance(catalogue, members);
+    headroom = new Headroom(loop);
   }
 
   Placements place(Place request, String writerFloor) {
@@ -171,6 +173,9 @@ final class Placer {
     List<Member> present = members.everyReconciled();
     long full = present.stream().filter(member -> member.freeBytes() <= request.getSize()).count();
     long avoided = present.stream().filter(member -> avoid.contains(member.name())).count();
+    if (full > 0 && present.size() >= COPIES) {
+      headroom.refused(request.getSize());
+    }
     return new Refused(
         UNAVAILABLE,
         "three copies need three peers, but "

@@ -143,18 +143,26 @@ final class Reconciler {
   }
 
   /** Gives up this peer's copy, if the log agrees that the keepers have theirs. */
-  void trim(long id, List<Member> keepers, Runnable applied) {
-    trimmed.add(id);
+  void trim(long id, List<Peer> keepers, Runnable applied) {
     var trim = TrimCopy.newBuilder().setObject(id).setPeer(member.name());
     keepers.forEach(keeper -> trim.addKeepers(keeper.name()));
-    append(
-        StoreRecord.newBuilder().setTrim(trim),
-        () -> {
-          if (!table.heldBy(id, member.peer) && table.contains(id)) {
-            delete(LongList.of(id));
-          }
-          applied.run();
-        });
+    append(StoreRecord.newBuilder().setTrim(trim), deletion(id, applied));
+  }
+
+  /** Gives up a parity object, though this may be its only copy. */
+  void dropParity(long id, Runnable applied) {
+    log(CopiesChanged.newBuilder().addMissing(id), deletion(id, applied));
+  }
+
+  /** Marks the copy as trimmed, and returns what deletes it once the log has dropped it. */
+  private Runnable deletion(long id, Runnable applied) {
+    trimmed.add(id);
+    return () -> {
+      if (!table.heldBy(id, member.peer) && table.contains(id)) {
+        delete(LongList.of(id));
+      }
+      applied.run();
+    };
   }
 
   void delete(LongList objects) {

@@ -38,6 +38,11 @@ final class RepairQueue {
       return !protection() && this != MOVE;
     }
 
+    /** Whether it adds bytes that the promises can do without. */
+    boolean optional() {
+      return !repair() || this == COVERED_LAST_COPY;
+    }
+
     boolean protection() {
       return this == PROTECTION || this == OUTPUT_PROTECTION;
     }

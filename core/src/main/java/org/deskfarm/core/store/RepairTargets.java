@@ -114,8 +114,8 @@ final class RepairTargets {
             member ->
                 Spread.rank(
                     balance.misplaced(id, member.peer) ? 1 : 0,
-                    spread.onMachine(member.peer),
                     spread.onFloor(member.peer),
+                    spread.onMachine(member.peer),
                     spread.onSwitch(member.peer)));
     return Collections.max(present, crowding.thenComparingLong(member -> -member.freeBytes()));
   }

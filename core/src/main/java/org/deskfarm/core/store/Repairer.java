@@ -43,6 +43,8 @@ final class Repairer {
 
   private static final int WAITS = 24;
 
+  private static final int EARLY_PASSES_PER_TICK = 8;
+
   private enum Outcome {
     STARTED,
     MUST_WAIT,
@@ -62,6 +64,9 @@ final class Repairer {
   private final Budget lastCopyBudget = new Budget();
   private final Budget routineBudget = new Budget();
   final Underway underway;
+  private final Evictor evictor;
+  private boolean anySpareRoom;
+  private int earlyPasses;
   private long rescuedWhileMostlyAway;
   private boolean shuffling;
   private long shuffledAt;
@@ -84,6 +89,7 @@ final class Repairer {
     targets = new RepairTargets(table, locator, placer);
     inspector = new Inspector(catalogue, members, locator, placer.balance, queue);
     underway = new Underway(loop, table, inspector);
+    evictor = new Evictor(table, members, placer.headroom, underway, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
   }
@@ -115,30 +121,29 @@ final class Repairer {
       rescuedWhileMostlyAway = 0;
     }
     underway.giveUpOnHopeless();
+    evictor.tick(now);
+    anySpareRoom =
+        members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
     inspector.tick(now);
+    earlyPasses = 0;
     pass();
   }
 
+  /** For a peer that has finished its orders before the next tick. */
+  void passEarly() {
+    if (earlyPasses++ < EARLY_PASSES_PER_TICK) {
+      pass();
+    }
+  }
+
   /** Starts whatever can be started. */
-  void pass() {
+  private void pass() {
     for (RepairQueue.Need need : RepairQueue.Need.values()) {
-      if (need == RepairQueue.Need.OUTPUT_PROTECTION && !outputMayBeProtected()) {
-        continue;
-      }
-      if (need == RepairQueue.Need.COVERED_LAST_COPY && mapOutputsCantWait()) {
-        continue;
-      }
-      if (need == RepairQueue.Need.PROTECTION && protectionYields()) {
-        continue;
-      }
-      if (need == RepairQueue.Need.MOVE && (lullAt < loop.now() || mostlyAway())) {
+      if (yields(need) || (need.optional() && !anySpareRoom)) {
         continue;
       }
       int waits = 0;
-      // A depot's outputs all wait for one source, and would hide those of the next depot.
-      int mostWaits =
-          need == RepairQueue.Need.LAST_MAP_OUTPUT && members.crowded() ? 4 * WAITS : WAITS;
-      for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < mostWaits; tries--) {
+      for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < WAITS; tries--) {
         long id = queue.take(need);
         if (underway.busy(id)) {
           continue;
@@ -197,9 +202,13 @@ final class Repairer {
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != Kind.PARITY) {
       if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
-        // It has enough copies, so all that it lacks is a second floor.
-        String floor = table.holders(id).getFirst().floor();
-        eligible = eligible.and(member -> !member.floor().equals(floor));
+        // It has enough copies, but too many of them are on one floor.
+        eligible = eligible.and(onAFloorThatLacks(table.holders(id)));
+      }
+      List<Peer> staying = placer.balance.staying(id, table.holders(id));
+      if (need == RepairQueue.Need.MOVE && members.confined(staying)) {
+        // Or its floor would be given another copy as soon as this one had left.
+        eligible = eligible.and(onAFloorThatLacks(staying));
       }
       // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
       return targets.forCopy(id, rescue, eligible, need.protection() ? _ -> true : ready);
@@ -208,9 +217,20 @@ final class Repairer {
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
   }
 
+  private Predicate<Member> onAFloorThatLacks(List<Peer> holders) {
+    if (members.confined(holders)) {
+      return member -> !member.floor().equals(holders.getFirst().floor());
+    }
+    String floor = placer.balance.shortFloor(holders);
+    // One at a time, or a disk could go from welcome to crowded, and have them moved back.
+    return member ->
+        member.floor().equals(floor) && member.acquiring == 0 && placer.balance.welcomes(member);
+  }
+
   /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
   private boolean mayTake(Member member, long id, RepairQueue.Need need) {
     return (need.repair() || !member.resting(loop.now()))
+        && (!need.optional() || placer.headroom.hasSpare(member, table.size(id)))
         && !underway.failedAt(id, member)
         && reconcilers.apply(member).canAcquire(id);
   }
@@ -218,9 +238,8 @@ final class Repairer {
   private Outcome order(long id, RepairQueue.Need need, Member target) {
     var errand = new Errand(table, locator, id, target);
     List<Budget.Flow> reads = errand.flows();
-    // Its last holder has just gone. A wide group is too much to read for what may not be needed.
-    boolean tooLate =
-        need == RepairQueue.Need.COVERED_LAST_COPY && errand.terms.size() > Layout.MIDDLING;
+    // Its last holder has just gone, and a reader can rebuild it at the same cost if need be.
+    boolean tooLate = need == RepairQueue.Need.COVERED_LAST_COPY && !errand.terms.isEmpty();
     if (reads.isEmpty() || tooLate) {
       return Outcome.NOT_POSSIBLE;
     }
@@ -250,7 +269,12 @@ final class Repairer {
     var building = new ArrayList<>(underway.targets(group.parity()));
     building.add(errand.target.peer);
     List<Member> chosen =
-        targets.forParity(group, building, unbuilt.length, member -> !member.resting(loop.now()));
+        targets.forParity(
+            group,
+            building,
+            unbuilt.length,
+            member ->
+                !member.resting(loop.now()) && placer.headroom.hasSpare(member, group.length));
     for (int i = 0; i < chosen.size(); i++) {
       Member to = chosen.get(i);
       if (to.floor().equals(errand.target.floor())
@@ -282,7 +306,7 @@ final class Repairer {
       return Outcome.MUST_WAIT;
     }
     keepers.remove(surplus);
-    reconciler.trim(id, keepers, underway.rest(id));
+    reconciler.trim(id, keepers.stream().map(keeper -> keeper.peer).toList(), underway.rest(id));
     return Outcome.STARTED;
   }
 
@@ -323,22 +347,22 @@ final class Repairer {
     return members.reconciledCount() * 2 < catalogue.peers.members();
   }
 
-  /** A job that follows a put has the disks to itself, until any peer's absence shows a risk. */
-  private boolean protectionYields() {
+  /** Whether this need has to wait for the running jobs. */
+  private boolean yields(RepairQueue.Need need) {
+    long sinceLull = loop.now() - lullAt;
+    return switch (need) {
+      case LAST_COPY, LAST_MAP_OUTPUT, LOST_COPY, SURPLUS -> false;
+      case COVERED_LAST_COPY -> shuffling;
+      case PROTECTION -> shuffling && sinceLull < YIELD_MILLIS && protectionCanWait();
+      case OUTPUT_PROTECTION -> sinceLull > 0 && sinceLull < LULL_PATIENCE_MILLIS;
+      case MOVE -> sinceLull > 0 || mostlyAway();
+    };
+  }
+
+  /** A job that follows a large put has the disks to itself, until an absence shows a risk. */
+  private boolean protectionCanWait() {
     int peers = catalogue.peers.members();
-    return shuffling
-        && loop.now() - lullAt < YIELD_MILLIS
-        && members.reconciledCount() >= peers
+    return members.reconciledCount() >= peers
         && queue.size(RepairQueue.Need.PROTECTION) > QUICKLY_PROTECTED_PER_PEER * peers;
-  }
-
-  /** Parity will still be there once their last holders have gone. */
-  private boolean mapOutputsCantWait() {
-    return members.stormy() && queue.size(RepairQueue.Need.LAST_MAP_OUTPUT) > WAITS;
-  }
-
-  private boolean outputMayBeProtected() {
-    long now = loop.now();
-    return (!shuffling && now - shuffledAt >= LULL_MILLIS) || now - lullAt >= LULL_PATIENCE_MILLIS;
   }
 }

@@ -66,23 +66,6 @@ class CrowdTest {
     assertThat(office.acquires()).hasSize(100).allMatch(order -> depots.contains(order.to()));
   }
 
-  @Test
-  void inAStormInputThatParityCoversWaitsForMapOutput() {
-    long chunk = office.putProtected("/in", 64).getFirst();
-    office.catalogue.pin(chunk);
-    List<FakePeer> ofChunk = office.holders(chunk);
-    List<FakePeer> others = office.peers.stream().filter(peer -> !ofChunk.contains(peer)).toList();
-    IntStream.range(0, 100).forEach(_ -> office.store(Purpose.MAP_OUTPUT, others.subList(0, 3)));
-
-    others.subList(1, 20).forEach(FakePeer::leave);
-    ofChunk.subList(1, ofChunk.size()).forEach(FakePeer::leave);
-    office.run(3_000);
-    assertThat(office.holders(chunk)).hasSameSizeAs(ofChunk);
-
-    office.run(30_000);
-    assertThat(office.holders(chunk)).hasSize(ofChunk.size() + 1);
-  }
-
   private static List<String> named(Locations locations) {
     return locations.getLocations(0).getPresentList().stream()
         .map(locations::getPeers)

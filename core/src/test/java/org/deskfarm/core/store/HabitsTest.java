@@ -51,13 +51,13 @@ class HabitsTest {
   }
 
   @Test
-  void inAnOfficeACoveredLastCopyIsRescuedOnlyAsTheUsualJobComesNear() {
+  void aCoveredLastCopyIsRescuedOnlyAsTheUsualJobComesNear() {
     var office = new FakeOffice(64, 3);
     List<Long> ids = office.putProtected("/claims", 32);
     night(office, ids, List.of());
     office.loop.wallClockError = -6 * HOUR;
     office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
-    office.holders(ids.getFirst()).subList(0, 2).forEach(FakePeer::leave);
+    office.holders(ids.getFirst()).subList(0, 3).forEach(FakePeer::leave);
     office.run(30_000);
     assertThat(office.status().getRepairBytes()).isZero();
 

@@ -53,7 +53,7 @@ class ParityTest {
     "12, 2, 11",
     "12, 10, 54",
     "24, 96, 528",
-    "80, 64, 256"
+    "80, 64, 320"
   })
   void protectionFollowsTheSizesOfClusterAndFile(int peers, int chunks, int objectsOnDisk) {
     var office = new FakeOffice(peers, 1);
@@ -130,7 +130,9 @@ class ParityTest {
     office.peers.forEach(peer -> peer.computingMillis = 150_000);
     office.putProtected("/claims", 32);
 
-    assertThat(office.acquires()).hasSize(2);
+    assertThat(office.acquires())
+        .filteredOn(given -> given.order().getAcquire().getParity())
+        .hasSize(2);
   }
 
   @Test

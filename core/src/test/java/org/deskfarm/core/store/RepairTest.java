@@ -15,6 +15,9 @@ import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   private final FakeOffice office = new FakeOffice(12, 1);
@@ -46,6 +49,55 @@ class RepairTest {
       office.run(3_000);
     }
     assertThat(office.status().getRepairBytes()).isEqualTo(FakeOffice.CHUNK_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 64})
+  void inputThatParityCoversIsNotCopiedWhileAJobRuns(int peers) {
+    var large = new FakeOffice(peers, 3);
+    List<Long> ids = large.putProtected("/claims", 64);
+    ids.forEach(large.catalogue::pin);
+    large.leader().shuffling(true);
+    large.holders(ids.getFirst()).subList(0, 3).forEach(FakePeer::leave);
+    large.run(60_000);
+    assertThat(large.status().getRepairBytes()).isZero();
+
+    ids.forEach(large.catalogue::unpin);
+    large.leader().shuffling(false);
+    large.run(10_000);
+    assertThat(large.leader().presentHolders(ids.getFirst())).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, false", "64, false", "24, true", "64, true"})
+  void eachFloorComesToHoldTwoCopies(int peers, boolean writtenToOne) {
+    var large = new FakeOffice(peers, 4);
+    List<FakePeer> high = large.peers.subList(peers / 2, writtenToOne ? peers : peers / 2);
+    high.forEach(FakePeer::leave);
+    large.run(10);
+    List<Long> ids = large.put("/claims", 96);
+    high.forEach(FakePeer::join);
+    large.run(400_000);
+
+    assertThat(large.fsck().getUnprotected()).isZero();
+    assertThat(ids)
+        .allSatisfy(
+            id ->
+                assertThat(large.holders(id))
+                    .extracting(FakePeer::floor)
+                    .containsExactly("low", "low", "high", "high"));
+  }
+
+  @Test
+  void aFloorWithCrowdedDisksIsNotGivenBackWhatWasMovedOffIt() {
+    for (FakePeer peer : office.peers) {
+      peer.diskBytes = (peer.floor().equals("low") ? 200 : 40) * FakeOffice.CHUNK_BYTES;
+    }
+    office.put("/claims", 48);
+    office.run(900_000);
+    office.orders.clear();
+    office.run(300_000);
+    assertThat(office.acquires()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,52 @@
+package org.deskfarm.core.store;
+
+import org.deskfarm.core.env.Loop;
+
+/**
+ * The room that each disk keeps free for puts and jobs. Parity and extra copies are not written to
+ * it, and {@link Evictor} removes them as other data uses it up.
+ */
+final class Headroom {
+  /** Of a disk: eviction starts below the first share, and optional writes stop at the second. */
+  private static final double LOW_WATERMARK = 0.10;
+
+  private static final double HIGH_WATERMARK = 0.15;
+
+  /** After a write was refused, each disk makes room for at least this many of its size. */
+  private static final int REFUSED_WRITES = 2;
+
+  private static final long REFUSAL_MILLIS = 60_000;
+
+  private final Loop loop;
+  private long refusedSize;
+  private long refusedUntil = Long.MIN_VALUE;
+
+  Headroom(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** No three disks had room for an object of this size. */
+  void refused(long size) {
+    refusedSize = Math.max(loop.now() < refusedUntil ? refusedSize : 0, size);
+    refusedUntil = loop.now() + REFUSAL_MILLIS;
+  }
+
+  /** Whether the peer can take optional objects of this size, beside those that it is fetching. */
+  boolean hasSpare(Member member, long size) {
+    double kept = low(member) * HIGH_WATERMARK / LOW_WATERMARK;
+    return member.freeBytes() - size * (1 + member.acquiring) > kept;
+  }
+
+  /** What the peer should give up: enough to bring it halfway between the watermarks, or 0. */
+  long shortfall(Member member) {
+    double low = low(member);
+    double halfway = low * (1 + HIGH_WATERMARK / LOW_WATERMARK) / 2;
+    return member.freeBytes() < low ? (long) halfway - member.freeBytes() : 0;
+  }
+
+  private double low(Member member) {
+    double room = (double) member.session.disk().getUsedBytes() + member.freeBytes();
+    boolean wanted = loop.now() < refusedUntil && refusedSize < room;
+    return Math.max(LOW_WATERMARK * room, wanted ? (double) REFUSED_WRITES * refusedSize : 0);
+  }
+}

@@ -1,0 +1,93 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.core.store.FakeOffice.CHUNK_BYTES;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Purpose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Eight disks, each with room for 100 chunks. */
+class FullDisksTest {
+  private final FakeOffice office = new FakeOffice(8, 1);
+
+  @BeforeEach
+  void smallDisks() {
+    office.peers.forEach(peer -> peer.diskBytes = 100 * CHUNK_BYTES);
+    office.run(1_000);
+  }
+
+  @Test
+  void protectionLeavesRoomOnEveryDiskAndThenRests() {
+    office.put("/claims", 150);
+    office.run(120_000);
+    assertThat(office.peers).allSatisfy(peer -> assertThat(peer.disk.size()).isBetween(80, 90));
+    assertThat(office.fsck().getUnprotected()).isPositive();
+
+    office.orders.clear();
+    office.run(120_000);
+    assertThat(office.orders).isEmpty();
+  }
+
+  @Test
+  void extraCopiesAndThenParityGiveWayToAJobAndComeBackAfterIt() {
+    List<Long> claims = office.putProtected("/claims", 100);
+    int whole = office.copiesOnDisks();
+    int parity = whole - 4 * 100;
+
+    List<Long> shuffle = shuffle(70);
+    assertThat(copies(claims)).isLessThan(4 * 100);
+    assertThat(office.copiesOnDisks() - copies(claims) - copies(shuffle)).isEqualTo(parity);
+
+    shuffle.addAll(shuffle(85));
+    assertThat(office.copiesOnDisks()).isEqualTo(3 * (100 + 155));
+    assertThat(claims).allMatch(id -> office.holders(id).size() == 3);
+
+    shuffle.forEach(office.catalogue::release);
+    office.run(120_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(whole);
+    assertThat(office.fsck().getUnprotected()).isZero();
+  }
+
+  @Test
+  void roomIsMadeForAnObjectLargerThanTheUsualHeadroom() {
+    office.putProtected("/claims", 120);
+    Place.Builder large = Place.newBuilder().setCount(1).setSize(35 * CHUNK_BYTES);
+    assertThatThrownBy(() -> office.place(large)).hasMessageContaining("have no room");
+    office.run(2_000);
+    assertThat(office.place(large)).hasSize(1);
+  }
+
+  @Test
+  void parityStaysWhileAChunkCanOnlyBeReadThroughIt() {
+    List<Long> claims = office.putProtected("/claims", 100);
+    List<FakePeer> gone = office.holders(claims.getFirst());
+    gone.forEach(FakePeer::leave);
+    office.peers.forEach(peer -> peer.diskBytes = peer.disk.size() * CHUNK_BYTES);
+    office.run(30_000);
+
+    assertThat(claims)
+        .allSatisfy(id -> assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id)));
+    assertThat(office.orders).anyMatch(given -> given.order().hasDelete());
+  }
+
+  private List<Long> shuffle(int outputs) {
+    var ids = new ArrayList<Long>();
+    var place = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setCount(1).setSize(CHUNK_BYTES);
+    while (ids.size() < outputs) {
+      ids.add(office.store(Purpose.MAP_OUTPUT, office.place(place).getFirst()));
+      office.catalogue.closeLease(ObjectIds.lease(ids.getLast()));
+      office.run(1_000);
+    }
+    return ids;
+  }
+
+  private int copies(List<Long> ids) {
+    return ids.stream().mapToInt(id -> office.holders(id).size()).sum();
+  }
+}
