@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class TaskException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A message reaches the coordinator's log, and an exception may quote a whole record. */
+  private static final int MAX_MESSAGE_LENGTH = 8000;
+
   private final TaskFailure failure;
 
   public TaskException(TaskFailure failure, @Nullable Throwable cause) {
-    super(failure.getMessage(), cause);
-    this.failure = failure;
+    super(shortened(failure.getMessage(), MAX_MESSAGE_LENGTH), cause);
+    this.failure = failure.toBuilder().setMessage(String.valueOf(getMessage())).build();
   }
 
   public TaskException(Blame blame, String message, @Nullable Throwable cause) {
@@ -44,6 +47,15 @@ public final class TaskException extends RuntimeException {
     return e instanceof DamagedObjectException damage
         ? damaged(damage.object(), String.valueOf(e.getMessage()), e)
         : new TaskException(Blame.HOST, "This PC's disk failed the task: " + e, e);
+  }
+
+  /** Leaves out the middle of a text that is longer than {@code length}. */
+  public static String shortened(String text, int length) {
+    if (text.length() <= length) {
+      return text;
+    }
+    String gap = " [" + (text.length() - length) + " characters left out] ";
+    return text.substring(0, length / 2) + gap + text.substring(text.length() - length / 2);
   }
 
   public TaskFailure failure() {

@@ -67,7 +67,10 @@ final class EngineBenchmark {
     boolean csv = job.equals("RiskJob") || job.equals("BrokerJoin");
     Program program =
         Program.newBuilder()
-            .setJava(JavaProgram.newBuilder().setClassName("org.deskfarm.examples." + job))
+            .setJava(
+                JavaProgram.newBuilder()
+                    .setClassName("org.deskfarm.examples." + job)
+                    .setSelfContained(true))
             .setRecords(csv ? RecordKind.CSV_ROWS : RecordKind.LINES)
             .build();
     List<Workload> maps = workloads.maps(program, reducers);
@@ -121,7 +124,7 @@ final class EngineBenchmark {
 
   /** As a spare worker does, and then waits for the compiler to finish. */
   private static void warmUp() throws Exception {
-    WarmUp.run(new TaskContext(TASK_MEMORY));
+    WarmUp.run(Path.of(System.getProperty("java.io.tmpdir")), new TaskContext(TASK_MEMORY));
     Thread.sleep(2000);
     System.out.printf("warm-up %.1f CPU-s  ", cpuSeconds());
   }

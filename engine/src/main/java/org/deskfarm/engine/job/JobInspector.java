@@ -1,34 +1,79 @@
 package org.deskfarm.engine.job;
 
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.jar.JarFile;
-import org.deskfarm.api.Job;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.isolation.JobCode;
+import org.deskfarm.engine.isolation.JobLoader;
+import org.deskfarm.engine.isolation.Reach;
+import org.deskfarm.engine.isolation.TaskJvm;
+import org.deskfarm.format.wire.JavaProgram;
 
 /** Checks a job at submit, so that its author hears of a mistake before any task starts. */
 public final class JobInspector {
+  public record Inspection(JobShape shape, Reach reach) {
+    public JavaProgram toProgram(String className) {
+      return JavaProgram.newBuilder()
+          .setClassName(className)
+          .setSelfContained(!reach.exceeds(Reach.CLASSES))
+          .setStateless(reach == Reach.INSTANCE)
+          .build();
+    }
+  }
+
+  /** Puts the job's other shipped files in a working folder. Called only if the job could look. */
+  @FunctionalInterface
+  public interface Provider {
+    Provider NOTHING = _ -> {};
+
+    void provide(Path workingFolder) throws IOException;
+  }
+
   private JobInspector() {}
 
-  /** Constructs the job and runs its {@code setUp}, in this process. */
-  public static JobShape inspect(Path jar, String className, Map<String, String> parameters)
+  /** Constructs the job and runs its {@code setUp}, with what it would find in a task. */
+  public static Inspection inspect(
+      Path jar, String className, Map<String, String> parameters, Provider files)
       throws InvalidJobException {
     if (!Files.isRegularFile(jar)) {
       throw new InvalidJobException("There is no jar at " + jar + ".", null);
     }
-    try (JarFile contents = new JarFile(jar.toFile());
-        URLClassLoader loader =
-            new URLClassLoader(new URL[] {jar.toUri().toURL()}, Job.class.getClassLoader())) {
-      // The loader would also find the submitter's own classes, which a task will not have.
+    try (JobCode code = new JobCode(List.of(jar));
+        JobLoader loader = code.newLoader()) {
+      requireClass(jar, className);
+      Reach reach = code.reachFrom(className);
+      if (reach.exceeds(Reach.CLASSES)) {
+        return new Inspection(SetUpProcess.shape(jar, className, parameters, files), reach);
+      }
+      // This code can't tell which process it is in, and a new JVM would take a third of a second.
+      synchronized (JobInspector.class) {
+        try (var _ = new TaskJvm.Imitation()) {
+          return new Inspection(shape(loader, className, parameters), reach);
+        }
+      }
+    } catch (IOException e) {
+      throw new InvalidJobException("The job could not be set up: " + e.getMessage(), e);
+    }
+  }
+
+  /** Constructs the job and runs its {@code setUp}, on this thread. */
+  static JobShape shape(ClassLoader loader, String className, Map<String, String> parameters)
+      throws InvalidJobException {
+    LoadedJob loaded = LoadedJob.load(loader, className, parameters, new TaskContext(0));
+    Hooks.check(loaded.job.getClass());
+    return loaded.shape();
+  }
+
+  private static void requireClass(Path jar, String className) throws InvalidJobException {
+    try (JarFile contents = new JarFile(jar.toFile())) {
       if (contents.getEntry(className.replace('.', '/') + ".class") == null) {
         throw new InvalidJobException(
             jar + " has no class " + className + "." + suggestion(contents, className), null);
       }
-      return LoadedJob.load(loader, className, parameters, new TaskContext(0)).shape();
     } catch (IOException e) {
       throw new InvalidJobException(jar + " can't be read as a jar: " + e.getMessage(), e);
     }

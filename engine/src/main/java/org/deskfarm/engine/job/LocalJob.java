@@ -102,9 +102,7 @@ public final class LocalJob {
    * @throws TaskException if a task fails, with the message that a cluster would give
    */
   public Result run() throws IOException, InvalidJobException {
-    JobShape shape =
-        LoadedJob.load(type.getClassLoader(), type.getName(), parameters, new TaskContext(0))
-            .shape();
+    JobShape shape = JobInspector.shape(type.getClassLoader(), type.getName(), parameters);
     Path folder = Files.createTempDirectory("deskfarm-job");
     try {
       return run(new LocalWorkloads(folder), shape);

@@ -16,6 +16,8 @@ final class Thrown {
           "org.deskfarm.engine.",
           "org.deskfarm.format.");
 
+  private static final int MAX_QUOTED_LENGTH = 1000;
+
   interface JobCode {
     void run() throws Exception;
   }
@@ -45,7 +47,7 @@ final class Thrown {
 
   /** The exception, the innermost line of the job's own code that it passed, and its cause. */
   static String describe(Throwable thrown) {
-    StringBuilder text = new StringBuilder(thrown.toString());
+    StringBuilder text = new StringBuilder(brief(thrown));
     for (StackTraceElement frame : thrown.getStackTrace()) {
       if (NOT_THE_JOBS.stream().noneMatch(frame.getClassName()::startsWith)) {
         text.append(" (at %s:%d)".formatted(frame.getFileName(), frame.getLineNumber()));
@@ -53,8 +55,12 @@ final class Thrown {
       }
     }
     if (thrown.getCause() != null) {
-      text.append(", caused by ").append(thrown.getCause());
+      text.append(", caused by ").append(brief(thrown.getCause()));
     }
     return text.toString();
+  }
+
+  private static String brief(Throwable thrown) {
+    return TaskException.shortened(thrown.toString(), MAX_QUOTED_LENGTH);
   }
 }

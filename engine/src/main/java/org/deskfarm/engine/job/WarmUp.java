@@ -40,14 +40,17 @@ public final class WarmUp {
   private WarmUp() {}
 
   /** Takes a few seconds of CPU. Cancel the context to end it at once. */
-  public static void run(TaskContext context) throws IOException {
+  public static void run(Path parentFolder, TaskContext context) throws IOException {
     Program program =
         Program.newBuilder()
-            .setJava(JavaProgram.newBuilder().setClassName(Totals.class.getName()))
+            .setJava(
+                JavaProgram.newBuilder()
+                    .setClassName(Totals.class.getName())
+                    .setSelfContained(true))
             .setRecords(RecordKind.CSV_ROWS)
             .build();
     ClassLoader loader = WarmUp.class.getClassLoader();
-    Path folder = Files.createTempDirectory("warm-up");
+    Path folder = Files.createTempDirectory(parentFolder, "warm-up");
     LocalWorkloads workloads = new LocalWorkloads(folder);
     try {
       workloads.put("warm-up", table(context), ChunkCutter.DEFAULT_CHUNK_SIZE);

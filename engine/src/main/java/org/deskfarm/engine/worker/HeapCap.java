@@ -1,5 +1,9 @@
 package org.deskfarm.engine.worker;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.engine.process.Platform;
+
 /**
  * The JVM's own limit has room for a task in every slot. This holds a worker to the caps of only as
  * many tasks as it has really run at once.
@@ -9,6 +13,9 @@ final class HeapCap {
   private static final long SLACK_BYTES = 32 << 20;
 
   private static final long MOST_GARBAGE_BYTES = 256 << 20;
+
+  /** What a JVM holds beside its heap, for classes, compiled code and the compiler's work. */
+  private static final long JVM_BYTES = 192 << 20;
 
   private volatile long allowedBytes;
   private long keptBytes;
@@ -30,6 +37,17 @@ final class HeapCap {
         throw new OutOfMemoryError("the tasks hold more than their cap");
       }
       nextCheckNanos = start + 10 * (System.nanoTime() - start);
+    }
+  }
+
+  /** A task's programs may hold its cap besides, as a script may. So may its native memory. */
+  void checkOutsideHeap(List<ProcessHandle> descendants) {
+    List<ProcessHandle> all = new ArrayList<>(descendants);
+    all.add(ProcessHandle.current());
+    long jvmBytes = Runtime.getRuntime().totalMemory() + JVM_BYTES;
+    if (Platform.CURRENT.holdMoreThan(descendants, allowedBytes)
+        || Platform.CURRENT.holdMoreThan(all, jvmBytes + allowedBytes)) {
+      throw new OutOfMemoryError("the task's programs or native memory hold more than its cap");
     }
   }
 

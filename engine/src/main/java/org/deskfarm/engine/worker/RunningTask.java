@@ -74,7 +74,7 @@ final class RunningTask {
       result.setFailure(TaskException.of(e).failure());
     } catch (Throwable e) {
       e.printStackTrace();
-      result.getFailureBuilder().setBlame(Blame.PROGRAM).setMessage(e.toString());
+      result.setFailure(new TaskException(Blame.PROGRAM, e.toString()).failure());
     } finally {
       runOn(null);
       LOG.remove();

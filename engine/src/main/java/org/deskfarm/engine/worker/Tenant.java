@@ -1,21 +1,17 @@
 package org.deskfarm.engine.worker;
 
 import java.util.List;
-import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Task;
 
-/**
- * Tasks of equal tenants may share a worker. Java jobs must agree on everything that they could
- * have kept in a static field: files, class and parameters. Scripts have processes of their own, so
- * all of one user's Streaming jobs share.
- */
-record Tenant(String user, long memoryBytes, Program program, List<String> code) {
+/** Tasks of equal tenants may use the same worker, whatever their jobs, code and parameters. */
+record Tenant(String user, long memoryBytes) {
   static Tenant of(Task task) {
-    Program program = task.getProgram();
-    return program.hasJava()
-        ? new Tenant(task.getUser(), program.getMemoryBytes(), program, code(task))
-        : new Tenant(
-            task.getUser(), program.getMemoryBytes(), Program.getDefaultInstance(), List.of());
+    return new Tenant(task.getUser(), task.getProgram().getMemoryBytes());
+  }
+
+  /** Whether the task's code could notice or disturb another task in the same process. */
+  static boolean needsOwnWorker(Task task) {
+    return task.getProgram().hasJava() && !task.getProgram().getJava().getSelfContained();
   }
 
   /** Equal for tasks whose shipped files unpack to the same folder. */

@@ -1,16 +1,14 @@
 package org.deskfarm.engine.worker;
 
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.job.WarmUp;
 import org.deskfarm.engine.process.ProcessTree;
@@ -20,31 +18,39 @@ import org.deskfarm.format.wire.WorkerReport;
 import org.deskfarm.format.wire.Workload;
 
 /**
- * A worker process: takes orders on standard input and reports on standard output. When standard
- * input closes the peer is gone, however it went, and the worker ends with all that it started.
+ * A worker process: takes orders and sends reports over its {@link Link}. When that closes the peer
+ * is gone, however it went, and the worker ends with all that it started.
  */
 public final class WorkerMain {
   private static final long REPORT_MILLIS = 200;
 
-  private final OutputStream reports = new FileOutputStream(FileDescriptor.out);
+  private final Link link;
+  private final Path folder = Objects.requireNonNull(Path.of("").toAbsolutePath().getParent());
   private final Map<Long, RunningTask> running = new ConcurrentHashMap<>();
-  private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final TaskRunner runner = new TaskRunner(Path.of("").toAbsolutePath());
+  private final BlockingQueue<WorkerReport> results = new LinkedBlockingQueue<>();
+  private final TaskRunner runner = new TaskRunner(folder);
   private final HeapCap heapCap = new HeapCap();
 
   /** Until its first task comes, a worker has the JIT compile the engine. */
   private final TaskContext warmUp = new TaskContext(64 << 20);
 
-  private WorkerMain() {}
+  /** Whether the task at hand may hold memory outside the heap. Scripts are watched one by one. */
+  private volatile boolean alone;
 
-  public static void main(String[] arguments) {
+  private volatile boolean ending;
+
+  private WorkerMain(Link link) {
+    this.link = link;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    WorkerMain worker = new WorkerMain(Link.connect(System.in));
     System.setIn(InputStream.nullInputStream());
     RunningTask.captureStandardStreams();
-    WorkerMain worker = new WorkerMain();
     Runtime.getRuntime().addShutdownHook(new Thread(worker::beforeExit));
-    worker.send(WorkerReport.getDefaultInstance());
-    worker.threads.execute(() -> worker.orDie(worker::watch));
-    worker.threads.execute(worker::warmUp);
+    Thread.ofPlatform().name("watch").start(() -> worker.orDie(worker::watch));
+    Thread.ofPlatform().name("report").start(() -> worker.orDie(worker::sendResults));
+    Thread.ofPlatform().name("warm-up").start(worker::warmUp);
     worker.orDie(worker::obey);
   }
 
@@ -60,7 +66,7 @@ public final class WorkerMain {
       System.err.println("The worker is ending: " + e);
     } finally {
       try {
-        ProcessTree.killDescendants();
+        killDescendants();
       } finally {
         Runtime.getRuntime().halt(1);
       }
@@ -69,16 +75,15 @@ public final class WorkerMain {
 
   private void warmUp() {
     try {
-      WarmUp.run(warmUp);
+      WarmUp.run(folder, warmUp);
     } catch (IOException e) {
       System.err.println("The worker could not warm up, and will start slowly: " + e);
     }
   }
 
   private void obey() throws IOException {
-    Frames orders = new Frames(new FileInputStream(FileDescriptor.in), System.err);
-    for (byte[] frame = orders.next(); frame != null; frame = orders.next()) {
-      WorkerOrder order = WorkerOrder.parseFrom(frame);
+    for (byte[] message; (message = link.receive(Integer.MAX_VALUE)) != null; ) {
+      WorkerOrder order = WorkerOrder.parseFrom(message);
       RunningTask cancelled = running.get(order.getCancel());
       if (order.hasRun()) {
         start(order.getRun());
@@ -94,44 +99,68 @@ public final class WorkerMain {
     RunningTask task = new RunningTask(workload);
     running.put(attempt, task);
     heapCap.allow(running.size() * workload.getTask().getProgram().getMemoryBytes());
-    threads.execute(
-        () -> {
-          TaskResult result = task.run(runner);
-          running.remove(attempt);
-          send(WorkerReport.newBuilder().setAttempt(attempt).setResult(result).build());
-          if (running.isEmpty()) {
-            heapCap.tidy();
-          }
-        });
+    alone = Tenant.needsOwnWorker(workload.getTask());
+    // A new thread has no earlier task's thread-local values, name or interrupt.
+    Thread.ofPlatform().name("task").start(() -> run(attempt, task));
+  }
+
+  private void run(long attempt, RunningTask task) {
+    TaskResult result = task.run(runner);
+    running.remove(attempt);
+    var report = WorkerReport.newBuilder().setAttempt(attempt).setResult(result);
+    results.add(report.setSpent(runner.isSpent()).build());
+  }
+
+  private void sendResults() throws InterruptedException {
+    while (true) {
+      WorkerReport result = results.take();
+      if (!ending) {
+        send(result);
+      }
+      if (running.isEmpty()) {
+        heapCap.tidy();
+      }
+    }
   }
 
   private void watch() throws InterruptedException {
     while (true) {
       Thread.sleep(REPORT_MILLIS);
       if (!running.isEmpty()) {
-        report();
+        List<ProcessHandle> descendants = report();
         heapCap.check();
+        if (alone) {
+          heapCap.checkOutsideHeap(descendants);
+        }
       }
     }
   }
 
-  private void report() {
-    var processes =
-        ProcessTree.descendants(ProcessHandle.current()).stream().map(ProcessHandle::pid).toList();
+  /** Returns the worker's descendants. */
+  private List<ProcessHandle> report() {
+    List<ProcessHandle> descendants = ProcessTree.descendants(ProcessHandle.current());
+    var processes = descendants.stream().map(ProcessHandle::pid).toList();
     running.values().forEach(task -> send(task.report().addAllProcesses(processes).build()));
+    return descendants;
   }
 
   /** A job called System.exit: what it printed first probably says why. */
   private void beforeExit() {
     report();
+    killDescendants();
+  }
+
+  /** A task might take its program's death for an answer, so no result is sent after this. */
+  private void killDescendants() {
+    ending = true;
     ProcessTree.killDescendants();
   }
 
-  private synchronized void send(WorkerReport report) {
+  private void send(WorkerReport report) {
     try {
-      Frames.write(reports, report);
+      link.send(report.toByteArray());
     } catch (IOException peerIsGone) {
-      // Standard input has closed too, which ends the process.
+      // The thread that reads orders finds that too, and ends the process.
     }
   }
 }

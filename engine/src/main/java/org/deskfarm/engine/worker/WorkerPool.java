@@ -24,7 +24,9 @@ final class WorkerPool {
     /** Null in a spare, which has seen nobody's code or keys. */
     private @Nullable Tenant tenant;
 
+    /** It runs one task at a time. */
     private boolean exclusive;
+
     private boolean retired;
     private int tasks;
     private long lastUsedNanos = System.nanoTime();
@@ -34,7 +36,10 @@ final class WorkerPool {
       this.process = process;
     }
 
-    /** Whether two tasks ever ran in it at once, so that its death can't be laid on one. */
+    /**
+     * Whether two tasks have run in it at once since it was last idle, so that its death can't be
+     * laid on one.
+     */
     boolean wasShared() {
       return wasShared;
     }
@@ -66,7 +71,7 @@ final class WorkerPool {
   /** A worker for the task; if {@code alone}, one that runs nothing else meanwhile. */
   synchronized Member acquire(Task task, boolean alone) throws IOException {
     Member member = find(task, alone);
-    member.wasShared |= member.tasks > 0;
+    member.wasShared = member.tasks > 0;
     member.tasks++;
     member.unpackedCode.add(Tenant.code(task));
     member.retired |= member.unpackedCode.size() >= MAX_UNPACKED;
@@ -81,8 +86,16 @@ final class WorkerPool {
     sweep();
   }
 
-  synchronized void warm(Task task) throws IOException {
-    find(task, false).lastUsedNanos = System.nanoTime();
+  /** Starts the worker that the task will need, unless it can follow a task that is running. */
+  synchronized void warm(Task task, boolean alone) throws IOException {
+    Tenant tenant = Tenant.of(task);
+    long busy =
+        members.stream()
+            .filter(member -> member.exclusive && member.tasks > 0 && tenant.equals(member.tenant))
+            .count();
+    if (!alone || busy < slots) {
+      find(task, alone).lastUsedNanos = System.nanoTime();
+    }
     sweep();
   }
 

@@ -8,11 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
@@ -38,40 +36,53 @@ final class WorkerProcess {
 
   private static final long LAST_WORDS_MILLIS = 500;
 
+  /** Far above any result: a worker that sends more is broken. */
+  private static final int MOST_REPORT_BYTES = 16 << 20;
+
   private final Process process;
   private final Path folder;
-  private final LogTail output = new LogTail();
+  private final Link.Invitation invitation;
   private final Map<Long, BlockingQueue<News>> listeners = new ConcurrentHashMap<>();
-  private final ExecutorService writer = Executors.newSingleThreadExecutor(THREADS);
+  private final BlockingQueue<WorkerOrder> orders = new LinkedBlockingQueue<>();
   private final Thread reader = THREADS.newThread(this::readReports);
   private final Thread undertaker = THREADS.newThread(this::awaitDeath);
   private volatile List<ProcessHandle> descendants = List.of();
+  private volatile LogTail output = new LogTail();
   private volatile boolean greeted;
   private volatile @Nullable Death death;
 
-  private WorkerProcess(Process process, Path folder) {
+  private WorkerProcess(Process process, Path folder, Link.Invitation invitation) {
     this.process = process;
     this.folder = folder;
+    this.invitation = invitation;
   }
 
   static WorkerProcess start(Launcher launcher, Path parentFolder, int tasks, long taskBytes)
       throws IOException {
     Path folder = Files.createTempDirectory(Files.createDirectories(parentFolder), "worker-");
-    ProcessBuilder builder = new ProcessBuilder(WorkerCommand.of(folder, tasks, taskBytes));
-    // The path of the user's credentials is no business of a job's.
-    builder.environment().remove("DESKFARM_PROFILE");
-    // File names and arguments must not depend on how the PC was set up.
-    builder.environment().put("LC_ALL", "C.UTF-8");
+    Link.Invitation invitation = null;
     try {
-      WorkerProcess worker =
-          new WorkerProcess(launcher.start(builder.directory(folder.toFile())), folder);
+      Files.createDirectory(TaskJvm.workingFolder(folder));
+      invitation = new Link.Invitation();
+      Process process = launcher.start(WorkerCommand.of(folder, tasks, taskBytes));
+      WorkerProcess worker = new WorkerProcess(process, folder, invitation);
       worker.reader.start();
       worker.undertaker.start();
       return worker;
     } catch (IOException e) {
       Folders.delete(folder);
+      if (invitation != null) {
+        invitation.close();
+      }
       throw e;
     }
+  }
+
+  /** What the worker and its children have printed since the last call, outside any task's log. */
+  String takeOutput() {
+    LogTail taken = output;
+    output = new LogTail();
+    return taken.text();
   }
 
   /** Starts a task. The queue ends with a result or a death. */
@@ -108,26 +119,17 @@ final class WorkerProcess {
   }
 
   private void send(WorkerOrder order) {
-    try {
-      writer.execute(
-          () -> {
-            try {
-              Frames.write(process.getOutputStream(), order);
-            } catch (IOException e) {
-              kill();
-            }
-          });
-    } catch (RejectedExecutionException alreadyDead) {
-      // Every listener has been told.
-    }
+    orders.add(order);
   }
 
   private void readReports() {
-    try (InputStream in = process.getInputStream()) {
-      Frames frames = new Frames(in, output);
-      for (byte[] frame = frames.next(); frame != null; frame = frames.next()) {
-        WorkerReport report = WorkerReport.parseFrom(frame);
-        greeted = true;
+    Thread writer = null;
+    try (Link link = connect()) {
+      greeted = true;
+      writer = THREADS.newThread(() -> writeOrders(link));
+      writer.start();
+      for (byte[] message; (message = link.receive(MOST_REPORT_BYTES)) != null; ) {
+        WorkerReport report = WorkerReport.parseFrom(message);
         descendants =
             report.getProcessesList().stream()
                 .flatMap(id -> ProcessHandle.of(id).stream())
@@ -138,36 +140,63 @@ final class WorkerProcess {
         }
       }
     } catch (IOException e) {
-      output.append("The worker's reports could not be read: " + e.getMessage() + "\n");
-      kill();
+      if (process.isAlive()) {
+        output.append("The link to the worker failed: " + e + "\n");
+        kill();
+      }
+    } finally {
+      if (writer != null) {
+        writer.interrupt();
+      }
+    }
+  }
+
+  private Link connect() throws IOException {
+    try (invitation) {
+      return invitation.accept(process.getOutputStream());
+    }
+  }
+
+  private void writeOrders(Link link) {
+    try {
+      while (true) {
+        link.send(orders.take().toByteArray());
+      }
+    } catch (IOException | InterruptedException linkHasClosed) {
+      // The worker's death tells every listener.
     }
   }
 
   private void awaitDeath() {
-    Thread errors = THREADS.newThread(this::readErrors);
-    errors.start();
+    Thread printed = THREADS.newThread(this::readOutput);
+    printed.start();
     try {
       int exitStatus = process.waitFor();
       descendants.forEach(ProcessTree::kill);
-      // A process that escaped may hold the pipes open, so their ends aren't waited for long.
+      if (!greeted) {
+        reader.interrupt();
+      }
+      // A process that escaped may hold the output open, so its end isn't waited for long.
       reader.join(LAST_WORDS_MILLIS);
-      errors.join(LAST_WORDS_MILLIS);
+      printed.join(LAST_WORDS_MILLIS);
       Death ending = new Death(exitStatus, greeted, output.text());
       death = ending;
       listeners.values().forEach(news -> news.add(ending));
     } catch (InterruptedException e) {
       throw new IllegalStateException("Nothing interrupts this thread", e);
     } finally {
-      writer.shutdownNow();
       Folders.delete(folder);
     }
   }
 
-  private void readErrors() {
-    try (InputStream in = process.getErrorStream()) {
-      in.transferTo(output);
+  private void readOutput() {
+    byte[] buffer = new byte[LogTail.CAPACITY];
+    try (InputStream in = process.getInputStream()) {
+      for (int count; (count = in.read(buffer)) >= 0; ) {
+        output.write(buffer, 0, count);
+      }
     } catch (IOException e) {
-      output.append("The worker's standard error could not be read: " + e.getMessage() + "\n");
+      output.append("The worker's output could not be read: " + e.getMessage() + "\n");
     }
   }
 }

@@ -1,14 +1,12 @@
 package org.deskfarm.engine.worker;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessTree;
@@ -38,7 +36,8 @@ public final class WorkerRehearsal {
   private WorkerRehearsal(Path folder) throws IOException {
     workloads = new LocalWorkloads(folder);
     shipment = new Shipment(folder, ChunkCutter.DEFAULT_CHUNK_SIZE);
-    runner = new TaskRunner(Files.createDirectory(folder.resolve("worker")));
+    Files.createDirectory(TaskJvm.workingFolder(folder));
+    runner = new TaskRunner(folder);
   }
 
   /** Runs a CSV job from a jar, and then a Streaming job, over some input. */
@@ -55,12 +54,12 @@ public final class WorkerRehearsal {
               .setRecords(RecordKind.CSV_ROWS)
               .setJava(JavaProgram.newBuilder().setClassName(className)));
       // A mapper that every PC has, and no reducer.
-      String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+      String mapper = Path.of(System.getProperty("java.home"), "bin", "java").toString();
       rehearsal.runTask(
           rehearsal.workloads.generator(
               program
                   .setStreaming(
-                      StreamingProgram.newBuilder().addMapper(java).addMapper("--version"))
+                      StreamingProgram.newBuilder().addMapper(mapper).addMapper("--version"))
                   .build(),
               REDUCERS,
               0,
@@ -82,14 +81,10 @@ public final class WorkerRehearsal {
   }
 
   private TaskOutput runTask(Workload workload) throws IOException {
-    ByteArrayOutputStream pipe = new ByteArrayOutputStream();
-    Frames.write(pipe, WorkerOrder.newBuilder().setRun(shipment.with(workload)).build());
-    byte[] order = new Frames(new ByteArrayInputStream(pipe.toByteArray()), System.err).next();
-    RunningTask task =
-        new RunningTask(WorkerOrder.parseFrom(Objects.requireNonNull(order)).getRun());
+    byte[] order = WorkerOrder.newBuilder().setRun(shipment.with(workload)).build().toByteArray();
+    RunningTask task = new RunningTask(WorkerOrder.parseFrom(order).getRun());
     TaskResult result = task.run(runner);
-    WorkerReport report = task.report().setResult(result).build();
-    Frames.write(pipe, report);
+    var _ = WorkerReport.parseFrom(task.report().setResult(result).build().toByteArray());
     if (result.hasFailure()) {
       throw new IllegalStateException(result.getFailure().getMessage() + "\n" + result.getLog());
     }

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a peer's tasks in child JVMs, so that nothing a job does can harm the peer.
  *
- * <p>A job's tasks share one worker, a thread each, so that its code is compiled once. If a shared
- * worker dies nobody is blamed: each of its tasks runs again in a worker of its own.
+ * <p>A user's tasks share one worker, a thread each, so that the engine is compiled once; but a
+ * Java task whose code could notice that has a worker to itself. If a shared worker dies nobody is
+ * blamed: each of its tasks runs again in a worker of its own.
  */
 public final class Workers implements AutoCloseable {
   /** Hears from a running task a few times a second, on the thread that called {@link #run}. */
@@ -75,8 +76,7 @@ public final class Workers implements AutoCloseable {
     }
     memory.take(task.getProgram());
     try {
-      TaskResult result =
-          runIn(pool.acquire(task, task.getJob() == suspectJob), workload, listener);
+      TaskResult result = runIn(pool.acquire(task, runsAlone(task)), workload, listener);
       if (result == null) {
         suspectJob = task.getJob();
         Folders.empty(Path.of(workload.getScratch()));
@@ -89,6 +89,10 @@ public final class Workers implements AutoCloseable {
     } finally {
       memory.giveBack(task.getProgram());
     }
+  }
+
+  private boolean runsAlone(Task task) {
+    return Tenant.needsOwnWorker(task) || task.getJob() == suspectJob;
   }
 
   /** Takes the upper half of the attempt's object ids: nothing is sealed twice under one id. */
@@ -113,7 +117,7 @@ public final class Workers implements AutoCloseable {
   /** A hint that this task will run once its input is local: starts its worker meanwhile. */
   public void warm(Task task) {
     try {
-      pool.warm(task);
+      pool.warm(task, runsAlone(task));
     } catch (IOException e) {
       // As above.
     }
@@ -137,17 +141,19 @@ public final class Workers implements AutoCloseable {
     Task task = workload.getTask();
     var silence = new Silence(task.getProgram().getTimeoutMillis());
     BlockingQueue<News> inbox = worker.process.run(workload);
-    boolean ended = false;
+    News last = null;
     try {
       String log = "";
       while (!silence.isTooLong()) {
         long before = System.nanoTime();
         News news = inbox.poll(Silence.TICK_MILLIS, MILLISECONDS);
         silence.waited(System.nanoTime() - before);
-        ended = isLast(news);
+        last = isLast(news) ? news : null;
         switch (news) {
           case Report(WorkerReport report) when report.hasResult() -> {
-            return report.getResult();
+            return Tenant.needsOwnWorker(task)
+                ? withOutput(report.getResult(), worker.process.takeOutput())
+                : report.getResult();
           }
           case Report(WorkerReport report) -> {
             silence.heard(report);
@@ -163,10 +169,17 @@ public final class Workers implements AutoCloseable {
       }
       return failure(Blame.PROGRAM, timedOut(task.getProgram()), log);
     } finally {
-      boolean reusable = ended || stop(worker.process, task.getAttempt(), inbox);
+      last = last != null ? last : stop(worker.process, task.getAttempt(), inbox);
       worker.process.forget(task.getAttempt());
-      pool.release(worker, reusable);
+      pool.release(worker, last instanceof Report(WorkerReport report) && !report.getSpent());
     }
+  }
+
+  /** Adds what the task's programs and native code printed. */
+  private static TaskResult withOutput(TaskResult result, String output) {
+    LogTail log = new LogTail();
+    log.append(output + result.getLog());
+    return result.toBuilder().setLog(log.text()).build();
   }
 
   private static boolean isLast(@Nullable News news) {
@@ -174,20 +187,22 @@ public final class Workers implements AutoCloseable {
         || (news instanceof Report(WorkerReport report) && report.hasResult());
   }
 
-  /** Cancels a task, and says whether it stopped in time. */
-  private static boolean stop(WorkerProcess process, long attempt, BlockingQueue<News> inbox) {
+  /** Cancels a task, and returns its last news if it stopped in time. */
+  private static @Nullable News stop(
+      WorkerProcess process, long attempt, BlockingQueue<News> inbox) {
     process.cancel(attempt);
     long deadline = System.nanoTime() + MILLISECONDS.toNanos(STOP_MILLIS);
     while (System.nanoTime() - deadline < 0) {
       try {
-        if (isLast(inbox.poll(deadline - System.nanoTime(), NANOSECONDS))) {
-          return true;
+        News news = inbox.poll(deadline - System.nanoTime(), NANOSECONDS);
+        if (isLast(news)) {
+          return news;
         }
       } catch (InterruptedException cancelledAgain) {
         // That is what this method is doing already.
       }
     }
-    return false;
+    return null;
   }
 
   private TaskResult explain(Death death, Program program, String taskLog) {

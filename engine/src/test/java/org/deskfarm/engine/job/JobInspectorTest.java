@@ -3,12 +3,11 @@ package org.deskfarm.engine.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
-import java.util.spi.ToolProvider;
-import org.deskfarm.api.Job;
+import org.deskfarm.engine.JobJars;
 import org.deskfarm.format.wire.RecordKind;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +35,26 @@ class JobInspectorTest {
         public static class Muddled extends Dice {
           LongField first = value().longField(), second = groupBy().longField();
         }
+        public static class Lower extends Dice { public void setup() {} }
+        public static class Closing extends Dice { void cleanup(Emitter out) {} }
+        public static class Overload extends Dice { public void reduce(Group g, Emitter out) {} }
+        public static class Renamed extends Dice { public void atEnd(Output out) {} }
+        public static class Leaving extends Dice { public void setUp() { System.exit(0); } }
+        public static class Helped extends Dice {
+          public void setUp() { java.time.LocalDate.parse("1 Dec 2025", format()); }
+          java.time.format.DateTimeFormatter format() {
+            return java.time.format.DateTimeFormatter.ofPattern("d MMM yyyy");
+          }
+          public void generate(int task, int tasks, Emitter out) { flush(out); }
+          public void flush(Emitter out) {}
+        }
+        public static class Reading extends Helped {
+          public void setUp() {
+            super.setUp();
+            if (new java.io.File("rates.txt").exists()) groupBy().textField();
+            if (getClass().getResource("/org/junit/jupiter/api/Test.class") != null) parameter("no");
+          }
+        }
       }
       """;
 
@@ -44,18 +63,14 @@ class JobInspectorTest {
 
   @BeforeAll
   static void buildJar() throws Exception {
-    Path source = Files.writeString(folder.resolve("Jobs.java"), SOURCE);
-    File api = new File(Job.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    jar = folder.resolve("jobs.jar");
-    tool("javac", "-cp", api.toString(), "-d", folder.toString(), source.toString());
-    tool("jar", "cf", jar.toString(), "-C", folder.toString(), "acme");
+    jar = JobJars.build(folder, SOURCE);
   }
 
   @Test
   void tellsAJobsShape() throws Exception {
-    assertThat(JobInspector.inspect(jar, "acme.Jobs$Totals", Map.of()))
+    assertThat(inspect(jar, "acme.Jobs$Totals", Map.of()))
         .isEqualTo(new JobShape(RecordKind.CSV_ROWS, true, true, true));
-    assertThat(JobInspector.inspect(jar, "acme.Jobs$Dice", Map.of()))
+    assertThat(inspect(jar, "acme.Jobs$Dice", Map.of()))
         .isEqualTo(new JobShape(RecordKind.LINES, false, false, false));
   }
 
@@ -71,24 +86,44 @@ class JobInspectorTest {
         "acme.Jobs$Eager | not in the constructor",
         "acme.Jobs$Needy | needs the parameter 'name'. (at Jobs.java:14)",
         "acme.Jobs$Totals | 'limit' must be a whole number, not 'ten'",
+        "acme.Jobs$Lower | setup() would never be called",
+        "acme.Jobs$Closing | 'public void finishMap(Emitter)'",
+        "acme.Jobs$Overload | 'public void reduce(Group, Output)'",
+        "acme.Jobs$Renamed | 'public void finishReduce(Output)'",
+        "acme.Jobs$Leaving | it called System.exit",
         "acme.Jobs$Muddled | Declare fields in this order"
       })
   void explainsWhatIsWrong(String className, String message) {
-    assertThatThrownBy(() -> JobInspector.inspect(jar, className, Map.of("limit", "ten")))
+    assertThatThrownBy(() -> inspect(jar, className, Map.of("limit", "ten")))
         .isInstanceOf(InvalidJobException.class)
         .hasMessageContaining(message);
   }
 
   @Test
+  void setUpFindsWhatItWouldInATask() throws Exception {
+    Locale own = Locale.getDefault();
+    Locale.setDefault(Locale.GERMANY);
+    try {
+      assertThat(inspect(jar, "acme.Jobs$Helped", Map.of()).hasReducer()).isFalse();
+      assertThat(Locale.getDefault()).isEqualTo(Locale.GERMANY);
+    } finally {
+      Locale.setDefault(own);
+    }
+    JobInspector.Provider rates = working -> Files.createFile(working.resolve("rates.txt"));
+    assertThat(JobInspector.inspect(jar, "acme.Jobs$Reading", Map.of(), rates).shape().hasReducer())
+        .isTrue();
+  }
+
+  @Test
   void refusesWhatIsNotAJar() {
-    assertThatThrownBy(() -> JobInspector.inspect(folder.resolve("none.jar"), "A", Map.of()))
+    assertThatThrownBy(() -> inspect(folder.resolve("none.jar"), "A", Map.of()))
         .hasMessageContaining("There is no jar at");
-    assertThatThrownBy(() -> JobInspector.inspect(folder.resolve("Jobs.java"), "A", Map.of()))
+    assertThatThrownBy(() -> inspect(jar.resolveSibling("Jobs.java"), "A", Map.of()))
         .hasMessageContaining("can't be read as a jar");
   }
 
-  private static void tool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
+  private static JobShape inspect(Path jar, String className, Map<String, String> parameters)
+      throws InvalidJobException {
+    return JobInspector.inspect(jar, className, parameters, JobInspector.Provider.NOTHING).shape();
   }
 }

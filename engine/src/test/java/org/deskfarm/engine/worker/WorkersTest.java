@@ -45,7 +45,9 @@ class WorkersTest {
   private Workers workers;
   private final Program.Builder program =
       Program.newBuilder()
-          .setJava(JavaProgram.newBuilder().setClassName(Antics.class.getName()))
+          // Not true of it, but that puts its failures in a shared worker.
+          .setJava(
+              JavaProgram.newBuilder().setClassName(Antics.class.getName()).setSelfContained(true))
           .setMemoryBytes(100_000_000);
   private final List<Process> peers = new ArrayList<>();
 
@@ -64,7 +66,7 @@ class WorkersTest {
   }
 
   @Test
-  void aWorkerStaysWarmForTheSameUserAndCodeOnly() throws Exception {
+  void aWorkerStaysWarmForTheSameUserOnly() throws Exception {
     workers.warm();
     String first = output(run(antic(Antics.PLAIN)));
     Workload.Builder laterJob = antic(Antics.PLAIN).toBuilder();
@@ -75,7 +77,7 @@ class WorkersTest {
     assertThat(output(run(laterJob.build()))).isEqualTo(first);
     assertThat(output(run(otherUser.build()))).isNotEqualTo(first);
     shipment.add("more.txt", bytes("more"));
-    assertThat(output(run(antic(Antics.PLAIN)))).isNotEqualTo(first);
+    assertThat(output(run(antic(Antics.PLAIN)))).isEqualTo(first);
   }
 
   @Test
@@ -107,6 +109,7 @@ class WorkersTest {
 
   @Test
   void aJobSeesItsFilesButNotOurLibrariesAndRunsAtLowPriorityInOurGroup() throws Exception {
+    program.getJavaBuilder().setSelfContained(false);
     List<String> lines = output(run(antic(Antics.LOOK_AROUND))).lines().toList();
 
     assertThat(lines).startsWith("4%", "libraries false", "engine false");
@@ -334,7 +337,7 @@ class WorkersTest {
   }
 
   /** A zombie has ended too; it only waits for whoever adopted it. */
-  private static void awaitEnd(long process) throws InterruptedException {
+  static void awaitEnd(long process) throws InterruptedException {
     while (stat(process).stream().findFirst().filter(state -> !state.equals("Z")).isPresent()) {
       Thread.sleep(20);
     }

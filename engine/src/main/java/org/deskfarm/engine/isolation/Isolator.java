@@ -1,0 +1,100 @@
+package org.deskfarm.engine.isolation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.shipped.ShippedFiles;
+import org.deskfarm.format.wire.JavaProgram;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Task;
+
+/**
+ * Gives each of a worker's Java tasks a fresh copy of all that its code can {@link Reach}.
+ * journal/isolating-tasks.md has the alternatives and their costs.
+ */
+public final class Isolator {
+  /** The jars of one folder of shipped files, and the classes that stateless jobs share. */
+  private record Loaded(JobCode code, JobLoader shared) {}
+
+  private final Path workingFolder;
+  private final Map<Path, Loaded> loaded = new HashMap<>();
+  private boolean adoptsOrphans;
+  private volatile boolean spent;
+
+  public Isolator(Path workingFolder) {
+    this.workingFolder = workingFolder;
+  }
+
+  /** Calls {@code body} on this thread. A task that is not self-contained must be the only one. */
+  public <T> T run(Task task, Path shipped, Function<ClassLoader, T> body) throws IOException {
+    JavaProgram program = task.getProgram().getJava();
+    Loaded job = load(task, shipped);
+    if (!program.getSelfContained()) {
+      return runAlone(job.code(), shipped, body);
+    } else if (program.getStateless()) {
+      return body.apply(job.shared());
+    }
+    try (JobLoader loader = job.code().newLoader()) {
+      return body.apply(loader);
+    }
+  }
+
+  /** Whether a task has left something in this process that another could notice. */
+  public boolean isSpent() {
+    return spent;
+  }
+
+  private <T> T runAlone(JobCode code, Path shipped, Function<ClassLoader, T> body)
+      throws IOException {
+    spent = true;
+    if (!adoptsOrphans) {
+      Platform.CURRENT.adoptOrphans();
+      adoptsOrphans = true;
+    }
+    ShippedFiles.provide(shipped, workingFolder);
+    ProcessState before = new ProcessState();
+    JobLoader loader = code.newLoader();
+    Thread.currentThread().setContextClassLoader(loader);
+    try {
+      return body.apply(loader);
+    } finally {
+      spent = !(before.isUnchanged() && clearUp(code, loader));
+    }
+  }
+
+  /** Returns whether that leaves nothing of the task. */
+  private boolean clearUp(JobCode code, JobLoader loader) {
+    try (loader) {
+      if (code.reachOf(loader.defined()).exceeds(Reach.WORKER)) {
+        return false;
+      }
+      Folders.empty(workingFolder);
+      return Files.isDirectory(workingFolder);
+    } catch (IOException stillInUse) {
+      return false;
+    }
+  }
+
+  private synchronized Loaded load(Task task, Path shipped) throws IOException {
+    Loaded known = loaded.get(shipped);
+    if (known == null) {
+      List<Path> jars = new ArrayList<>();
+      for (ShippedFile file : task.getShippedList()) {
+        if (jars.isEmpty() || file.getName().endsWith(".jar")) {
+          jars.add(shipped.resolve(file.getName()));
+        }
+      }
+      JobCode code = new JobCode(jars);
+      known = new Loaded(code, code.newLoader());
+      loaded.put(shipped, known);
+    }
+    return known;
+  }
+}

@@ -1,0 +1,121 @@
+package org.deskfarm.engine.worker;
+
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between a peer and one worker, over a local socket that no job's code or child has. The
+ * worker's standard input only says where to connect, and then ends.
+ */
+final class Link implements Closeable {
+  private static final int SECRET_BYTES = 32;
+
+  private final SocketChannel socket;
+
+  private Link(SocketChannel socket) {
+    this.socket = socket;
+  }
+
+  /** The peer's end, until its worker has connected. */
+  static final class Invitation implements Closeable {
+    private final ServerSocketChannel server =
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    private final byte[] secret = new byte[SECRET_BYTES];
+    private final Path path;
+
+    Invitation() throws IOException {
+      // In the system's temporary folder: the worker's own may have too long a path for a socket.
+      try {
+        path = ((UnixDomainSocketAddress) server.bind(null).getLocalAddress()).getPath();
+      } catch (IOException e) {
+        server.close();
+        throw e;
+      }
+      new SecureRandom().nextBytes(secret);
+    }
+
+    /** Tells the worker where to connect, and waits until it has or the invitation is closed. */
+    Link accept(OutputStream workersInput) throws IOException {
+      try (var out = new DataOutputStream(workersInput)) {
+        out.writeUTF(path.toString());
+        out.write(secret);
+      }
+      // Other jobs run under the same account, and could connect too.
+      Link link = new Link(server.accept());
+      byte[] shown = link.read(SECRET_BYTES);
+      if (!MessageDigest.isEqual(secret, shown)) {
+        link.close();
+        throw new IOException("another process took the worker's place");
+      }
+      return link;
+    }
+
+    @Override
+    public void close() throws IOException {
+      server.close();
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** The worker's end. */
+  static Link connect(InputStream invitation) throws IOException {
+    var in = new DataInputStream(invitation);
+    Link link = new Link(SocketChannel.open(UnixDomainSocketAddress.of(in.readUTF())));
+    link.write(ByteBuffer.wrap(in.readNBytes(SECRET_BYTES)));
+    return link;
+  }
+
+  /** An interrupt closes the link, so a thread that runs a job's code must not call this. */
+  synchronized void send(byte[] message) throws IOException {
+    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + message.length);
+    write(frame.putInt(message.length).put(message).flip());
+  }
+
+  /** The next message, or null when the other end has closed. */
+  byte @Nullable [] receive(int mostBytes) throws IOException {
+    byte[] header = read(Integer.BYTES);
+    if (header == null) {
+      return null;
+    }
+    int length = ByteBuffer.wrap(header).getInt();
+    if (length < 0 || length > mostBytes) {
+      throw new IOException("a message of " + length + " bytes is too long");
+    }
+    return read(length);
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private void write(ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      socket.write(bytes);
+    }
+  }
+
+  private byte @Nullable [] read(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+      if (socket.read(rest) < 0) {
+        return null;
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,232 @@
+package org.deskfarm.engine.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.deskfarm.engine.JobJars;
+import org.deskfarm.engine.job.JobInspector;
+import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.format.wire.JavaProgram;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Workload;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each job changes something, and writes what it found: always what a new process has. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(180)
+class IsolationTest {
+  private static final String SOURCE =
+      """
+      import java.io.*;
+      import java.nio.file.*;
+      import java.util.*;
+      import org.deskfarm.api.*;
+      public class Jobs {
+        public abstract static class Probe extends GeneratorJob {
+          abstract Object probe() throws Exception;
+          public void generate(int task, int tasks, Emitter out) throws Exception {
+            out.output().append(String.valueOf(probe()).strip()).endLine();
+          }
+        }
+        public static class Constant extends Probe { Object probe() { return parameter("p"); } }
+        public static class Static extends Probe {
+          static final int[] COUNT = {0};
+          Object probe() throws Exception { COUNT[0]++; Thread.sleep(100); return COUNT[0]; }
+        }
+        public static class Scratch extends Probe {
+          Object probe() throws Exception {
+            String found = new TreeSet<>(List.of(new File(".").list())).toString();
+            Files.createFile(Path.of("scratch"));
+            File.createTempFile("scratch", "");
+            Thread.sleep(100);
+            return found;
+          }
+        }
+        public static class Reflective extends Probe {
+          Object probe() throws Exception {
+            var set = System.class.getMethod("setProperty", String.class, String.class);
+            return set.invoke(null, "rate", "4");
+          }
+        }
+        public static class Language extends Probe {
+          Object probe() {
+            String found = String.format("%.1f", 1.5);
+            Locale.setDefault(Locale.GERMANY);
+            return found;
+          }
+        }
+        public static class Background extends Probe {
+          Object probe() {
+            long found = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals("left")).count();
+            new Timer("left");
+            return found;
+          }
+        }
+        public static class Native extends Probe {
+          Object probe() throws Exception {
+            Path library = Path.of(System.getProperty("java.home"), "lib", "libsyslookup.so");
+            System.load(Files.copy(library, Path.of("libown.so")).toAbsolutePath().toString());
+            return "loaded";
+          }
+        }
+        public static class Streams extends Probe {
+          Object probe() throws Exception {
+            int status = new ProcessBuilder("cat").inheritIO().start().waitFor();
+            new FileOutputStream(FileDescriptor.out).close();
+            return status;
+          }
+        }
+        public static class Shell extends Probe {
+          Object probe() throws Exception {
+            Process shell = new ProcessBuilder("sh", "-c", parameter("p")).start();
+            String line = shell.inputReader().readLine();
+            shell.waitFor();
+            return line;
+          }
+        }
+        public static class OffHeap extends Probe {
+          Object probe() throws Exception {
+            java.lang.foreign.Arena.global().allocate(600_000_000).fill((byte) 1);
+            Thread.sleep(30_000);
+            return "held";
+          }
+        }
+        public static class Wordy extends Probe {
+          Object probe() { return Long.parseLong("x".repeat(5_000_000)); }
+        }
+      }
+      """;
+
+  private static Path jar;
+
+  @TempDir Path folder;
+  private final AtomicInteger starts = new AtomicInteger();
+  private LocalWorkloads workloads;
+  private Shipment shipment;
+  private Workers workers;
+
+  @BeforeAll
+  static void build(@TempDir Path folder) throws Exception {
+    jar = JobJars.build(folder, SOURCE);
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    workloads = new LocalWorkloads(folder);
+    shipment = new Shipment(folder, 100_000).add("job.jar", Files.readAllBytes(jar));
+    Launcher counting =
+        command -> {
+          starts.incrementAndGet();
+          return command.start();
+        };
+    workers = new Workers(counting, folder.resolve("workers"), 2, Long.MAX_VALUE);
+  }
+
+  @AfterEach
+  void stop() {
+    workers.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Static,     1,         1",
+    "Scratch,    [job.jar], 2",
+    "Reflective, null,      4",
+    "Language,   1.5,       4",
+    "Background, 0,         4",
+    "Native,     loaded,    4",
+    "Streams,    0,         4"
+  })
+  void fourTasksInTwoSlotsEachFindANewProcess(String job, String expected, int mostWorkers)
+      throws Exception {
+    JavaProgram program = inspect(job);
+    List<Future<TaskResult>> results = new ArrayList<>();
+    try (var slots = Executors.newFixedThreadPool(2)) {
+      for (int task = 0; task < 4; task++) {
+        Workload workload = task(program, "");
+        results.add(slots.submit(() -> workers.run(workload, (_, _) -> {})));
+      }
+    }
+    for (Future<TaskResult> result : results) {
+      assertThat(output(result.get())).isEqualTo(expected);
+    }
+    assertThat(starts.get()).isLessThanOrEqualTo(mostWorkers);
+  }
+
+  @Test
+  void oneWorkerServesOtherJobsAndParameters() throws Exception {
+    assertThat(output(run("Constant", "a"))).isEqualTo("a");
+    assertThat(output(run("Constant", "b"))).isEqualTo("b");
+    shipment.add("more.txt", new byte[1]);
+    assertThat(output(run("Static", ""))).isEqualTo("1");
+
+    assertThat(starts).hasValue(1);
+  }
+
+  @Test
+  void anAbandonedProgramEndsWithItsTask() throws Exception {
+    long daemon = Long.parseLong(output(run("Shell", "sleep 600 >/dev/null 2>&1 & echo $!")));
+
+    WorkersTest.awaitEnd(daemon);
+  }
+
+  @Test
+  void programsAndNativeMemoryAreCapped() throws Exception {
+    String hold = "python3 -c 'import time; held = b\"x\" * 400_000_000; time.sleep(30)'";
+
+    assertThat(run("Shell", hold).getFailure().getMessage()).contains("out of memory");
+    assertThat(run("OffHeap", "").getFailure().getMessage()).contains("out of memory");
+  }
+
+  @Test
+  void aFailureThatQuotesMegabytesIsShortened() throws Exception {
+    TaskResult result = run("Wordy", "");
+
+    assertThat(result.getFailure().getMessage()).contains("NumberFormatException", "Jobs.java");
+    assertThat(result.getSerializedSize()).isLessThan(10_000);
+  }
+
+  private static JavaProgram inspect(String job) throws Exception {
+    String name = "Jobs$" + job;
+    return JobInspector.inspect(jar, name, Map.of(), JobInspector.Provider.NOTHING).toProgram(name);
+  }
+
+  private Workload task(JavaProgram java, String parameter) throws IOException {
+    var program = Program.newBuilder().setJava(java).setMemoryBytes(100_000_000);
+    return shipment.with(
+        workloads.generator(program.putParameters("p", parameter).build(), 0, 0, 1));
+  }
+
+  private TaskResult run(String job, String parameter) throws Exception {
+    return workers.run(task(inspect(job), parameter), (_, _) -> {});
+  }
+
+  private String output(TaskResult result) throws IOException {
+    assertThat(result.hasOutput()).as(result.toString()).isTrue();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    workloads.copyOutput(result.getOutput(), bytes);
+    return bytes.toString(UTF_8).strip();
+  }
+}
