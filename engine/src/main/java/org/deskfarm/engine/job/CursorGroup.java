@@ -62,7 +62,7 @@ final class CursorGroup extends Group {
     if (place == Place.ON_RECORD) {
       if (!cursor.next()) {
         place = Place.AFTER_ALL;
-      } else if (!cursor.hasKey(key, keyFields)) {
+      } else if (cursor.startsGroup()) {
         place = Place.AFTER_LAST;
       }
     } else if (place == Place.BEFORE_FIRST) {

@@ -13,6 +13,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.LineReader;
 import org.deskfarm.engine.input.RecordReader;
 import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.SampleShare;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.input.TableRows;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
@@ -29,8 +30,9 @@ final class MapRun {
   private final Workload workload;
   private final TaskContext context;
   private final TextOptions options;
+  private final List<SampleShare> shares;
   private long inputRecords;
-  private int sourceCount;
+  private Runnable betweenSplits = () -> {};
   private int sourcesDone;
 
   MapRun(LoadedJob loaded, Workload workload, TaskContext context) {
@@ -38,6 +40,7 @@ final class MapRun {
     this.workload = workload;
     this.context = context;
     options = workload.getTask().getProgram().getText();
+    shares = SampleShare.of(workload.getTask().getMap(), Source.ofSplits(workload));
   }
 
   TaskOutput.Builder run() {
@@ -52,27 +55,31 @@ final class MapRun {
   }
 
   private TaskOutput.Builder toShuffle() {
-    try (ShuffleWriter shuffle =
+    ShuffleWriter shuffle =
         loaded.job instanceof Combiner combiner
             ? ShuffleWriter.folding(
                 loaded.layout(),
                 workload,
                 context,
                 rows -> new CombinerFold(combiner, loaded.schema, rows))
-            : ShuffleWriter.plain(loaded.layout(), workload, context)) {
+            : ShuffleWriter.plain(loaded.layout(), workload, context);
+    betweenSplits = shuffle.sink()::nextSplit;
+    try {
       mapAll(new ShuffleEmitter(loaded.schema, shuffle.sink(), context));
-      return TaskOutput.newBuilder()
-          .setOutputRecords(shuffle.sink().records())
-          .setMap(shuffle.finish());
+    } catch (TaskException e) {
+      if (!shuffle.hasSampledEnough()) {
+        throw e;
+      }
     }
+    return shuffle.finish(SampleShare.bytesRead(shares));
   }
 
   private void mapAll(Emitter out) {
     MapTask task = workload.getTask().getMap();
     context.start();
     switch (loaded.job) {
-      case LineJob job -> forEachSource(source -> mapLines(job, source, out));
-      case CsvJob job -> forEachSource(source -> mapRows(job, source, out));
+      case LineJob job -> forEachSource(share -> mapLines(job, share, out));
+      case CsvJob job -> forEachSource(share -> mapRows(job, share, out));
       case GeneratorJob job ->
           Thrown.guard("generate", () -> job.generate(task.getIndex(), task.getGenerators(), out));
     }
@@ -80,15 +87,18 @@ final class MapRun {
   }
 
   private interface SourceMapper {
-    void map(Source source) throws IOException;
+    void map(SampleShare share) throws IOException;
   }
 
   private void forEachSource(SourceMapper mapper) {
-    List<Source> sources = Source.ofSplits(workload);
-    sourceCount = sources.size();
-    for (Source source : sources) {
+    for (SampleShare share : shares) {
+      if (sourcesDone > 0) {
+        betweenSplits.run();
+      }
       try {
-        mapper.map(source);
+        if (share.wantsMore()) {
+          mapper.map(share);
+        }
       } catch (IOException e) {
         throw TaskException.of(e);
       }
@@ -105,12 +115,13 @@ final class MapRun {
   }
 
   private void report(RecordReader reader) {
-    context.progress((sourcesDone + reader.progress()) / sourceCount);
+    context.progress((sourcesDone + reader.progress()) / shares.size());
   }
 
-  private void mapLines(LineJob job, Source source, Emitter out) throws IOException {
-    try (LineReader line = new LineReader(source, options)) {
-      while (line.next()) {
+  private void mapLines(LineJob job, SampleShare share, Emitter out) throws IOException {
+    try (LineReader line = new LineReader(share.source(), options)) {
+      while (share.wantsMore() && line.next()) {
+        share.addRecord(line);
         count(line);
         try {
           job.map(line, out);
@@ -121,14 +132,16 @@ final class MapRun {
     }
   }
 
-  private void mapRows(CsvJob job, Source source, Emitter out) throws IOException {
-    try (RowReader reader = new RowReader(source, options)) {
-      while (true) {
+  private void mapRows(CsvJob job, SampleShare share, Emitter out) throws IOException {
+    try (RowReader reader = new RowReader(share.source(), options)) {
+      while (share.wantsMore()) {
         TableRows table = reader.nextTable();
         if (table != null) {
+          share.addTable(reader, table);
           mapTable(job, table, out);
           report(reader);
         } else if (reader.next()) {
+          share.addRecord(reader);
           count(reader);
           mapRow(job, reader, out);
         } else {

@@ -22,9 +22,7 @@ final class ReduceRun {
         }
       }
       Thrown.guard("finishReduce", () -> loaded.job.finishReduce(out));
-      return out.finish()
-          .setInputRecords(shuffle.records())
-          .setPiecesDigest(shuffle.piecesDigest());
+      return shuffle.report(out.finish());
     }
   }
 }

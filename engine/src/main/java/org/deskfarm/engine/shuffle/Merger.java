@@ -1,56 +1,85 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * Merges sorted pieces, a narrow range of keys at a time.
  *
- * <p>A heap orders the pieces by the last key of their current blocks, so it is touched once for
- * each block and not for each record. Blocks are taken whole from its top until there are enough
- * rows. The last key taken is then a bound: no undecoded block holds a smaller one. Every other
- * piece adds its rows below the bound, and the batch is radix sorted while it is in cache.
- *
- * <p>Thousands of small pieces would put most of their rows below the first block's end. The bound
- * is then a key part of the way through that block.
+ * <p>A heap orders the pieces by the last row that was decoded from each, so it is touched once for
+ * each strip and not for each record. Strips are decoded from its top into one pool of rows. The
+ * top's last row is then a bound: no undecoded strip holds a smaller one. The pool's rows up to the
+ * bound are radix sorted, as a batch. The others, at most a strip of each piece, stay for the next.
  */
 final class Merger {
-  // What is taken as whole blocks. With many pieces, the rows below the bound are several times it.
-  private static final int WHOLE_BLOCK_ROWS = 2048;
-  private static final int WHOLE_BLOCK_TEXT_BYTES = 128 << 10;
+  // The least that is decoded for a batch.
+  private static final int BATCH_ROWS = 4096;
+  private static final int BATCH_TEXT_BYTES = 256 << 10;
 
-  private static final int LARGE_BATCH_ROWS = 128 << 10;
+  /** The current batch is those of these rows that {@link #order} lists, up to {@link #count}. */
+  final Rows rows;
 
-  /** The current batch, whose sorted order is {@link #order}. */
-  final Rows batch;
+  int[] order = {};
+  int count;
 
-  private final PriorityQueue<PieceReader> unfinished =
-      new PriorityQueue<>(PieceReader::compareEnds);
-  private final long[] column = new long[PieceHeader.BLOCK_ROWS];
-  private final ByteBuffer packed;
   private final RowSorter sorter;
   private final PieceHeader header;
-  private int[] order = {};
+  private final PieceReader[] pieces;
+
+  // A heap of the unfinished pieces: the place of each, its last row, and that row's prefix.
+  private final int[] places;
+  private final int[] lastRows;
+  private final long[] prefixes;
+  private int unfinished;
+
+  /** The rows that are not in the batch. */
+  private int[] staying = {};
+
+  private int stayingCount;
+
+  /** For each row: first whether it stays, and then its number among those that do. */
+  private int[] marks = {};
+
+  private final int batchRows;
+  private boolean started;
   private long merged;
 
-  /** How many rows of a block may be taken to find a bound. */
-  private int stride;
-
-  Merger(Layout layout, List<PieceReader> pieces) throws IOException {
-    batch = new Rows(layout);
-    sorter = new RowSorter(batch);
-    packed = PieceHeader.blockBuffer(layout);
-    stride = Math.clamp(LARGE_BATCH_ROWS / Math.max(1, pieces.size()), 1, PieceHeader.BLOCK_ROWS);
-    long rows = 0;
-    int largestText = 0;
+  /** The pieces are all of this partition. */
+  Merger(Layout layout, int partition, List<PieceReader> pieces) throws IOException {
+    this.pieces = pieces.toArray(PieceReader[]::new);
+    rows = new Rows(layout);
+    sorter = new RowSorter(rows);
+    places = new int[pieces.size()];
+    lastRows = new int[pieces.size()];
+    prefixes = new long[pieces.size()];
+    var all = new PieceHeader(partition, 0, 0);
+    int strips = 0;
     for (PieceReader piece : pieces) {
-      rows += piece.header.rows();
-      largestText = Math.max(largestText, piece.header.largestText());
-      advance(piece);
+      all = all.plus(piece.header);
+      strips += piece.stripRows();
     }
-    header = new PieceHeader(rows, largestText);
+    header = all;
+    // Half a strip of each piece stays, as a rule, and each row should be looked at about twice.
+    batchRows = Math.max(BATCH_ROWS, strips / 2);
+    rows.reserveRows((int) Math.min(all.rows(), strips + batchRows + PieceHeader.LONGEST_STRIP));
+    for (int place = 0; place < pieces.size(); place++) {
+      if (this.pieces[place].hasMore()) {
+        this.pieces[place].read(rows);
+        if (this.pieces[place].hasMore()) {
+          put(unfinished++, place, rows.size - 1, rows.prefix(rows.size - 1));
+        }
+      }
+    }
+    for (int at = unfinished / 2 - 1; at >= 0; at--) {
+      sink(at, places[at], lastRows[at], prefixes[at]);
+    }
+  }
+
+  /** What a piece with strips of this size adds to a merge's memory. Text grows by doubling. */
+  static long bytesFor(int stripRows, int fields, long stripTextBytes) {
+    long pooled = stripRows * 3L / 2 * (fields * Long.BYTES + 3 * Integer.BYTES);
+    return pooled + (long) stripRows * RowSorter.BYTES_PER_ROW + 3 * stripTextBytes;
   }
 
   /** Describes all the pieces together. */
@@ -58,8 +87,13 @@ final class Merger {
     return header;
   }
 
-  int[] order() {
-    return order;
+  /** The sum of the hashes that the pieces' writers sealed, once there are no more batches. */
+  long sealedHash() {
+    long sum = 0;
+    for (PieceReader piece : pieces) {
+      sum += piece.sealedHash();
+    }
+    return sum;
   }
 
   double progress() {
@@ -67,60 +101,120 @@ final class Merger {
   }
 
   /**
-   * Replaces the batch by the next one. Returns false when every piece has been read to its end.
+   * Replaces the batch by the next, which may be empty. Returns false when every piece has been
+   * read to its end.
    */
   boolean nextBatch() throws IOException {
-    batch.clear();
-    if (unfinished.isEmpty()) {
-      if (merged != header.rows()) {
-        throw new IllegalStateException("merged " + merged + " of " + header.rows() + " records");
-      }
-      return false;
+    if (started) {
+      dropBatch();
     }
-    while (!unfinished.isEmpty()
-        && batch.size < WHOLE_BLOCK_ROWS
-        && batch.textSize < WHOLE_BLOCK_TEXT_BYTES) {
-      PieceReader piece = unfinished.element();
-      if (piece.rest() > stride && batch.size > 0) {
-        // So that the next row taken is no smaller than any in the batch.
-        piece.moveBelow(batch, batch.size - 1);
+    started = true;
+    decode();
+    select();
+    sorter.sort(order, 0, count);
+    merged += count;
+    return rows.size > 0;
+  }
+
+  /** Writes all that is merged as one piece. */
+  void writeTo(PieceWriter writer, Runnable alive) throws IOException {
+    writer.start(header);
+    while (nextBatch()) {
+      writer.write(rows, order, 0, count);
+      alive.run();
+    }
+    writer.end(sealedHash());
+  }
+
+  private void dropBatch() {
+    rows.retain(staying, stayingCount);
+    for (int i = 0; i < stayingCount; i++) {
+      marks[staying[i]] = i;
+    }
+    for (int at = 0; at < unfinished; at++) {
+      lastRows[at] = marks[lastRows[at]];
+    }
+  }
+
+  private void decode() throws IOException {
+    int enoughRows = rows.size + batchRows;
+    long enoughText = (long) rows.textSize + Math.max(BATCH_TEXT_BYTES, rows.textSize / 2);
+    while (unfinished > 0 && rows.size < enoughRows && rows.textSize < enoughText) {
+      PieceReader piece = pieces[places[0]];
+      piece.read(rows);
+      if (piece.hasMore()) {
+        sink(0, places[0], rows.size - 1, rows.prefix(rows.size - 1));
+      } else {
+        unfinished--;
+        sink(0, places[unfinished], lastRows[unfinished], prefixes[unfinished]);
       }
-      if (piece.rest() > stride) {
-        piece.moveNext(batch, stride);
+    }
+  }
+
+  /** Parts the rows at the bound. The heap's rows stay even if they equal it. */
+  private void select() {
+    if (marks.length < rows.size) {
+      marks = new int[rows.capacity()];
+      order = new int[rows.capacity()];
+      staying = new int[rows.capacity()];
+    }
+    if (unfinished == 0) {
+      Arrays.fill(marks, 0, rows.size, 0);
+    } else {
+      markAbove(lastRows[0], prefixes[0]);
+    }
+    for (int at = 0; at < unfinished; at++) {
+      marks[lastRows[at]] = 1;
+    }
+    part();
+  }
+
+  private void markAbove(int bound, long boundPrefix) {
+    for (int row = 0; row < rows.size; row++) {
+      long prefix = rows.prefix(row);
+      marks[row] =
+          prefix == boundPrefix
+              ? rows.compare(bound, rows, row, 0, rows.width) >>> 31
+              : Rows.less(boundPrefix, prefix);
+    }
+  }
+
+  private void part() {
+    int stay = 0;
+    for (int row = 0; row < rows.size; row++) {
+      staying[stay] = row;
+      order[row - stay] = row;
+      stay += marks[row];
+    }
+    stayingCount = stay;
+    count = rows.size - stay;
+  }
+
+  /** Puts a piece at a place in the heap, or as far below as it belongs. */
+  private void sink(int start, int place, int lastRow, long prefix) {
+    int at = start;
+    for (int child = 2 * at + 1; child < unfinished; child = 2 * at + 1) {
+      if (child + 1 < unfinished) {
+        child += less(child + 1, lastRows[child], prefixes[child]);
+      }
+      if (less(child, lastRow, prefix) == 0) {
         break;
       }
-      unfinished.remove();
-      piece.moveRest(batch);
-      advance(piece);
+      put(at, places[child], lastRows[child], prefixes[child]);
+      at = child;
     }
-    // A block's last key is never below an earlier bound, so its last row was still there to take.
-    int bound = batch.size - 1;
-    for (PieceReader piece : unfinished) {
-      piece.moveBelow(batch, bound);
-    }
-    if (batch.size > 2 * LARGE_BATCH_ROWS) {
-      stride = Math.max(1, stride / 2);
-    } else if (batch.size < LARGE_BATCH_ROWS / 2) {
-      stride = Math.min(2 * stride, PieceHeader.BLOCK_ROWS);
-    }
-    sort();
-    merged += batch.size;
-    return true;
+    put(at, place, lastRow, prefix);
   }
 
-  private void advance(PieceReader piece) throws IOException {
-    if (piece.nextBlock(packed, column)) {
-      unfinished.add(piece);
-    }
+  private int less(int at, int row, long prefix) {
+    return prefixes[at] == prefix
+        ? rows.compare(lastRows[at], rows, row, 0, rows.width) >>> 31
+        : Rows.less(prefixes[at], prefix);
   }
 
-  private void sort() {
-    if (order.length < batch.size) {
-      order = new int[batch.size + batch.size / 8];
-    }
-    for (int row = 0; row < batch.size; row++) {
-      order[row] = row;
-    }
-    sorter.sort(order, batch.size);
+  private void put(int at, int place, int lastRow, long prefix) {
+    places[at] = place;
+    lastRows[at] = lastRow;
+    prefixes[at] = prefix;
   }
 }

@@ -1,54 +1,45 @@
 package org.deskfarm.engine.shuffle;
 
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import org.deskfarm.format.column.ColumnCodec;
-import org.deskfarm.format.column.MalformedException;
-
 /**
- * Starts a piece: one key range of one map's output, or of a spill. It tells a reader how much
- * memory the piece needs, before any of it is decoded.
+ * Starts a piece: the records of one key range in one sorted run. It tells a reader how much memory
+ * the piece needs, before any of it is decoded.
  *
+ * @param partition or {@link #LOOSE}
  * @param largestText the most text in any one record
  */
-record PieceHeader(long rows, int largestText) {
-  private static final int VERSION = 1;
+record PieceHeader(int partition, long rows, int largestText) {
+  static final int VERSION = 2;
 
-  /** A block ends at this many rows, or with the row that takes its text past the limit below. */
-  static final int BLOCK_ROWS = 256;
+  /** In place of the partition of an early map's piece, which may reach beyond a range. */
+  static final int LOOSE = 1 << 30;
 
-  static final int BLOCK_TEXT_BYTES = 16 << 10;
+  /** A block's rows share their columns' headers. */
+  static final int BLOCK_ROWS = 2048;
 
-  /**
-   * A reader holds one frame of each piece that it merges. Each frame costs a read and a key
-   * set-up.
-   */
-  static final int FRAME_BYTES = 64 << 10;
+  /** A strip is decoded at once. It also ends with the row that takes its text to this size. */
+  static final int STRIP_TEXT_BYTES = 16 << 10;
 
-  /** Has room for the columns of any block. */
-  static ByteBuffer blockBuffer(Layout layout) {
-    return ByteBuffer.allocate(layout.fields() * ColumnCodec.maxBytes(BLOCK_ROWS));
+  static final int LONGEST_STRIP = 256;
+
+  private static final int SHORTEST_STRIP = 32;
+  private static final int FEWEST_STRIPS = 32;
+
+  /** Small pieces come in thousands, and a merge holds a strip of each. */
+  int stripRows() {
+    return Integer.highestOneBit(Math.clamp(rows / FEWEST_STRIPS, SHORTEST_STRIP, LONGEST_STRIP));
   }
 
-  static PieceHeader read(DataInput in) throws IOException {
-    int version = in.readUnsignedByte();
-    if (version != VERSION) {
-      throw new IOException("map output has format " + version + "; this PC reads " + VERSION);
+  /** Describes this piece merged with another. */
+  PieceHeader plus(PieceHeader other) {
+    return new PieceHeader(partition, rows + other.rows, Math.max(largestText, other.largestText));
+  }
+
+  /** Of the rows that {@code order} lists from one position up to another. */
+  static PieceHeader of(int partition, Rows rows, int[] order, int from, int to) {
+    int largestText = 0;
+    for (int i = from; i < to && rows.textFields.length > 0; i++) {
+      largestText = Math.max(largestText, rows.textLength(order[i]));
     }
-    var header = new PieceHeader(in.readLong(), in.readInt());
-    MalformedException.unless(
-        header.rows >= 0
-            && header.largestText >= 0
-            && header.largestText <= RecordSink.MAX_RECORD_BYTES,
-        "its header has impossible sizes");
-    return header;
-  }
-
-  void write(DataOutput out) throws IOException {
-    out.writeByte(VERSION);
-    out.writeLong(rows);
-    out.writeInt(largestText);
+    return new PieceHeader(partition, to - from, largestText);
   }
 }

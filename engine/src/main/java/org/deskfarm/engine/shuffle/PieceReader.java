@@ -1,158 +1,200 @@
 package org.deskfarm.engine.shuffle;
 
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
+import org.deskfarm.format.column.StripCodec;
 import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.scan.Words;
 
-/** Decodes a piece a block at a time, and hands its rows over in order. */
+/**
+ * Decodes a piece a strip at a time. It holds one frame, and no decoded row. A piece that
+ * contradicts its own layout gives a {@link MalformedException}.
+ */
 final class PieceReader {
-  /** Roughly the objects and the cipher key behind an open piece. */
-  private static final int READER_BYTES = 1024;
+  /** Gives a piece's frames, as a {@link SectionReader} does. */
+  interface Frames {
+    int nextLength() throws IOException;
 
-  private static final int FIRST_STEP = 8;
+    void read(byte[] into) throws IOException;
+
+    static Frames of(SectionReader section) {
+      return new Frames() {
+        @Override
+        public int nextLength() throws IOException {
+          return section.nextLength();
+        }
+
+        @Override
+        public void read(byte[] into) throws IOException {
+          section.read(into, 0);
+        }
+      };
+    }
+  }
+
+  /** Roughly the objects and the cipher key behind an open piece. */
+  private static final int READER_BYTES = 600;
+
+  private static final String CUT_SHORT = "it is cut short";
 
   final PieceHeader header;
 
-  /** The current block. Rows before {@link #taken} have been handed over. */
-  final Rows block;
-
-  private final DataInputStream in;
-  private int taken;
+  private final Frames frames;
+  private final long[] columns;
+  private final int stripRows;
+  private byte[] frame = {};
+  private int position;
+  private int limit;
   private long rowsLeft;
+  private int rowsLeftInBlock;
+  private long sealedHash;
 
-  PieceReader(Layout layout, SectionReader section) throws IOException {
-    in = new DataInputStream(section.asStream());
-    try {
-      header = PieceHeader.read(in);
-    } catch (EOFException | MalformedException e) {
-      throw malformed(e);
-    }
-    block = new Rows(layout);
-    rowsLeft = header.rows();
-  }
-
-  /** The most that merging this piece holds at once: a frame, a block, and its part of a batch. */
-  long memoryBytes() {
-    long rows = Math.min(header.rows(), PieceHeader.BLOCK_ROWS);
-    long text =
-        Math.min(rows * header.largestText(), PieceHeader.BLOCK_TEXT_BYTES + header.largestText());
-    long blockBytes = rows * (block.width * Long.BYTES + RowSorter.BYTES_PER_ROW) + text;
-    long frame =
-        Math.min(
-            Math.ceilDiv(header.rows(), PieceHeader.BLOCK_ROWS) * blockBytes,
-            PieceHeader.FRAME_BYTES);
-    // The batch doubles as it grows, so its part counts twice.
-    return READER_BYTES + frame + 3 * blockBytes;
-  }
-
-  /** Decodes the next block. Returns false only once the section's sealed end has been read. */
-  boolean nextBlock(ByteBuffer packed, long[] column) throws IOException {
-    block.clear();
-    taken = 0;
-    try {
-      if (rowsLeft == 0) {
-        MalformedException.unless(in.read() < 0, "it holds more than its header says");
-        return false;
-      }
-      readBlock(packed, column);
-      return true;
-    } catch (EOFException | MalformedException e) {
-      throw malformed(e);
-    }
-  }
-
-  /** Compares the last keys of two current blocks. */
-  int compareEnds(PieceReader other) {
-    return block.compare(block.size - 1, other.block, other.block.size - 1, 0, block.keyFields);
-  }
-
-  void moveRest(Rows batch) {
-    moveNext(batch, rest());
-  }
-
-  /** The current block's rows that are still to be handed over. */
-  int rest() {
-    return block.size - taken;
-  }
-
-  void moveNext(Rows batch, int rows) {
-    batch.append(block, taken, taken + rows);
-    taken += rows;
-  }
-
-  /** Hands over the current block's rows whose keys are below that of row {@code bound}. */
-  void moveBelow(Rows batch, int bound) {
-    int low = taken;
-    int high = taken;
-    // With many pieces each gives few rows, so the search starts among those that will be copied.
-    for (int step = FIRST_STEP; high < block.size && isBelow(high, batch, bound); step *= 2) {
-      low = high + 1;
-      high = Math.min(high + step, block.size);
-    }
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (isBelow(middle, batch, bound)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    batch.append(block, taken, low);
-    taken = low;
-  }
-
-  private boolean isBelow(int row, Rows batch, int bound) {
-    return block.compare(row, batch, bound, 0, block.keyFields) < 0;
-  }
-
-  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
-  private void readBlock(ByteBuffer packed, long[] column) throws IOException {
-    int count = in.readUnsignedShort();
-    int length = in.readInt();
+  PieceReader(Layout layout, Frames frames) throws IOException {
+    this.frames = frames;
+    columns = new long[layout.fields() * StripCodec.STATE_WORDS];
+    fill();
     MalformedException.unless(
-        count > 0
-            && count <= Math.min(rowsLeft, PieceHeader.BLOCK_ROWS)
-            && length >= 0
-            && length <= packed.capacity() - ColumnCodec.SLACK,
-        "a block has impossible sizes");
-    in.readFully(packed.clear().limit(length).array(), 0, length);
-    block.reserveRows(count);
-    for (int field = 0; field < block.width; field++) {
-      ColumnCodec.read(packed, count, column);
-      block.setColumn(field, column, count);
-    }
-    MalformedException.unless(!packed.hasRemaining(), "a block holds more than its columns");
-    block.size = count;
-    rowsLeft -= count;
-    if (block.textFields.length > 0) {
-      readText();
+        number(Integer.MAX_VALUE) == PieceHeader.VERSION, "it is in another format");
+    header =
+        new PieceHeader(
+            (int) number(Integer.MAX_VALUE),
+            number(Long.MAX_VALUE),
+            (int) number(RecordSink.MAX_RECORD_BYTES));
+    stripRows = header.stripRows();
+    rowsLeft = header.rows();
+    if (rowsLeft == 0) {
+      readEnd();
     }
   }
 
-  /** Turns the lengths that were decoded into text cells, and reads the bytes. */
-  private void readText() throws IOException {
-    int most = PieceHeader.BLOCK_TEXT_BYTES + header.largestText();
-    int total = 0;
-    for (int row = 0; row < block.size; row++) {
-      for (int field : block.textFields) {
-        long length = block.cell(row, field);
-        MalformedException.unless(
-            length >= 0 && length <= most - total, "a block has more text than its header allows");
-        block.setNumber(row, field, Rows.textCell(total, (int) length));
-        total += (int) length;
+  /** The most rows that one strip has. */
+  int stripRows() {
+    return (int) Math.min(stripRows, header.rows());
+  }
+
+  /** The most that merging this piece holds at once: a frame, and its part of the decoded rows. */
+  long memoryBytes() {
+    long text =
+        Math.min(
+            (long) stripRows() * header.largestText(),
+            PieceHeader.STRIP_TEXT_BYTES + header.largestText());
+    int fields = columns.length / StripCodec.STATE_WORDS;
+    return READER_BYTES
+        + (long) columns.length * Long.BYTES
+        + frame.length
+        + Merger.bytesFor(stripRows(), fields, text);
+  }
+
+  /** False only once the section's sealed end has been read. */
+  boolean hasMore() {
+    return rowsLeft > 0;
+  }
+
+  /** The sum of the records' hashes, as the writer had them. It is known at the end. */
+  long sealedHash() {
+    return sealedHash;
+  }
+
+  /** Appends the next strip. */
+  void read(Rows rows) throws IOException {
+    try {
+      if (rowsLeftInBlock == 0) {
+        readBlockHeader(rows.width);
       }
+      readStrip(rows);
+    } catch (IndexOutOfBoundsException beyondTheFrame) {
+      throw new MalformedException(CUT_SHORT);
     }
-    block.reserveText(total);
-    in.readFully(block.text, 0, total);
-    block.textSize = total;
+    if (rowsLeft == 0) {
+      readEnd();
+    }
   }
 
-  private static IOException malformed(Exception cause) {
-    String problem = cause instanceof EOFException ? "it is cut short" : cause.getMessage();
-    return new IOException("a piece of map output can't be decoded: " + problem, cause);
+  private void readBlockHeader(int fields) throws IOException {
+    fill();
+    rowsLeftInBlock = (int) number(Math.min(rowsLeft, PieceHeader.BLOCK_ROWS));
+    MalformedException.unless(rowsLeftInBlock > 0, "a block is empty");
+    for (int field = 0; field < fields; field++) {
+      position = StripCodec.readHeader(frame, position, columns, field);
+      MalformedException.unless(position <= limit, CUT_SHORT);
+    }
+  }
+
+  private void readStrip(Rows rows) throws IOException {
+    // A strip of no bytes may lie at a frame's end, but the piece's hash always follows.
+    fill();
+    int count = Math.min(rowsLeftInBlock, stripRows);
+    if (rows.textFields.length > 0) {
+      int stated = Byte.toUnsignedInt(frame[position++]) + 1;
+      MalformedException.unless(stated <= count, "a strip is longer than its block allows");
+      count = stated;
+    }
+    rows.reserveRows(count);
+    int bit = position * Byte.SIZE;
+    for (int field = 0; field < rows.width; field++) {
+      bit =
+          StripCodec.read(
+              frame, bit, columns, field, rows.columns[field], rows.size, rows.size + count);
+    }
+    position = Bits.nextByte(bit);
+    MalformedException.unless(position <= limit, CUT_SHORT);
+    if (rows.textFields.length > 0) {
+      readTexts(rows, count);
+    }
+    rows.size += count;
+    rowsLeftInBlock -= count;
+    rowsLeft -= count;
+  }
+
+  private void readTexts(Rows rows, int count) throws IOException {
+    long total = rows.placeTexts(count);
+    MalformedException.unless(
+        total <= PieceHeader.STRIP_TEXT_BYTES + header.largestText(),
+        "a strip has more text than its header allows");
+    rows.reserveText((int) total);
+    for (int left = (int) total; left > 0; ) {
+      fill();
+      int length = Math.min(left, limit - position);
+      System.arraycopy(frame, position, rows.text, rows.textSize, length);
+      position += length;
+      rows.textSize += length;
+      left -= length;
+    }
+  }
+
+  private void readEnd() throws IOException {
+    fill();
+    MalformedException.unless(limit - position >= Long.BYTES, CUT_SHORT);
+    MalformedException.unless(
+        limit - position == Long.BYTES && frames.nextLength() < 0,
+        "it holds more than its header says");
+    sealedHash = Words.at(frame, position);
+    frame = new byte[0];
+  }
+
+  private long number(long most) {
+    long number = 0;
+    int shift = 0;
+    do {
+      MalformedException.unless(position < limit, CUT_SHORT);
+      number |= (frame[position] & 0x7fL) << shift;
+      shift += 7;
+    } while (frame[position++] < 0);
+    MalformedException.unless(number >= 0 && number <= most, "it states an impossible size");
+    return number;
+  }
+
+  private void fill() throws IOException {
+    if (position == limit) {
+      limit = frames.nextLength();
+      MalformedException.unless(limit > 0, CUT_SHORT);
+      if (frame.length < limit + ColumnCodec.SLACK) {
+        frame = new byte[limit + ColumnCodec.SLACK];
+      }
+      frames.read(frame);
+      position = 0;
+    }
   }
 }

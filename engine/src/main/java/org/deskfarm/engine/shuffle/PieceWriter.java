@@ -1,159 +1,168 @@
 package org.deskfarm.engine.shuffle;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
-import org.deskfarm.format.object.ObjectWriter;
-import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.column.StripCodec;
+import org.deskfarm.format.scan.Words;
 
-/** Writes sorted records into an object, one piece to a section, as blocks of packed columns. */
-final class PieceWriter implements AutoCloseable {
-  private final FileChannel file;
-  private final ObjectWriter object;
+/**
+ * Encodes sorted records as pieces, one after another. It hashes them after it has encoded them,
+ * and seals no piece whose records are not those that its caller expects.
+ */
+final class PieceWriter {
+  /** Takes a piece's frames. */
+  interface Frames {
+    void write(byte[] bytes, int offset, int length) throws IOException;
+  }
+
+  /** A merge holds one frame of each piece, and each frame costs a read and a key set-up. */
+  private static final int FRAME_BYTES = 32 << 10;
+
+  /** A compressor finds more in a larger frame. */
+  private static final int TEXT_FRAME_BYTES = 64 << 10;
+
+  private static final int MOST_FIXED_BYTES = 32;
+
   private final Frames frames;
-  private final DataOutputStream out;
-  private final ColumnCodec[] codecs;
-  private final long[] column = new long[PieceHeader.BLOCK_ROWS];
-  private final ByteBuffer block;
-  private final List<Long> pieceBytes = new ArrayList<>();
+  private final int frameBytes;
+  private final Rows block;
+  private final StripCodec[] codecs;
+  private final long[] working = new long[PieceHeader.BLOCK_ROWS];
+  private byte[] frame = new byte[MOST_FIXED_BYTES];
+  private int size;
+  private int stripRows;
+  private long rowsLeft;
+  private long hash;
 
-  PieceWriter(Layout layout, long id, byte[] key, Path path) throws IOException {
-    block = PieceHeader.blockBuffer(layout);
-    codecs = new ColumnCodec[layout.fields()];
-    Arrays.setAll(codecs, _ -> new ColumnCodec());
-    frames = new Frames(PieceHeader.FRAME_BYTES);
-    out = new DataOutputStream(frames);
-    file = FileChannel.open(path, CREATE_NEW, WRITE);
-    // Packed numbers leave a compressor next to nothing to find.
-    object = new ObjectWriter(id, key, file).compress(layout.hasText());
+  PieceWriter(Layout layout, Frames frames) {
+    this.frames = frames;
+    frameBytes = layout.hasText() ? TEXT_FRAME_BYTES : FRAME_BYTES;
+    block = new Rows(layout);
+    codecs = new StripCodec[layout.fields()];
+    Arrays.setAll(codecs, _ -> new StripCodec());
   }
 
-  /** Writes a whole piece: the rows of {@code order} from one position up to another. */
-  void writePiece(Rows rows, int[] order, int from, int to) throws IOException {
-    int largestText = 0;
-    for (int i = from; i < to && rows.textFields.length > 0; i++) {
-      largestText = Math.max(largestText, rows.textLength(order[i]));
-    }
-    startPiece(new PieceHeader(to - from, largestText));
-    write(rows, order, from, to);
-    endPiece();
+  void start(PieceHeader header) {
+    stripRows = header.stripRows();
+    rowsLeft = header.rows();
+    hash = 0;
+    putNumber(PieceHeader.VERSION);
+    putNumber(header.partition());
+    putNumber(header.rows());
+    putNumber(header.largestText());
   }
 
-  void startPiece(PieceHeader header) throws IOException {
-    header.write(out);
-  }
-
+  /** Adds the rows that {@code order} lists from one position up to another. */
   void write(Rows rows, int[] order, int start, int to) throws IOException {
-    for (int from = start; from < to; ) {
-      int taken = blockRows(rows, order, from, Math.min(to - from, PieceHeader.BLOCK_ROWS));
-      writeBlock(rows, order, from, taken);
-      from += taken;
+    for (int from = start; from < to; from += block.size) {
+      int blocks = Math.ceilDiv(to - from, PieceHeader.BLOCK_ROWS);
+      block.gather(rows, order, from, Math.ceilDiv(to - from, blocks));
+      writeBlock(rows, order, from);
+      hash += RowHash.sum(block, working);
+      rowsLeft -= block.size;
     }
   }
 
-  void endPiece() throws IOException {
-    frames.endFrame();
-    pieceBytes.add(object.endSection());
+  /** The sum of the hashes of the piece's records so far. */
+  long hash() {
+    return hash;
   }
 
-  ObjectRef finish() throws IOException {
-    return object.finish();
-  }
-
-  /** The stored size of each piece so far. */
-  List<Long> pieceBytes() {
-    return pieceBytes;
-  }
-
-  @Override
-  public void close() throws IOException {
-    file.close();
-  }
-
-  private static int blockRows(Rows rows, int[] order, int from, int atMost) {
-    if (rows.textFields.length == 0) {
-      return atMost;
+  void end(long expectedHash) throws IOException {
+    if (rowsLeft != 0 || hash != expectedHash) {
+      throw Faults.corruption("Records changed between being read or emitted and being written");
     }
-    int count = 0;
-    for (int text = 0; count < atMost && text < PieceHeader.BLOCK_TEXT_BYTES; count++) {
-      text += rows.textLength(order[from + count]);
-    }
-    return count;
+    reserve(Long.BYTES);
+    Words.put(frame, size, hash);
+    size += Long.BYTES;
+    endFrame();
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
-  private void writeBlock(Rows rows, int[] order, int from, int count) throws IOException {
-    for (int field = 0; field < rows.width; field++) {
-      gather(rows, order, from, count, field);
-      codecs[field].write(column, count, block);
+  private void writeBlock(Rows rows, int[] order, int first) throws IOException {
+    endFrameIfFull();
+    reserve(MOST_FIXED_BYTES + block.width * StripCodec.MAX_HEADER_BYTES);
+    putNumber(block.size);
+    for (int field = 0; field < block.width; field++) {
+      long[] values = block.isText[field] ? lengths(field) : block.columns[field];
+      size = codecs[field].start(values, block.size, frame, size);
     }
-    out.writeShort(count);
-    out.writeInt(block.position());
-    frames.write(block.array(), 0, block.position());
-    block.clear();
-    if (rows.textFields.length > 0) {
-      writeText(rows, order, from, count);
+    for (int from = 0; from < block.size; ) {
+      int most = Math.min(block.size - from, stripRows);
+      int count = rows.rowsWithText(order, first + from, most, PieceHeader.STRIP_TEXT_BYTES);
+      writeStrip(from, from + count);
+      from += count;
     }
   }
 
-  /** A text's column is its lengths. */
-  private void gather(Rows rows, int[] order, int from, int count, int field) {
-    long mask = rows.isText[field] ? 0xffffffffL : -1;
-    for (int i = 0; i < count; i++) {
-      column[i] = rows.cell(order[from + i], field) & mask;
+  private void writeStrip(int from, int to) throws IOException {
+    endFrameIfFull();
+    reserve(MOST_FIXED_BYTES + block.width * ((to - from) * StripCodec.MAX_VALUE_BYTES + 1));
+    if (block.textFields.length > 0) {
+      frame[size++] = (byte) (to - from - 1);
+    }
+    int bit = size * Byte.SIZE;
+    for (StripCodec codec : codecs) {
+      bit = codec.write(from, to, frame, bit);
+    }
+    size = Bits.nextByte(bit);
+    if (block.textFields.length > 0) {
+      writeTexts(from, to);
     }
   }
 
-  private void writeText(Rows rows, int[] order, int from, int count) throws IOException {
-    for (int i = from; i < from + count; i++) {
-      for (int field : rows.textFields) {
-        long cell = rows.cell(order[i], field);
-        frames.write(rows.text, Rows.offset(cell), Rows.length(cell));
-      }
+  private void writeTexts(int from, int to) throws IOException {
+    reserve(PieceHeader.STRIP_TEXT_BYTES);
+    for (int row = from; row < to - 1; row++) {
+      size = block.copyTexts(row, frame, size);
     }
-  }
-
-  /** Cuts a piece into frames smaller than the object writer's own. */
-  private final class Frames extends OutputStream {
-    private final byte[] frame;
-    private int size;
-
-    Frames(int frameBytes) {
-      frame = new byte[frameBytes];
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      while (length > 0) {
-        int count = Math.min(length, frame.length - size);
-        System.arraycopy(bytes, offset, frame, size, count);
+    // Only a strip's last row can be long, and it may run on into other frames.
+    for (int field : block.textFields) {
+      long cell = block.cell(to - 1, field);
+      for (int done = 0; done < Rows.length(cell); ) {
+        endFrameIfFull();
+        int count = Math.min(Rows.length(cell) - done, frameBytes - size);
+        reserve(count);
+        System.arraycopy(block.text, Rows.offset(cell) + done, frame, size, count);
         size += count;
-        offset += count;
-        length -= count;
-        if (size == frame.length) {
-          endFrame();
-        }
+        done += count;
       }
     }
+  }
 
-    void endFrame() throws IOException {
-      object.writeFrame(frame, 0, size);
-      size = 0;
+  private long[] lengths(int field) {
+    long[] cells = block.columns[field];
+    for (int row = 0; row < block.size; row++) {
+      working[row] = cells[row] & 0xffffffffL;
     }
+    return working;
+  }
+
+  /** Seven bits to a byte, the lowest first. */
+  private void putNumber(long number) {
+    long rest = number;
+    for (; rest > 0x7f; rest >>>= 7) {
+      frame[size++] = (byte) (rest | 0x80);
+    }
+    frame[size++] = (byte) rest;
+  }
+
+  private void reserve(int bytes) {
+    int needed = size + bytes + ColumnCodec.SLACK;
+    if (frame.length < needed) {
+      frame = Arrays.copyOf(frame, Math.max(needed, 2 * frame.length));
+    }
+  }
+
+  private void endFrameIfFull() throws IOException {
+    if (size >= frameBytes) {
+      endFrame();
+    }
+  }
+
+  private void endFrame() throws IOException {
+    frames.write(frame, 0, size);
+    size = 0;
   }
 }

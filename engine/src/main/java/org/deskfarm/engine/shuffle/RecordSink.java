@@ -1,32 +1,29 @@
 package org.deskfarm.engine.shuffle;
 
-import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes records field by field, and holds them until they fill its memory. A field that is not set
- * is zero or empty. One thread at a time.
+ * Takes records field by field, hashes them, finds their sections, and hands them on in batches. A
+ * field that is not set is zero or empty. One thread at a time.
  */
 public final class RecordSink {
   /** The most text that one record may hold. */
   public static final int MAX_RECORD_BYTES = 256 << 20;
 
-  /** Beyond this a larger sort gains little, and arrays would near the limits of an int. */
-  private static final long MAX_BUFFER_BYTES = 256 << 20;
-
-  /** An array that doubles is briefly three times the size of what it holds. */
-  private static final int GROWTH_FACTOR = 3;
-
-  /** The most records that wait to be hashed and moved together. */
-  private static final int MAX_WAITING = 256;
+  /** The most records that wait to be hashed together. */
+  static final int MAX_WAITING = 256;
 
   /** Waiting records may take one part in this many of the memory. */
   private static final int WAITING_DIVISOR = 16;
 
-  /** In place of a partition. */
-  private static final int BY_KEY = -1;
+  /** A row's hash, its section, and its place in an order. */
+  private static final int EXTRA_BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
 
   /** Folds records with equal keys together as they arrive. */
   public interface Fold {
@@ -34,220 +31,239 @@ public final class RecordSink {
     void fold(int total, int next);
   }
 
-  /** Is given each partition in turn, sorted: the first {@code count} rows of {@code order}. */
-  interface PartitionConsumer {
-    void accept(Rows rows, int[] order, int count) throws IOException;
+  /** Is given a batch, with each row's section. Both are reused afterwards. */
+  interface Receiver {
+    void take(Rows rows, long[] sections);
   }
 
-  private final Rows rows;
-  private final int partitionFields;
-  private final int partitions;
-  private final long limitBytes;
-  private final long bytesPerRow;
-  private final Runnable whenFull;
-  private final @Nullable Fold fold;
-  private final KeyTable keys;
-  private final Pages pages;
+  /** The bytes that a batch may take: as a rule, and while records are being folded. */
+  record Limits(long batchBytes, long foldingBytes) {}
 
-  // Records wait in the first rows, and these have an entry for each.
-  private final long[] hashes;
-  private final int[] destinations;
+  final SectionSums sums;
+
+  private final Rows rows;
+  private final long[][] columns;
+  private final int partitionFields;
+  private final Router router;
+  private final Limits limits;
+  private final Receiver receiver;
+  private final @Nullable Folder folder;
+  private final int mostWaiting;
+
+  // For each row. A waiting row that was emitted with a hash has its partition for a section.
+  private long[] hashes = {};
+  private long[] sections = {};
+
+  // For each waiting row.
+  private final long[] keyHashes;
   private final int[] textStarts;
 
-  /** The row of the record that is being set. The rows before it are waiting. */
+  /** The row of the record that is being set. Those from {@code rows.size} up to it are waiting. */
   private int open;
 
-  /** The memory that the rows leave for text. */
+  private int waitingLimit;
   private long textLimit;
+  private boolean partitionsGiven;
+  private long settled;
 
-  private long records;
-  private long digest;
+  /** How many records had been emitted at the ends of splits that are not yet summed. */
+  private final Deque<Long> splitEnds = new ArrayDeque<>();
 
-  /** {@code whenFull} must {@link #drain} the sink. */
+  private final List<Long> splitHashes = new ArrayList<>();
+  private long splitHash;
+
   RecordSink(
       Layout layout,
-      int partitions,
-      long memoryBytes,
+      Router router,
+      Limits limits,
       @Nullable Function<Rows, Fold> foldOver,
-      Runnable whenFull) {
-    this.partitions = partitions;
-    this.whenFull = whenFull;
+      Receiver receiver) {
+    this.router = router;
+    this.limits = limits;
+    this.receiver = receiver;
     partitionFields = layout.partitionFields();
     rows = new Rows(layout);
-    SpareArrays.lend(rows, memoryBytes);
-    fold = foldOver == null ? null : foldOver.apply(rows);
-    keys = new KeyTable(rows);
-    limitBytes = Math.min(memoryBytes / GROWTH_FACTOR, MAX_BUFFER_BYTES);
-    // Sorting's own arrays don't double, so they count for half.
-    int sortBytes = (Integer.BYTES + RowSorter.BYTES_PER_ROW) / 2;
-    bytesPerRow =
-        (long) rows.width * Long.BYTES + sortBytes + (fold == null ? 0 : KeyTable.BYTES_PER_ROW);
-    pages = new Pages(rows, partitions, limitBytes / bytesPerRow);
+    columns = rows.columns;
+    sums = new SectionSums(router.sections());
+    folder = foldOver == null ? null : new Folder(rows, foldOver.apply(rows), sums);
     // A fold may set a text of any length, so the memory must then be checked after each.
-    int mostWaiting = fold != null && layout.hasTextValue() ? 1 : MAX_WAITING;
-    hashes = new long[Math.clamp(limitBytes / bytesPerRow / WAITING_DIVISOR, 1, mostWaiting)];
-    destinations = new int[hashes.length];
-    textStarts = new int[hashes.length + 1];
-    clear();
+    int most = folder != null && layout.hasTextValue() ? 1 : MAX_WAITING;
+    mostWaiting = Math.clamp(limits.batchBytes / bytesPerRow() / WAITING_DIVISOR, 1, most);
+    keyHashes = new long[mostWaiting];
+    textStarts = new int[mostWaiting + 1];
+    makeRoom();
   }
 
   public void setNumber(int field, long value) {
-    rows.setNumber(open, field, value);
+    columns[field][open] = value;
   }
 
   /** Copies the bytes. */
   public void setText(int field, byte[] bytes, int offset, int length) {
-    if (length > MAX_RECORD_BYTES - (rows.textSize - textStarts[open])) {
+    if (length > MAX_RECORD_BYTES - (rows.textSize - textStarts[open - rows.size])) {
       throw new IllegalArgumentException(
           "A record may hold " + MAX_RECORD_BYTES + " bytes of text at most.");
     }
     rows.setText(open, field, bytes, offset, length);
   }
 
+  /** Forgets the fields that were set since the last record ended. */
+  public void discard() {
+    rows.blank(open, open + 1);
+    rows.textSize = textStarts[open - rows.size];
+  }
+
   /** Ends the record. Its partition fields choose its partition. */
   public void emit() {
-    emitTo(BY_KEY);
-  }
-
-  /** Ends the record, in the partition that Hadoop would choose for this hash of its key. */
-  public void emit(int hash) {
-    emitTo((hash & Integer.MAX_VALUE) % partitions);
-  }
-
-  private void emitTo(int partition) {
-    destinations[open++] = partition;
-    textStarts[open] = rows.textSize;
-    if (open == hashes.length || rows.textSize > textLimit) {
-      settle();
-      if (rows.textSize > textLimit) {
-        whenFull.run();
-      }
+    textStarts[++open - rows.size] = rows.textSize;
+    if (open == waitingLimit || rows.textSize > textLimit) {
+      advance();
     }
   }
 
   /**
-   * Moves the waiting records into their partitions. Done for many at once, a field at a time, the
-   * work on one record and its waits for memory overlap with those of the next.
+   * Ends the record, in the partition that Hadoop would choose for this hash of its key. A sink's
+   * records are ended either all this way or all the other.
    */
-  private void settle() {
-    int count = open;
-    Arrays.fill(hashes, 0, count, RowHash.SEED);
-    RowHash.extend(hashes, rows, count, 0, partitionFields);
-    choosePartitions(count);
-    RowHash.extend(hashes, rows, count, partitionFields, rows.keyFields);
-    if (fold == null) {
-      addToDigest(count);
-      moveAll(count);
-    } else {
-      long[] keyHashes = Arrays.copyOf(hashes, count);
-      addToDigest(count);
-      foldAll(fold, keyHashes);
-    }
-    rows.blankFirst(count);
-    records += count;
-    open = 0;
-    textStarts[0] = rows.textSize;
-    textLimit = limitBytes - rows.size * bytesPerRow;
-  }
-
-  private void choosePartitions(int count) {
-    for (int row = 0; row < count; row++) {
-      if (destinations[row] == BY_KEY) {
-        destinations[row] = RowHash.partition(hashes[row], partitions);
-      }
-    }
-  }
-
-  private void addToDigest(int count) {
-    RowHash.extend(hashes, rows, count, rows.keyFields, rows.width);
-    for (int row = 0; row < count; row++) {
-      digest += hashes[row];
-    }
-  }
-
-  private void moveAll(int count) {
-    for (int row = 0; row < count; row++) {
-      rows.copy(row, pages.add(destinations[row]));
-    }
-  }
-
-  /** Folds each waiting record into an earlier one with its key, or else keeps it. */
-  private void foldAll(Fold fold, long[] keyHashes) {
-    int textBeforeFolds = rows.textSize;
-    int[] keptAs = new int[keyHashes.length];
-    keys.prefetch(keyHashes);
-    for (int row = 0; row < keyHashes.length; row++) {
-      int total = keys.find(row, keyHashes[row]);
-      if (total == KeyTable.ABSENT) {
-        keptAs[row] = pages.add(destinations[row]);
-        rows.copy(row, keptAs[row]);
-        keys.add(keptAs[row], keyHashes[row]);
-      } else {
-        fold.fold(total, row);
-      }
-    }
-    // Text that a fold has set lies after the waiting records', which must then stay too.
-    if (rows.textSize == textBeforeFolds) {
-      dropFoldedText(keptAs);
-    }
-  }
-
-  private void dropFoldedText(int[] keptAs) {
-    rows.textSize = textStarts[0];
-    for (int row = 0; row < keptAs.length; row++) {
-      if (keptAs[row] != KeyTable.ABSENT) {
-        rows.pullText(keptAs[row], textStarts[row], textStarts[row + 1]);
-      }
-    }
+  public void emit(int hash) {
+    sections[open] = (hash & Integer.MAX_VALUE) % router.partitions();
+    partitionsGiven = true;
+    emit();
   }
 
   /** How many records have been emitted. */
   public long records() {
-    return records + open;
+    return settled + open - rows.size;
   }
 
-  /** A sum over the records as they were emitted: their order, spills and folds don't change it. */
-  long digest() {
-    return digest;
+  /** What is emitted from now on counts to the next split. */
+  public void nextSplit() {
+    splitEnds.add(records());
   }
 
-  /** How many records the next {@link #drain} will give. */
-  int held() {
-    settle();
-    return pages.rows();
-  }
-
-  boolean isEmpty() {
-    return open == 0 && rows.size == hashes.length;
-  }
-
-  /** Sorts the records, a partition at a time so that each is still in cache when it is used. */
-  void drain(PartitionConsumer consumer) throws IOException {
-    settle();
-    RowSorter sorter = new RowSorter(rows);
-    int[] order = new int[pages.largestPartition()];
-    for (int partition = 0; partition < partitions; partition++) {
-      int count = pages.list(partition, order);
-      sorter.sort(order, count);
-      consumer.accept(rows, order, count);
+  /** {@code TaskOutput.split_hashes}, once the sink has been flushed. */
+  List<Long> splitHashes(int splits) {
+    List<Long> all = new ArrayList<>(splitHashes);
+    all.add(splitHash);
+    while (all.size() < splits) {
+      all.add(0L);
     }
-    clear();
+    return all;
   }
 
-  /** Gives the sink's memory to whoever needs it next. It takes no more records. */
-  void release() {
-    SpareArrays.takeBack(rows);
-    keys.clear();
+  /** Hands on all the records that have been ended. */
+  void flush() {
+    discard();
+    settle();
+    handOn();
+    makeRoom();
   }
 
-  private void clear() {
-    rows.clear();
-    rows.reserveRows(hashes.length);
-    rows.blankFirst(hashes.length);
-    rows.size = hashes.length;
-    textStarts[0] = 0;
-    textLimit = limitBytes;
-    keys.clear();
-    pages.clear();
+  /** A failure leaves the waiting records half dealt with, and the sink takes others in vain. */
+  private void advance() {
+    try {
+      settle();
+      if (folder != null && !folder.isPaused()) {
+        folder.judge((double) usedBytes() / limits.foldingBytes);
+      }
+      if (usedBytes() >= limitBytes()) {
+        handOn();
+      }
+    } finally {
+      makeRoom();
+    }
+  }
+
+  /**
+   * Hashes and routes the waiting records. Done for many at once, a field at a time, the work on
+   * one record and its waits for memory overlap with those of the next.
+   */
+  private void settle() {
+    int from = rows.size;
+    int count = open - from;
+    Arrays.fill(hashes, from, open, RowHash.SEED);
+    RowHash.extend(hashes, rows, from, open, 0, partitionFields);
+    if (!partitionsGiven) {
+      choosePartitions(from, open);
+    }
+    RowHash.extend(hashes, rows, from, open, partitionFields, rows.keyFields);
+    if (folder != null) {
+      System.arraycopy(hashes, from, keyHashes, 0, count);
+    }
+    RowHash.extend(hashes, rows, from, open, rows.keyFields, rows.width);
+    router.route(rows, sections, from, open);
+    sums.add(hashes, sections, from, open);
+    addToSplits(from);
+    if (folder != null && !folder.isPaused()) {
+      folder.take(count, keyHashes, textStarts, hashes, sections);
+    } else {
+      rows.size = open;
+      if (folder != null) {
+        folder.pass(count);
+      }
+    }
+    settled += count;
+  }
+
+  private void choosePartitions(int from, int to) {
+    int partitions = router.partitions();
+    for (int row = from; row < to; row++) {
+      sections[row] = RowHash.partition(hashes[row], partitions);
+    }
+  }
+
+  private void addToSplits(int first) {
+    int from = first;
+    while (!splitEnds.isEmpty()) {
+      int end = first + (int) (splitEnds.remove() - settled);
+      splitHashes.add(splitHash + RowHash.sum(hashes, from, end));
+      splitHash = 0;
+      from = end;
+    }
+    splitHash += RowHash.sum(hashes, from, open);
+  }
+
+  private void handOn() {
+    try {
+      if (rows.size > 0) {
+        receiver.take(rows, sections);
+      }
+    } finally {
+      rows.clear();
+      if (folder != null) {
+        folder.clear();
+      }
+    }
+  }
+
+  private void makeRoom() {
+    rows.reserveRows(mostWaiting);
+    if (hashes.length < rows.capacity()) {
+      hashes = new long[rows.capacity()];
+      sections = Arrays.copyOf(sections, rows.capacity());
+    }
+    open = rows.size;
+    waitingLimit = open + mostWaiting;
+    rows.blank(open, waitingLimit);
+    textStarts[0] = rows.textSize;
+    textLimit = limitBytes() - rows.size * bytesPerRow();
+  }
+
+  private boolean folding() {
+    return folder != null && !folder.isPaused();
+  }
+
+  private long limitBytes() {
+    return folding() ? limits.foldingBytes : limits.batchBytes;
+  }
+
+  private long usedBytes() {
+    return rows.size * bytesPerRow() + rows.textSize;
+  }
+
+  private long bytesPerRow() {
+    return (long) rows.width * Long.BYTES
+        + EXTRA_BYTES_PER_ROW
+        + (folding() ? KeyTable.BYTES_PER_ROW : 0);
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.shuffle;
 
+import java.util.Arrays;
 import org.deskfarm.format.ObjectIds;
 
 /**
@@ -13,17 +14,40 @@ final class RowHash {
 
   private RowHash() {}
 
-  /**
-   * Carries on the hashes of the first rows, over fields from {@code firstField} to {@code end}.
-   */
-  static void extend(long[] hashes, Rows rows, int count, int firstField, int end) {
+  /** Carries on the hashes of some rows, over fields from {@code firstField} to {@code end}. */
+  static void extend(long[] hashes, Rows rows, int from, int to, int firstField, int end) {
     for (int field = firstField; field < end; field++) {
       if (rows.isText[field]) {
-        extendByTexts(hashes, rows, count, field);
+        extendByTexts(hashes, rows, from, to, field);
       } else {
-        extendByNumbers(hashes, rows.cells, count, field, rows.width);
+        extendByNumbers(hashes, rows.columns[field], from, to);
       }
     }
+  }
+
+  /** Carries on the hash of one row, from a field to its last. */
+  static long extend(long start, Rows rows, int row, int firstField) {
+    long hash = start;
+    for (int field = firstField; field < rows.width; field++) {
+      long cell = rows.cell(row, field);
+      hash = rows.isText[field] ? extendByText(hash, rows, cell) : mix(hash, cell);
+    }
+    return hash;
+  }
+
+  /** The sum of the hashes of all the rows. {@code hashes} is working memory. */
+  static long sum(Rows rows, long[] hashes) {
+    Arrays.fill(hashes, 0, rows.size, SEED);
+    extend(hashes, rows, 0, rows.size, 0, rows.width);
+    return sum(hashes, 0, rows.size);
+  }
+
+  static long sum(long[] hashes, int from, int to) {
+    long sum = 0;
+    for (int row = from; row < to; row++) {
+      sum += hashes[row];
+    }
+    return sum;
   }
 
   static long finish(long hash) {
@@ -34,15 +58,14 @@ final class RowHash {
     return (int) (((finish(hash) >>> 32) * partitions) >>> 32);
   }
 
-  private static void extendByNumbers(
-      long[] hashes, long[] cells, int count, int field, int width) {
-    for (int row = 0, at = field; row < count; row++, at += width) {
-      hashes[row] = mix(hashes[row], cells[at]);
+  private static void extendByNumbers(long[] hashes, long[] column, int from, int to) {
+    for (int row = from; row < to; row++) {
+      hashes[row] = mix(hashes[row], column[row]);
     }
   }
 
-  private static void extendByTexts(long[] hashes, Rows rows, int count, int field) {
-    for (int row = 0; row < count; row++) {
+  private static void extendByTexts(long[] hashes, Rows rows, int from, int to, int field) {
+    for (int row = from; row < to; row++) {
       hashes[row] = extendByText(hashes[row], rows, rows.cell(row, field));
     }
   }

@@ -4,9 +4,10 @@ import java.util.Arrays;
 import org.deskfarm.format.column.Bits;
 
 /**
- * Sorts row numbers by their rows' keys, mostly without comparing them. Stable.
+ * Sorts row numbers by all of their rows' fields, mostly without comparing them. Records whose keys
+ * tie are thus in one order, whichever map or run they came from.
  *
- * <p>A key is read as a string of 64-bit digits: one for a number, and one for every seven bytes of
+ * <p>A row is read as a string of 64-bit digits: one for a number, and one for every seven bytes of
  * a text. Each digit is cut down to the bits in which the rows at hand differ, and as many as fit
  * are packed into one word, above the row's position. Those words are radix sorted. Rows that still
  * tie are sorted again, on the bits that did not fit.
@@ -43,7 +44,8 @@ final class RowSorter {
     this.rows = rows;
   }
 
-  void sort(int[] order, int count) {
+  void sort(int[] order, int from, int to) {
+    int count = to - from;
     if (words.length < count) {
       int capacity = count + count / 8;
       words = new long[capacity];
@@ -52,7 +54,7 @@ final class RowSorter {
     }
     field = 0;
     textOffset = 0;
-    schedule(order, 0, count);
+    schedule(order, from, to);
     while (pendingSize > 0) {
       pendingSize -= 4;
       field = pending[pendingSize + 2];
@@ -87,10 +89,8 @@ final class RowSorter {
     addPositions(count, positionBits);
     long[] sorted = radix.sort(words, digits, count, positionBits, keyBits);
     reorder(sorted, count, (1 << positionBits) - 1, order, from);
-    if (field < rows.keyFields) {
-      long[] differences = sorted == words ? digits : words;
-      findDifferences(order, from, count, differences);
-      scheduleTies(sorted, differences, count, positionBits, order, from);
+    if (field < rows.width) {
+      scheduleTies(sorted, count, positionBits, order, from);
     }
   }
 
@@ -98,7 +98,9 @@ final class RowSorter {
   private int packKeys(int count, int room) {
     Arrays.fill(words, 0, count, 0);
     int used = 0;
-    while (field < rows.keyFields && used < room) {
+    // Values are looked at only where keys tie.
+    while (field < (used > 0 && field <= rows.keyFields ? rows.keyFields : rows.width)
+        && used < room) {
       if (rows.isText[field]) {
         loadTextDigits(count);
       } else {
@@ -124,11 +126,11 @@ final class RowSorter {
   }
 
   private void loadNumbers(int count) {
-    long[] cells = rows.cells;
+    long[] column = rows.columns[field];
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
-      long digit = cells[unsorted[i] * rows.width + field];
+      long digit = column[unsorted[i]];
       digits[i] = digit;
       low = Math.min(low, digit);
       high = Math.max(high, digit);
@@ -176,46 +178,16 @@ final class RowSorter {
     }
   }
 
-  /**
-   * Most ties are rows with the very same key, which need nothing more. Where such runs begin and
-   * end can't be predicted, so the one branch is on a tie whose cells differ.
-   */
-  private void scheduleTies(
-      long[] sorted, long[] differences, int count, int positionBits, int[] order, int from) {
+  private void scheduleTies(long[] sorted, int count, int positionBits, int[] order, int from) {
     for (int i = 1; i < count; i++) {
-      long tie = (((sorted[i] ^ sorted[i - 1]) >>> positionBits) - 1) >> 63;
-      if ((tie & differences[i]) != 0) {
-        long key = sorted[i] >>> positionBits;
+      long key = sorted[i] >>> positionBits;
+      if (key == sorted[i - 1] >>> positionBits) {
         int start = i - 1;
-        while (start > 0 && sorted[start - 1] >>> positionBits == key) {
-          start--;
-        }
-        while (i < count && sorted[i] >>> positionBits == key) {
+        do {
           i++;
-        }
+        } while (i < count && sorted[i] >>> positionBits == key);
         schedule(order, from + start, from + i);
       }
-    }
-  }
-
-  /**
-   * Zero only where the rest of a key equals the one before. Equal texts may have different cells.
-   */
-  private void findDifferences(int[] order, int from, int count, long[] differences) {
-    Arrays.fill(differences, 0, count, 0);
-    for (int rest = field; rest < rows.keyFields; rest++) {
-      addDifferences(rest, order, from, count, differences);
-    }
-  }
-
-  private void addDifferences(int field, int[] order, int from, int count, long[] differences) {
-    long[] cells = rows.cells;
-    int width = rows.width;
-    long previous = 0;
-    for (int i = 0; i < count; i++) {
-      long cell = cells[order[from + i] * width + field];
-      differences[i] |= cell ^ previous;
-      previous = cell;
     }
   }
 
@@ -223,7 +195,7 @@ final class RowSorter {
     for (int i = from + 1; i < to; i++) {
       int row = order[i];
       int at = i;
-      while (at > from && rows.compare(order[at - 1], rows, row, field, rows.keyFields) > 0) {
+      while (at > from && rows.compare(order[at - 1], rows, row, field, rows.width) > 0) {
         order[at] = order[at - 1];
         at--;
       }

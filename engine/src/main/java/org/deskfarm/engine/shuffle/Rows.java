@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.deskfarm.format.scan.Words;
 
 /**
- * Records in memory: one cell for each field, row after row. A number is its own cell. A text's
- * cell holds its offset and length in one shared array of bytes.
+ * Records in memory: a column of cells for each field. A number is its own cell. A text's cell
+ * holds its offset and length in one shared array of bytes.
  */
 public final class Rows {
   final int width;
@@ -13,7 +13,7 @@ public final class Rows {
   final boolean[] isText;
   final int[] textFields;
 
-  long[] cells;
+  final long[][] columns;
   int size;
 
   /** Always has eight spare bytes after {@link #textSize}, so text can be read a word at a time. */
@@ -35,28 +35,21 @@ public final class Rows {
       }
     }
     textFields = Arrays.copyOf(found, count);
-    cells = new long[width];
+    columns = new long[width][1];
   }
 
   public long cell(int row, int field) {
-    return cells[row * width + field];
+    return columns[field][row];
   }
 
   public void setNumber(int row, int field, long value) {
-    cells[row * width + field] = value;
-  }
-
-  /** Sets a field of the first {@code count} rows. */
-  void setColumn(int field, long[] values, int count) {
-    for (int row = 0, at = field; row < count; row++, at += width) {
-      cells[at] = values[row];
-    }
+    columns[field][row] = value;
   }
 
   public void setText(int row, int field, byte[] bytes, int offset, int length) {
     reserveText(length);
     System.arraycopy(bytes, offset, text, textSize, length);
-    cells[row * width + field] = textCell(textSize, length);
+    columns[field][row] = textCell(textSize, length);
     textSize += length;
   }
 
@@ -82,18 +75,17 @@ public final class Rows {
     textSize = 0;
   }
 
-  /** Clears the rows and gives up their memory. */
-  void release() {
-    clear();
-    cells = new long[width];
-    text = new byte[Long.BYTES];
+  int capacity() {
+    return columns[0].length;
   }
 
   /** Makes room for this many more rows. */
   void reserveRows(int count) {
-    int needed = (size + count) * width;
-    if (needed > cells.length) {
-      cells = Arrays.copyOf(cells, Math.max(needed, 2 * cells.length));
+    if (size + count > capacity()) {
+      int capacity = Math.max(size + count, capacity() + capacity() / 2);
+      for (int field = 0; field < width; field++) {
+        columns[field] = Arrays.copyOf(columns[field], capacity);
+      }
     }
   }
 
@@ -104,30 +96,70 @@ public final class Rows {
     }
   }
 
-  /** Appends rows of a decoded block, whose text lies in the order of its cells. */
-  void append(Rows block, int from, int to) {
-    reserveRows(to - from);
-    System.arraycopy(block.cells, from * width, cells, size * width, (to - from) * width);
-    if (textFields.length > 0 && from < to) {
-      int start = offset(block.cell(from, textFields[0]));
-      long last = block.cell(to - 1, textFields[textFields.length - 1]);
-      int length = offset(last) + length(last) - start;
-      reserveText(length);
-      System.arraycopy(block.text, start, text, textSize, length);
-      long shift = (long) (textSize - start) << 32;
-      for (int field : textFields) {
-        for (int row = size; row < size + to - from; row++) {
-          cells[row * width + field] += shift;
-        }
-      }
-      textSize += length;
+  /** Becomes some rows of {@code source}, as {@code order} lists them, and shares its text. */
+  void gather(Rows source, int[] order, int from, int count) {
+    size = 0;
+    reserveRows(count);
+    for (int field = 0; field < width; field++) {
+      gather(source.columns[field], order, from, count, columns[field]);
     }
-    size += to - from;
+    text = source.text;
+    size = count;
+  }
+
+  static void gather(long[] column, int[] order, int from, int count, long[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = column[order[from + i]];
+    }
+  }
+
+  /** Keeps only these rows, which rise, and whose text lies in the order of their cells. */
+  void retain(int[] kept, int count) {
+    for (long[] column : columns) {
+      gather(column, kept, 0, count, column);
+    }
+    size = count;
+    textSize = 0;
+    for (int row = 0; row < count && textFields.length > 0; row++) {
+      int start = offset(cell(row, textFields[0]));
+      pullText(row, start, start + textLength(row));
+    }
+  }
+
+  /**
+   * Turns the lengths in the text fields of the next rows into cells, for text that will follow the
+   * present text, and returns its length.
+   */
+  long placeTexts(int count) {
+    long end = textSize;
+    for (int row = size; row < size + count; row++) {
+      for (int field : textFields) {
+        long length = columns[field][row] & 0xffffffffL;
+        columns[field][row] = end << 32 | length;
+        end += length;
+      }
+    }
+    return end - textSize;
   }
 
   /** Copies a row over another. */
   void copy(int from, int to) {
-    System.arraycopy(cells, from * width, cells, to * width, width);
+    for (long[] column : columns) {
+      column[to] = column[from];
+    }
+  }
+
+  /** Becomes a copy of the first {@code fields} fields of a row. */
+  void copyOf(Rows source, int row, int fields) {
+    clear();
+    for (int field = 0; field < fields; field++) {
+      long cell = source.cell(row, field);
+      if (isText[field]) {
+        setText(0, field, source.text, offset(cell), length(cell));
+      } else {
+        setNumber(0, field, cell);
+      }
+    }
   }
 
   /** Moves a row's text, which lies in a range beyond {@link #textSize}, down to there. */
@@ -140,8 +172,10 @@ public final class Rows {
     textSize += to - from;
   }
 
-  void blankFirst(int count) {
-    Arrays.fill(cells, 0, count * width, 0);
+  void blank(int from, int to) {
+    for (long[] column : columns) {
+      Arrays.fill(column, from, to, 0);
+    }
   }
 
   /** Whether two rows are equal in their first {@code fields} fields. */
@@ -165,18 +199,51 @@ public final class Rows {
     return total;
   }
 
+  /** How many of some listed rows there are up to the one that takes their text to a limit. */
+  int rowsWithText(int[] order, int from, int most, int textBytes) {
+    if (textFields.length == 0) {
+      return most;
+    }
+    int count = 0;
+    for (long total = 0; count < most && total < textBytes; count++) {
+      total += textLength(order[from + count]);
+    }
+    return count;
+  }
+
+  /** Copies a row's texts end to end, and returns where they end. */
+  int copyTexts(int row, byte[] into, int start) {
+    int at = start;
+    for (int field : textFields) {
+      long cell = columns[field][row];
+      System.arraycopy(text, offset(cell), into, at, length(cell));
+      at += length(cell);
+    }
+    return at;
+  }
+
   /** Up to eight bytes of text as a big-endian word, padded with zeros. */
   long word(int offset, int length) {
     return Long.reverseBytes(Words.first(Words.at(text, offset), length));
   }
 
+  /** 1 if the first is smaller, or else 0, with no branch for the processor to guess wrong. */
+  static int less(long first, long second) {
+    long difference = first - second;
+    return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >>> 63);
+  }
+
+  /** A number that never falls as the rows rise: their first field, or its first bytes. */
+  long prefix(int row) {
+    long cell = columns[0][row];
+    return isText[0] ? word(offset(cell), length(cell)) ^ Long.MIN_VALUE : cell;
+  }
+
   /** Compares two rows' fields from {@code firstField} up to, but not including, {@code end}. */
   int compare(int row, Rows other, int otherRow, int firstField, int end) {
-    int base = row * width;
-    int otherBase = otherRow * width;
     for (int field = firstField; field < end; field++) {
-      long cell = cells[base + field];
-      long otherCell = other.cells[otherBase + field];
+      long cell = columns[field][row];
+      long otherCell = other.columns[field][otherRow];
       int order =
           isText[field] ? compareText(cell, other, otherCell) : Long.compare(cell, otherCell);
       if (order != 0) {
@@ -186,7 +253,7 @@ public final class Rows {
     return 0;
   }
 
-  private int compareText(long cell, Rows other, long otherCell) {
+  int compareText(long cell, Rows other, long otherCell) {
     int offset = offset(cell);
     int length = length(cell);
     int otherOffset = offset(otherCell);

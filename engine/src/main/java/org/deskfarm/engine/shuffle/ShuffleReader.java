@@ -1,70 +1,81 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ReduceTask;
-import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reducer's side of the shuffle: a key range's pieces, merged into key order within the task's
- * memory. It reports progress as it goes. Its failures are {@link TaskException}s.
+ * The reducer's side of the shuffle: a key range's pieces, merged into order within the task's
+ * memory, and checked. It reports progress as it goes. Its failures are {@link TaskException}s.
  */
 public final class ShuffleReader implements AutoCloseable {
   private final Layout layout;
-  private final Workload workload;
+  private final ReduceTask range;
   private final TaskContext context;
+  private final List<Piece> pieces = new ArrayList<>();
   private final Spills spills;
-  private boolean ended;
+  private final Faults faults = new Faults();
   private long records;
 
-  /** The job's code lies between a failure and the task's end, and might swallow it. */
-  private @Nullable RuntimeException failure;
+  /** Known once the cursor has run out. */
+  private @Nullable TaskOutput read;
 
   public ShuffleReader(Layout layout, Workload workload, TaskContext context) {
     this.layout = layout;
-    this.workload = workload;
     this.context = context;
+    range = workload.getTask().getReduce();
+    for (Extent extent : workload.getExtentsList()) {
+      pieces.add(new Piece(extent, workload.getTask().getKey(), extent.getSection()));
+    }
     spills = new Spills(layout, Path.of(workload.getScratch()), context);
   }
 
   /** Opens the merge. Call it once. */
   public RecordCursor open() {
-    Task task = workload.getTask();
-    List<Piece> pieces = new ArrayList<>();
-    for (Extent extent : workload.getExtentsList()) {
-      pieces.add(new Piece(extent, task.getKey(), extent.getSection()));
-    }
-    try {
-      Merger merger = spills.merge(pieces, context.memoryBytes());
-      records = merger.header().rows();
-      return new RecordCursor(merger.batch, cursor -> showNextBatch(merger, cursor));
-    } catch (IOException e) {
-      throw Spills.failure(e);
-    }
+    List<Merger> opened = new ArrayList<>();
+    checked(() -> opened.add(spills.merge(pieces, range.getPartition())));
+    Merger merger = opened.getFirst();
+    records = merger.header().rows();
+    var scan = new RangeScan(layout, range, merger, spills.sawLoose);
+    return new RecordCursor(
+        layout,
+        merger.rows,
+        cursor -> {
+          context.progress(merger.progress());
+          checked(() -> advance(scan, cursor));
+          return read == null;
+        });
   }
 
-  /** How many records the pieces have, less those outside the range that the cursor has passed. */
+  /** How many records the pieces have. */
   public long records() {
     return records;
   }
 
-  /** The sum of the pieces' digests. It can be had only once the cursor has run out. */
+  /** Adds what was read to a task's output. The cursor must have run out. */
+  public TaskOutput.Builder report(TaskOutput.Builder output) {
+    faults.guard(() -> {});
+    if (read == null) {
+      throw new IllegalStateException("some records were not read");
+    }
+    return output.mergeFrom(read);
+  }
+
   public long piecesDigest() {
-    if (!ended) {
-      throw failure != null ? failure : new IllegalStateException("some records were not read");
-    }
-    long sum = 0;
-    for (Extent extent : workload.getExtentsList()) {
-      sum += extent.getDigest();
-    }
-    return sum;
+    return report(TaskOutput.newBuilder()).getPiecesDigest();
   }
 
   @Override
@@ -72,34 +83,75 @@ public final class ShuffleReader implements AutoCloseable {
     try {
       spills.close();
     } catch (IOException e) {
-      throw Spills.failure(e);
+      throw Faults.of(e);
     }
   }
 
-  private boolean showNextBatch(Merger merger, RecordCursor cursor) {
+  private void advance(RangeScan scan, RecordCursor cursor) throws IOException {
+    if (read == null && !scan.next(cursor)) {
+      read =
+          TaskOutput.newBuilder()
+              .setInputRecords(cursor.count())
+              .setRecordsRead(cursor.count())
+              .setRecordsHash(cursor.hash())
+              .setPiecesDigest(pieces.stream().mapToLong(piece -> piece.extent().getDigest()).sum())
+              .build();
+    }
+  }
+
+  /**
+   * Records are hashed once, after the merge. Only if they fail is each piece read again by itself,
+   * to tell one that was written wrong from a fault of this PC's.
+   */
+  private void checked(Faults.Step step) {
+    faults.guard(
+        () -> {
+          try {
+            step.run();
+          } catch (MalformedException | TaskException e) {
+            if (e instanceof TaskException other
+                && other.failure().getBlame() != Blame.CORRUPTION) {
+              throw e;
+            }
+            for (Piece piece : pieces) {
+              checkAlone(piece);
+            }
+            throw Faults.corruption("Sound pieces of map output changed while they were merged");
+          }
+        });
+  }
+
+  private void checkAlone(Piece piece) throws IOException {
     try {
-      if (failure == null) {
-        context.progress(merger.progress());
-        ended = !merger.nextBatch();
-        showRange(merger, cursor);
-        return !ended;
+      PieceReader reader = spills.open(piece, range.getPartition());
+      var merger = new Merger(layout, range.getPartition(), List.of(reader));
+      var scan = new RangeScan(layout, range, merger, spills.sawLoose);
+      var cursor = new RecordCursor(layout, merger.rows, self -> next(scan, self));
+      while (cursor.next()) {
+        context.alive();
       }
-    } catch (IOException e) {
-      failure = Spills.failure(e);
-    } catch (RuntimeException e) {
-      failure = e;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (MalformedException e) {
+      long object = piece.extent().getObject();
+      String message =
+          "Piece %d of map output %s was written wrong: %s."
+              .formatted(piece.section(), ObjectIds.name(object), e.getMessage());
+      throw new TaskException(
+          TaskFailure.newBuilder()
+              .setBlame(Blame.CORRUPTION)
+              .setMessage(message)
+              .setDamagedObject(object)
+              .build(),
+          e);
     }
-    throw failure;
   }
 
-  /** The sections of an early map reach beyond the range at both ends. */
-  private void showRange(Merger merger, RecordCursor cursor) {
-    ReduceTask range = workload.getTask().getReduce();
-    int count = merger.batch.size;
-    var keys = new GroupKeys(layout, merger.batch, merger.order(), count);
-    int from = range.getFrom().isEmpty() ? 0 : keys.below(range.getFrom());
-    int to = range.getTo().isEmpty() ? count : keys.below(range.getTo());
-    records -= count - (to - from);
-    cursor.show(merger.order(), from, to);
+  private static boolean next(RangeScan scan, RecordCursor cursor) {
+    try {
+      return scan.next(cursor);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,21 +1,18 @@
 package org.deskfarm.engine.shuffle;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.MapOutput;
-import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The map's side of the shuffle. Emit records into {@link #sink}, then call {@link #finish}: they
- * become one object in the scratch folder, whose sections are the key ranges, each sorted.
+ * become sorted runs in the scratch folder or, if the task asks for one, a sample of their keys.
  *
  * <p>Its own failures are {@link TaskException}s.
  */
@@ -29,19 +26,18 @@ public final class ShuffleWriter implements AutoCloseable {
     void combine(RecordCursor sorted, RecordSink combined);
   }
 
+  private static final long GENERATED_SAMPLE_BYTES = 1 << 20;
+
   private final Layout layout;
-  private final Task task;
-  private final Path scratch;
-  private final TaskContext context;
-  private final Spills spills;
-  private final Sections sections;
-  private final List<List<Piece>> spilled = new ArrayList<>();
-  private final RecordSink buffer;
-  private final @Nullable SortedCombiner combiner;
+  private final MapTask task;
+  private final Faults faults = new Faults();
+  private final MapResult result;
+
+  /** Takes what the map emits, and is {@link #back} unless a sorted combiner lies between. */
   private final RecordSink front;
 
-  /** The job's code lies between a failure and the task's end, and might swallow it. */
-  private @Nullable RuntimeException failure;
+  private final RecordSink back;
+  private boolean finishing;
 
   private ShuffleWriter(
       Layout layout,
@@ -50,24 +46,32 @@ public final class ShuffleWriter implements AutoCloseable {
       @Nullable Function<Rows, RecordSink.Fold> fold,
       @Nullable SortedCombiner combiner) {
     this.layout = layout;
-    this.context = context;
-    this.combiner = combiner;
-    task = workload.getTask();
-    scratch = Path.of(workload.getScratch());
-    spills = new Spills(layout, scratch, context);
-    sections = new Sections(layout, task.getMap(), context);
-    long memory = combiner == null ? context.memoryBytes() : context.memoryBytes() / 2;
-    buffer =
+    task = workload.getTask().getMap();
+    var memory = new MapMemory(context.memoryBytes(), fold != null || combiner != null);
+    result =
+        task.getSampleKeys() > 0
+            ? new KeySampler(layout, workload.getTask())
+            : task.getBandsCount() == 0
+                ? new SingleOutput(layout, workload, memory, context)
+                : new Runs(layout, workload, memory, context);
+    back =
         new RecordSink(
             layout,
-            task.getReducers(),
-            memory,
-            fold == null ? null : fold.andThen(this::guardedFold),
-            () -> guarded(this::spill));
+            result.router(),
+            new RecordSink.Limits(memory.batchBytes(), memory.combiningBytes()),
+            fold == null ? null : fold.andThen(this::guarded),
+            this::pass);
+    // What is sorted at once needs working memory too.
+    long sorted = memory.combiningBytes() * 3 / 4;
     front =
         combiner == null
-            ? buffer
-            : new RecordSink(layout, 1, memory, null, () -> guarded(this::combine));
+            ? back
+            : new RecordSink(
+                layout,
+                Router.undivided(layout),
+                new RecordSink.Limits(sorted, sorted),
+                null,
+                (rows, _) -> faults.guard(() -> combine(rows, combiner)));
   }
 
   public static ShuffleWriter plain(Layout layout, Workload workload, TaskContext context) {
@@ -88,101 +92,69 @@ public final class ShuffleWriter implements AutoCloseable {
     return front;
   }
 
-  /** Writes the map's output, under the attempt's own id. */
-  public MapOutput finish() {
-    guarded(this::combine);
-    if (!spilled.isEmpty()) {
-      guarded(this::spill);
-      release();
-    }
-    long id = task.getAttempt();
-    Path path = scratch.resolve(ObjectIds.name(id));
-    try (PieceWriter writer = new PieceWriter(layout, id, task.getKey().toByteArray(), path)) {
-      if (spilled.isEmpty()) {
-        drainInto(writer);
-        release();
-      } else {
-        mergeInto(writer);
-      }
-      return MapOutput.newBuilder()
-          .setObject(writer.finish())
-          // Never zero, even with no records, so that a piece that was left out always shows.
-          .setDigest(RowHash.finish(buffer.digest() + RowHash.SEED + task.getMap().getIndex()))
-          .addAllSectionBytes(writer.pieceBytes())
-          .addAllBoundaries(sections.chosen())
-          .build();
-    } catch (IOException e) {
-      throw Spills.failure(e);
-    }
+  /** Whether other tasks map the same splits for other bands, and must emit the same for each. */
+  public boolean dropsRanges() {
+    return result.router().dropsRanges();
   }
 
-  /** Deletes the spills. */
+  /**
+   * Whether the sink has thrown only to stop a map that has no input, and so no share of it to
+   * sample. {@link #finish} should follow.
+   */
+  public boolean hasSampledEnough() {
+    return task.getSplitsCount() == 0
+        && result instanceof KeySampler sampler
+        && sampler.packedBytes() >= GENERATED_SAMPLE_BYTES;
+  }
+
+  /** Writes what is still held, and describes what was emitted from so many bytes of input. */
+  public TaskOutput.Builder finish(long inputBytes) {
+    TaskOutput.Builder output = TaskOutput.newBuilder().setOutputRecords(front.records());
+    finishing = true;
+    faults.guard(
+        () -> {
+          front.flush();
+          back.flush();
+          result.finish(back.records(), back.sums, output);
+        });
+    if (output.hasSample()) {
+      output.getSampleBuilder().setInputBytes(inputBytes);
+    } else if (task.getBandsCount() > 0) {
+      output.addAllSplitHashes(front.splitHashes(task.getSplitsCount()));
+    }
+    return output;
+  }
+
+  /** For a map with no bands. */
+  public org.deskfarm.format.wire.MapOutput finish() {
+    return finish(0).getMap();
+  }
+
   @Override
-  public void close() {
-    try {
-      spills.close();
-    } catch (IOException e) {
-      throw Spills.failure(e);
+  public void close() {}
+
+  private void pass(Rows rows, long[] sections) {
+    faults.guard(() -> result.add(rows, sections, back.sums));
+    if (!finishing && hasSampledEnough()) {
+      throw new TaskException(Blame.NOBODY, "The sample of keys is large enough.");
     }
   }
 
-  private interface Step {
-    void run() throws IOException;
+  private RecordSink.Fold guarded(RecordSink.Fold fold) {
+    return (total, next) -> faults.guard(() -> fold.fold(total, next));
   }
 
-  private void guarded(Step step) {
-    try {
-      if (failure == null) {
-        step.run();
-      }
-    } catch (IOException e) {
-      failure = Spills.failure(e);
-    } catch (RuntimeException e) {
-      failure = e;
+  private void combine(Rows rows, SortedCombiner combiner) {
+    int[] order = IntStream.range(0, rows.size).toArray();
+    new RowSorter(rows).sort(order, 0, rows.size);
+    var sorted = new RecordCursor(layout, rows, _ -> false);
+    sorted.show(order, 0, rows.size);
+    combiner.combine(sorted, back);
+    // A script may be allowed to stop reading early, but its feed still goes to the end.
+    if (!sorted.inOrder()
+        || (sorted.count() == rows.size && sorted.hash() != front.sums.asEmitted(0))) {
+      throw Faults.corruption("Records changed between being emitted and being combined");
     }
-    if (failure != null) {
-      throw failure;
-    }
-  }
-
-  /** A fold that fails leaves other records half way into the sink. */
-  private RecordSink.Fold guardedFold(RecordSink.Fold fold) {
-    return (total, next) -> guarded(() -> fold.fold(total, next));
-  }
-
-  private void combine() throws IOException {
-    SortedCombiner sortedCombiner = combiner;
-    if (sortedCombiner != null && !front.isEmpty()) {
-      front.drain(
-          (rows, order, count) -> {
-            RecordCursor sorted = new RecordCursor(rows, _ -> false);
-            sorted.show(order, 0, count);
-            sortedCombiner.combine(sorted, buffer);
-          });
-    }
-  }
-
-  /** Never after a failure: another thread might then still be emitting into lent arrays. */
-  private void release() {
-    buffer.release();
-    front.release();
-  }
-
-  private void spill() throws IOException {
-    spilled.add(spills.write(this::drainInto));
-  }
-
-  private void drainInto(PieceWriter writer) throws IOException {
-    sections.write(buffer, writer);
-  }
-
-  private void mergeInto(PieceWriter writer) throws IOException {
-    for (int section = 0; section < spilled.getFirst().size(); section++) {
-      List<Piece> pieces = new ArrayList<>();
-      for (List<Piece> spill : spilled) {
-        pieces.add(spill.get(section));
-      }
-      spills.copy(spills.merge(pieces, context.memoryBytes()), writer);
-    }
+    front.sums.clear();
   }
 }

@@ -10,36 +10,30 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
-import org.deskfarm.engine.TaskException;
-import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.ObjectIndex;
-import org.deskfarm.format.wire.Extent;
-import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /**
- * A task's temporary sorted runs, and merging within its memory. A spill is an ordinary object, so
- * one that is changed, cut short or gone is noticed. Its key never leaves this process.
+ * Opens a merge within a task's memory, by first merging into spills as few of the pieces as it
+ * must. A spill is an ordinary run, so one that is changed, cut short or gone is noticed. Its key
+ * never leaves this process.
  */
 final class Spills implements AutoCloseable {
   /** No stored object has this id, so damage to a spill is never blamed on one. */
-  private static final long SPILL_ID = 0;
+  static final long ID = 0;
 
   private static final int KEY_BYTES = 32;
 
-  /** Keeps a batch within the limits of an array. */
+  /** Keeps a merge's rows within the limits of an array. */
   private static final long MAX_MERGE_BYTES = 1 << 30;
-
-  /** Writes a spill's pieces. */
-  interface Content {
-    void writeTo(PieceWriter writer) throws IOException;
-  }
 
   private final Layout layout;
   private final Path scratch;
   private final TaskContext context;
   private final ExtentFiles files = new ExtentFiles();
   private final List<Path> written = new ArrayList<>();
+  boolean sawLoose;
 
   Spills(Layout layout, Path scratch, TaskContext context) {
     this.layout = layout;
@@ -47,77 +41,52 @@ final class Spills implements AutoCloseable {
     this.context = context;
   }
 
-  /** Says whose fault a failure to read or write the shuffle is. */
-  static TaskException failure(IOException e) {
-    if (!(e instanceof DamagedObjectException damage)) {
-      return new TaskException(Blame.HOST, "The task's sorted records failed on disk: " + e, e);
+  /** Opens a merge of pieces of a partition. It always takes two, so that each spill is headway. */
+  Merger merge(List<Piece> pieces, int partition) throws IOException {
+    long budget = Math.min(context.memoryBytes(), MAX_MERGE_BYTES);
+    Deque<Piece> waiting = new ArrayDeque<>(pieces);
+    Deque<PieceReader> open = new ArrayDeque<>();
+    long used = 0;
+    while (!waiting.isEmpty()) {
+      open.add(open(waiting.remove(), partition));
+      used += open.getLast().memoryBytes();
+      if (used > budget && open.size() > 2) {
+        // The pieces that wait, and the spill, are taken to need what the open ones do.
+        double excess = used - budget + (double) used / open.size() * (waiting.size() + 1);
+        List<PieceReader> spilled = new ArrayList<>();
+        while (open.size() > 1 && (excess > 0 || spilled.size() < 2)) {
+          spilled.add(open.remove());
+          excess -= spilled.getLast().memoryBytes();
+          used -= spilled.getLast().memoryBytes();
+        }
+        waiting.add(spill(new Merger(layout, partition, spilled)));
+      }
+      context.alive();
     }
-    String what = damage.object() == SPILL_ID ? "A spill file" : "A map's output";
-    return TaskException.damaged(damage.object(), what + " can't be read: " + e.getMessage(), e);
+    return new Merger(layout, partition, List.copyOf(open));
   }
 
-  /** Writes a spill, and returns its pieces. */
-  List<Piece> write(Content content) throws IOException {
+  PieceReader open(Piece piece, int partition) throws IOException {
+    var section = files.open(piece.extent(), piece.key().toByteArray(), piece.section());
+    var reader = new PieceReader(layout, PieceReader.Frames.of(section));
+    boolean loose = reader.header.partition() == PieceHeader.LOOSE;
+    sawLoose |= loose;
+    MalformedException.unless(
+        loose || reader.header.partition() == partition, "it belongs to another partition");
+    return reader;
+  }
+
+  private Piece spill(Merger merger) throws IOException {
     byte[] key = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(key);
     Path path = scratch.resolve("spill-" + written.size());
     written.add(path);
-    try (PieceWriter writer = new PieceWriter(layout, SPILL_ID, key, path)) {
-      content.writeTo(writer);
-      writer.finish();
-      List<Piece> pieces = new ArrayList<>();
-      ByteString sharedKey = ByteString.copyFrom(key);
-      Extent.Builder extent = ObjectIndex.extent(SPILL_ID, path, 0, 1).toBuilder();
-      long position = extent.getPosition();
-      for (long length : writer.pieceBytes()) {
-        extent.setPosition(position).setLength(length);
-        pieces.add(new Piece(extent.build(), sharedKey, pieces.size()));
-        position += length;
-      }
-      return pieces;
+    try (RunFile run = new RunFile(layout, ID, key, path)) {
+      merger.writeTo(run.pieces, context::alive);
+      run.endSection(merger.header().rows());
+      run.finish();
     }
-  }
-
-  /** Opens a merge of the pieces. Those that don't fit in memory are first merged into spills. */
-  Merger merge(List<Piece> pieces, long memoryBytes) throws IOException {
-    long budget = Math.min(memoryBytes, MAX_MERGE_BYTES);
-    Deque<Piece> waiting = new ArrayDeque<>(pieces);
-    while (true) {
-      Merger merger = new Merger(layout, openSome(waiting, budget));
-      if (waiting.isEmpty()) {
-        return merger;
-      }
-      waiting.addAll(write(writer -> copy(merger, writer)));
-    }
-  }
-
-  /** Writes what is left of a merge as one piece. */
-  void copy(Merger merger, PieceWriter writer) throws IOException {
-    writer.startPiece(merger.header());
-    while (merger.nextBatch()) {
-      writer.write(merger.batch, merger.order(), 0, merger.batch.size);
-      context.alive();
-    }
-    writer.endPiece();
-  }
-
-  /** Takes as many pieces as fit, but at least two, so that every pass makes headway. */
-  private List<PieceReader> openSome(Deque<Piece> waiting, long budget) throws IOException {
-    List<PieceReader> readers = new ArrayList<>();
-    while (!waiting.isEmpty()) {
-      Piece piece = waiting.element();
-      PieceReader reader =
-          new PieceReader(
-              layout, files.open(piece.extent(), piece.key().toByteArray(), piece.section()));
-      budget -= reader.memoryBytes();
-      if (budget < 0 && readers.size() >= 2) {
-        break;
-      }
-      waiting.remove();
-      readers.add(reader);
-      context.alive();
-    }
-    return readers;
+    return new Piece(ObjectIndex.extent(ID, path, 0, 1), ByteString.copyFrom(key), 0);
   }
 
   @Override

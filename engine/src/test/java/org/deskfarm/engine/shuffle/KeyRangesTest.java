@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,17 +125,17 @@ class KeyRangesTest {
   private MapOutput map(List<Item> items, MapTask task) throws IOException {
     Workload.Builder workload = workloads.generator(PROGRAM, partitions, 0, 1).toBuilder();
     workload.getTaskBuilder().setMap(task);
-    long id = workload.getTask().getAttempt();
-    files.put(id, Path.of(workload.getScratch(), ObjectIds.name(id)));
-    try (var writer = ShuffleWriter.plain(LAYOUT, workload.build(), new TaskContext(memory))) {
-      for (Item item : items) {
-        writer.sink().setText(0, item.text.getBytes(ISO_8859_1), 0, item.text.length());
-        writer.sink().setNumber(1, item.number);
-        writer.sink().setNumber(2, item.place);
-        writer.sink().emit();
-      }
-      return writer.finish();
+    var writer = ShuffleWriter.plain(LAYOUT, workload.build(), new TaskContext(memory));
+    for (Item item : items) {
+      writer.sink().setText(0, item.text.getBytes(ISO_8859_1), 0, item.text.length());
+      writer.sink().setNumber(1, item.number);
+      writer.sink().setNumber(2, item.place);
+      writer.sink().emit();
     }
+    MapOutput output = writer.finish(0).getMap();
+    long id = output.getObject().getId();
+    files.put(id, Path.of(workload.getScratch(), ObjectIds.name(id)));
+    return output;
   }
 
   private List<Item> reduceAll(KeyRanges ranges, List<MapOutput> maps) throws IOException {
@@ -173,7 +174,7 @@ class KeyRangesTest {
         var text = new String(cursor.bytes(), cursor.offset(0), cursor.length(0), ISO_8859_1);
         items.add(new Item(text, cursor.number(1), cursor.number(2)));
       }
-      assertThat(reader.records()).isEqualTo(items.size());
+      assertThat(reader.report(TaskOutput.newBuilder()).getRecordsRead()).isEqualTo(items.size());
     }
     return items;
   }

@@ -6,37 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
 import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.Mutations;
-import org.deskfarm.format.object.ByteSource;
-import org.deskfarm.format.object.ObjectWriter;
-import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.column.MalformedException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Pieces that are sealed properly but that no sound writer made: records, or a clear error. */
+/** Pieces that no sound writer made: records, or a clear error. */
 class MalformedPieceTest {
   private static final Layout LAYOUT = new Layout(List.of(NUMBER, TEXT, NUMBER, TEXT), 1, 2);
-  private static final byte[] KEY = "seals the malformed pieces alone".getBytes(ISO_8859_1);
-  private static final int ROWS = PieceHeader.BLOCK_ROWS + 20;
+  private static final int ROWS = 100;
   private static final long MOST_ALLOCATED = 2 << 20;
-
-  /** The cipher refuses to seal twice under one id. */
-  private static long lastId;
 
   private byte[] sound;
 
   @BeforeEach
-  void writeAPiece(@TempDir Path folder) throws IOException {
+  void writeAPiece() throws IOException {
     var rows = new Rows(LAYOUT);
     rows.reserveRows(ROWS);
     for (int row = 0; row < ROWS; row++) {
@@ -46,11 +35,15 @@ class MalformedPieceTest {
       rows.setNumber(row, 2, row % 9 == 0 ? 1L << row % 50 : 0);
       rows.setText(row, 3, text, 0, text.length / 2);
     }
-    try (var writer = new PieceWriter(LAYOUT, ++lastId, KEY, folder.resolve("piece"))) {
-      writer.writePiece(rows, IntStream.range(0, ROWS).toArray(), 0, ROWS);
-      writer.finish();
-    }
-    sound = openLast(Files.readAllBytes(folder.resolve("piece"))).readAll();
+    int[] order = IntStream.range(0, ROWS).toArray();
+    var writer =
+        new PieceWriter(
+            LAYOUT,
+            (bytes, from, length) -> sound = Arrays.copyOfRange(bytes, from, from + length));
+    writer.start(PieceHeader.of(0, rows, order, 0, ROWS));
+    writer.write(rows, order, 0, ROWS - 20);
+    writer.write(rows, order, ROWS - 20, ROWS);
+    writer.end(writer.hash());
     assertThat(mergeWithSound(sound)).isEqualTo(2 * ROWS);
   }
 
@@ -64,29 +57,19 @@ class MalformedPieceTest {
 
   @Test
   void aChangedPieceGivesRecordsOrAClearError() {
-    Mutations.tryEach(sound, MOST_ALLOCATED, IOException.class, this::mergeWithSound);
+    Mutations.tryEach(sound, MOST_ALLOCATED, MalformedException.class, this::mergeWithSound);
   }
 
   private long mergeWithSound(byte[] piece) throws IOException {
-    var merger = new Merger(LAYOUT, List.of(seal(piece), seal(sound)));
+    var merger = new Merger(LAYOUT, 0, List.of(open(piece), open(sound)));
     long records = 0;
     while (merger.nextBatch()) {
-      records += merger.batch.size;
+      records += merger.count;
     }
     return records;
   }
 
-  private static PieceReader seal(byte[] piece) throws IOException {
-    var stored = new ByteArrayOutputStream();
-    var writer = new ObjectWriter(++lastId, KEY, Channels.newChannel(stored)).compress(false);
-    writer.writeFrame(piece, 0, piece.length);
-    writer.endSection();
-    writer.finish();
-    return new PieceReader(LAYOUT, openLast(stored.toByteArray()));
-  }
-
-  private static SectionReader openLast(byte[] object) throws IOException {
-    return SectionReader.ofObject(
-        lastId, KEY, 0, ByteSource.of(ByteBuffer.wrap(object)), object.length);
+  private static PieceReader open(byte[] piece) throws IOException {
+    return new PieceReader(LAYOUT, new HeldFrames(new ArrayDeque<>(List.of(piece))));
   }
 }

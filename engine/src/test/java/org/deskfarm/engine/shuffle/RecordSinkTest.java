@@ -4,27 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
 import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecordSinkTest {
   private static final int MEMORY_BYTES = 12_000_000;
 
-  private RecordSink sink;
   private long drainedBytes;
 
   @Test
-  void aFoldThatJoinsTextsSpillsBeforeItOutgrowsTheMemory() {
+  void aFoldThatJoinsTextsIsHandedOnBeforeItOutgrowsTheMemory() {
     var layout = new Layout(List.of(NUMBER, TEXT), 1, 1);
-    sink = new RecordSink(layout, 1, MEMORY_BYTES, RecordSinkTest::joining, this::drain);
+    var limits = new RecordSink.Limits(MEMORY_BYTES / 16, MEMORY_BYTES / 4);
+    var sink =
+        new RecordSink(
+            layout, Router.undivided(layout), limits, RecordSinkTest::joining, this::drain);
     byte[] value = new byte[10_000];
     for (int record = 0; record < 600; record++) {
       sink.setText(1, value, 0, value.length);
       sink.emit();
     }
-    drain();
+    sink.flush();
 
     assertThat(drainedBytes).isEqualTo(600L * value.length);
   }
@@ -37,16 +37,9 @@ class RecordSinkTest {
     };
   }
 
-  private void drain() {
-    try {
-      sink.drain(
-          (rows, order, count) -> {
-            for (int i = 0; i < count; i++) {
-              drainedBytes += Rows.length(rows.cell(order[i], 1));
-            }
-          });
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private void drain(Rows rows, long[] sections) {
+    for (int row = 0; row < rows.size; row++) {
+      drainedBytes += Rows.length(rows.cell(row, 1));
     }
   }
 }

@@ -6,28 +6,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
 import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ObjectIndex;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +56,10 @@ class ShuffleTest {
   private Layout layout = new Layout(List.of(TEXT, NUMBER), 1, 1);
   private int partitions = 1;
   private long memory = AMPLE;
+  private List<Boundary> boundaries = List.of();
+  private List<Band> bands = List.of();
+  private long readHash;
+  private final Map<Long, String> scratches = new HashMap<>();
 
   @BeforeEach
   void useFolder(@TempDir Path folder) {
@@ -66,7 +81,8 @@ class ShuffleTest {
       columns.add(types.getLast() == TEXT ? texts(random) : numbers(random));
     }
     int keyFields = random.nextInt(types.size() + 1);
-    layout = new Layout(types, random.nextInt(keyFields + 1), keyFields);
+    int groupFields = random.nextInt(keyFields + 1);
+    layout = new Layout(types, random.nextInt(groupFields + 1), groupFields, keyFields);
     partitions = random.nextInt(1, 5);
     memory = random.nextBoolean() ? AMPLE : 200_000;
     List<List<List<Object>>> maps = new ArrayList<>();
@@ -76,7 +92,66 @@ class ShuffleTest {
               .limit(random.nextInt(1 << random.nextInt(14)))
               .toList());
     }
+    if (random.nextBoolean()) {
+      cutAtSampledKeys(maps.getFirst(), random);
+    }
     assertShuffles(maps);
+  }
+
+  @Test
+  void mapsForOneBandEachAgreeOnEverySplit() throws IOException {
+    partitions = 5;
+    memory = 100_000;
+    List<List<Object>> first = numbered(9000, 900);
+    List<List<Object>> last = numbered(300, 7);
+    bands = List.of(band(0, 0, 2), band(1, 2, 3));
+    TaskOutput both = mapSplits(List.of(first, List.of(), last));
+    bands = List.of(band(1, 2, 3));
+    TaskOutput upper = mapSplits(List.of(first, List.of(), last));
+    bands = List.of(band(0, 0, 2));
+    TaskOutput lower = mapSplits(List.of(last, first));
+
+    assertThat(upper.getSplitHashesList()).hasSize(3).isEqualTo(both.getSplitHashesList());
+    assertThat(lower.getSplitHashesList())
+        .containsExactly(both.getSplitHashes(2), both.getSplitHashes(0));
+    assertThat(digest(upper) + digest(lower)).isEqualTo(digest(both));
+    assertThat((double) upper.getEmittedBytes() / both.getEmittedBytes()).isBetween(0.7, 1.4);
+    bands = List.of(band(0, 0, 2), band(1, 2, 3));
+    assertReduces(List.of(upper, lower), Stream.concat(first.stream(), last.stream()).toList());
+  }
+
+  @Test
+  void aSampleIsFairByBytesAndStoresNothing() throws IOException {
+    Workload.Builder workload = workloads.generator(PROGRAM, 1, 0, 1).toBuilder();
+    workload.getTaskBuilder().getMapBuilder().setSampleKeys(500);
+    var writer = ShuffleWriter.plain(layout, workload.build(), new TaskContext(AMPLE));
+    for (int i = 0; i < 20_000; i++) {
+      // The long keys are a tenth of the records, and half of the bytes.
+      emit(List.of(i % 10 == 0 ? "z".repeat(84) : "aaaa", (long) i), writer.sink());
+    }
+    KeySample sample = writer.finish(7).getSample();
+
+    assertThat(sample.getKeysList()).hasSize(500).isSortedAccordingTo(KeyRanges.ORDER);
+    assertThat(sample.getKeysList().stream().filter(key -> key.getKey().size() > 50).count())
+        .isBetween(200L, 300L);
+    assertThat(sample.getInputBytes()).isEqualTo(7);
+    assertThat(Path.of(workload.getScratch())).isEmptyDirectory();
+  }
+
+  @Test
+  void aKeyOutsideTheRangeNamesItsRun() throws IOException {
+    TaskOutput map = map(numbered(100, 100));
+    Workload.Builder reduce = reduceOf(0, List.of(map)).toBuilder();
+    reduce.getTaskBuilder().getReduceBuilder().setTo(ByteString.copyFromUtf8("key 5"));
+    try (var reader = new ShuffleReader(layout, reduce.build(), new TaskContext(AMPLE))) {
+      assertThatThrownBy(() -> readAll(reader.open()))
+          .hasMessageContaining("outside its range")
+          .isInstanceOfSatisfying(
+              TaskException.class,
+              e ->
+                  assertThat(e.failure().getDamagedObject())
+                      .isEqualTo(map.getRuns(0).getObject().getId()));
+    }
   }
 
   @Test
@@ -89,7 +164,7 @@ class ShuffleTest {
   void mergesThousandsOfUnevenPiecesAtOnce() throws IOException {
     memory = 1 << 30;
     var random = new SplittableRandom(1);
-    List<MapOutput> outputs = new ArrayList<>();
+    List<TaskOutput> outputs = new ArrayList<>();
     List<List<Object>> emitted = new ArrayList<>();
     for (int map = 0; map < 2500; map++) {
       int keys = 1 << random.nextInt(14, 24);
@@ -130,12 +205,13 @@ class ShuffleTest {
   @Test
   void theDigestFollowsTheRecordsAlone() throws IOException {
     List<List<Object>> records = numbered(10_000, 100);
-    long digest = map(records).getDigest();
-    memory = 100_000;
-    assertThat(map(records.reversed()).getDigest()).isEqualTo(digest);
-    assertThat(map(records.subList(1, records.size())).getDigest()).isNotEqualTo(digest);
-    assertThat(map(List.of(List.of("a", 1L), List.of("b", 2L))).getDigest())
-        .isNotEqualTo(map(List.of(List.of("a", 2L), List.of("b", 1L))).getDigest());
+    long digest = digest(map(records));
+    memory = 20_000;
+    assertThat(map(records).getRunsCount()).isGreaterThan(1);
+    assertThat(digest(map(records.reversed()))).isEqualTo(digest);
+    assertThat(digest(map(records.subList(1, records.size())))).isNotEqualTo(digest);
+    assertThat(digest(map(List.of(List.of("a", 1L), List.of("b", 2L)))))
+        .isNotEqualTo(digest(map(List.of(List.of("a", 2L), List.of("b", 1L)))));
   }
 
   /** Maps of one job may run on different builds, so these can never change. */
@@ -147,7 +223,7 @@ class ShuffleTest {
       rows.setText(0, 0, key.getBytes(ISO_8859_1), 0, key.length());
       rows.setNumber(0, 1, -key.length());
       long[] hash = {RowHash.SEED};
-      RowHash.extend(hash, rows, 1, 0, 2);
+      RowHash.extend(hash, rows, 0, 1, 0, 2);
       found.add(RowHash.partition(hash[0], 400));
     }
     assertThat(found).containsExactly(99, 242, 273, 247);
@@ -157,7 +233,7 @@ class ShuffleTest {
   void regularKeysSpreadEvenly() throws IOException {
     layout = new Layout(List.of(NUMBER), 1, 1);
     partitions = 16;
-    MapOutput output =
+    TaskOutput output =
         map(IntStream.range(0, 32_000).mapToObj(i -> List.<Object>of((long) i << 32)).toList());
     for (int partition = 0; partition < partitions; partition++) {
       assertThat(reduce(partition, List.of(output)).size()).isBetween(1800, 2200);
@@ -166,40 +242,42 @@ class ShuffleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aSpillThatIsGoneOrCutShortFailsTheAttempt(boolean gone) throws IOException {
-    Workload workload = workloads.generator(PROGRAM, 1, 0, 1);
-    try (ShuffleWriter writer = ShuffleWriter.plain(layout, workload, new TaskContext(200_000))) {
-      numbered(10_000, 100).forEach(record -> emit(record, writer.sink()));
-      Path spill = Path.of(workload.getScratch(), "spill-1");
-      if (gone) {
-        Files.delete(spill);
-      } else {
-        truncate(spill, Files.size(spill) / 2);
+  void aSpillThatIsEmptiedOrCutShortFailsTheAttempt(boolean emptied) throws IOException {
+    List<TaskOutput> maps = new ArrayList<>();
+    for (int map = 0; map < 12; map++) {
+      maps.add(map(numbered(50_000, 50_000 + map)));
+    }
+    Workload workload = reduceOf(0, maps);
+    try (var reader = new ShuffleReader(layout, workload, new TaskContext(700_000))) {
+      RecordCursor cursor = reader.open();
+      try (Stream<Path> spills = Files.list(Path.of(workload.getScratch()))) {
+        for (Path spill : spills.toList()) {
+          truncate(spill, emptied ? 0 : Files.size(spill) / 2);
+        }
       }
-      assertThatThrownBy(writer::finish)
+      assertThatThrownBy(() -> readAll(cursor))
           .isInstanceOfSatisfying(TaskException.class, e -> assertDamage(e.failure(), 0));
     }
   }
 
   @Test
-  void aFailedSpillFailsTheMapEvenIfTheJobSwallowsIt() throws IOException {
-    Workload workload = workloads.generator(PROGRAM, 1, 0, 1);
+  void aFailedRunFailsTheMapEvenIfTheJobSwallowsIt() throws IOException {
+    Workload workload = mapOf(0).build();
     Path scratch = Path.of(workload.getScratch());
-    try (ShuffleWriter writer = ShuffleWriter.plain(layout, workload, new TaskContext(200_000))) {
-      Files.delete(scratch);
-      assertThatThrownBy(() -> numbered(10_000, 100).forEach(r -> emit(r, writer.sink())))
-          .isInstanceOf(TaskException.class);
-      Files.createDirectory(scratch);
-      assertThatThrownBy(writer::finish)
-          .isInstanceOfSatisfying(
-              TaskException.class, e -> assertThat(e.failure().getBlame()).isEqualTo(Blame.HOST));
-    }
+    var writer = ShuffleWriter.plain(layout, workload, new TaskContext(100_000));
+    Files.delete(scratch);
+    assertThatThrownBy(() -> numbered(20_000, 100).forEach(r -> emit(r, writer.sink())))
+        .isInstanceOf(TaskException.class);
+    Files.createDirectory(scratch);
+    assertThatThrownBy(() -> writer.finish(0))
+        .isInstanceOfSatisfying(
+            TaskException.class, e -> assertThat(e.failure().getBlame()).isEqualTo(Blame.HOST));
   }
 
   @Test
   void aDamagedPieceIsNamedAndGivesNoDigest() throws IOException {
-    List<MapOutput> maps = List.of(map(numbered(10, 10)), map(numbered(200_000, 200_000)));
-    Workload workload = workloads.reduce(PROGRAM, 1, 0, maps);
+    List<TaskOutput> maps = List.of(map(numbered(10, 10)), map(numbered(200_000, 200_000)));
+    Workload workload = reduceOf(0, maps);
     Extent piece = workload.getExtents(1);
     truncate(Path.of(piece.getFile()), piece.getPosition() + piece.getLength() - 1);
     try (ShuffleReader reader = new ShuffleReader(layout, workload, new TaskContext(AMPLE))) {
@@ -208,7 +286,8 @@ class ShuffleTest {
           .isInstanceOfSatisfying(
               TaskException.class, e -> assertDamage(e.failure(), piece.getObject()));
       assertThatThrownBy(cursor::next).isInstanceOf(TaskException.class);
-      assertThatThrownBy(reader::piecesDigest).isInstanceOf(TaskException.class);
+      assertThatThrownBy(() -> reader.report(TaskOutput.newBuilder()))
+          .isInstanceOf(TaskException.class);
     }
   }
 
@@ -219,21 +298,19 @@ class ShuffleTest {
     ShuffleWriter.SortedCombiner reverser =
         (sorted, sink) -> {
           List<List<Object>> records = readAll(sorted);
-          assertThat(records).isNotEmpty().isSortedAccordingTo(keyOrder());
+          assertThat(records).isNotEmpty().isSortedAccordingTo(recordOrder());
           for (List<Object> record : records) {
             String key = new StringBuilder((String) record.getFirst()).reverse().toString();
             combined.add(List.of(key, record.getLast()));
             emit(combined.getLast(), sink);
           }
         };
-    Workload workload = workloads.generator(PROGRAM, partitions, 0, 1);
-    try (ShuffleWriter writer =
-        ShuffleWriter.combining(layout, workload, new TaskContext(400_000), reverser)) {
-      numbered(10_000, 700).forEach(record -> emit(record, writer.sink()));
-      MapOutput output = writer.finish();
-      assertThat(combined).hasSize(10_000);
-      assertReduces(List.of(output), combined);
-    }
+    var writer =
+        ShuffleWriter.combining(layout, mapOf(0).build(), new TaskContext(400_000), reverser);
+    numbered(10_000, 700).forEach(record -> emit(record, writer.sink()));
+    TaskOutput output = writer.finish(0).build();
+    assertThat(combined).hasSize(10_000);
+    assertReduces(List.of(output), combined);
   }
 
   private static void assertDamage(TaskFailure failure, long object) {
@@ -242,45 +319,141 @@ class ShuffleTest {
   }
 
   private void assertShuffles(List<List<List<Object>>> maps) throws IOException {
-    List<MapOutput> outputs = new ArrayList<>();
+    List<TaskOutput> outputs = new ArrayList<>();
     for (List<List<Object>> records : maps) {
       outputs.add(map(records));
     }
     assertReduces(outputs, maps.stream().flatMap(List::stream).toList());
   }
 
-  private void assertReduces(List<MapOutput> outputs, List<List<Object>> emitted)
+  private void assertReduces(List<TaskOutput> outputs, List<List<Object>> emitted)
       throws IOException {
     Map<List<Object>, Integer> missing = new HashMap<>();
     emitted.forEach(record -> missing.merge(record, 1, Integer::sum));
     Map<List<Object>, Integer> homes = new HashMap<>();
-    for (int partition = 0; partition < partitions; partition++) {
-      List<List<Object>> records = reduce(partition, outputs);
-      assertThat(records).isSortedAccordingTo(keyOrder());
+    Map<List<Object>, Integer> rangeOfGroup = new HashMap<>();
+    readHash = 0;
+    for (int range = 0; range < ranges().count(); range++) {
+      List<List<Object>> records = reduce(range, outputs);
+      assertThat(records).isSortedAccordingTo(recordOrder());
       for (List<Object> record : records) {
         missing.merge(record, -1, Integer::sum);
-        homes.merge(record.subList(0, layout.partitionFields()), 1 << partition, (a, b) -> a | b);
+        int home = 1 << ranges().partition(range);
+        homes.merge(record.subList(0, layout.partitionFields()), home, (a, b) -> a | b);
+        rangeOfGroup.merge(
+            record.subList(0, layout.groupFields()), range, (a, b) -> a.equals(b) ? a : -1);
       }
     }
     assertThat(missing.values()).allMatch(count -> count == 0);
     assertThat(homes.values()).allMatch(seenIn -> Integer.bitCount(seenIn) == 1);
+    assertThat(rangeOfGroup.values()).doesNotContain(-1);
+    List<MapOutput> runs = outputs.stream().flatMap(map -> map.getRunsList().stream()).toList();
+    assertThat(runs.stream().mapToLong(MapOutput::getRecords).sum()).isEqualTo(emitted.size());
+    assertThat(runs.stream().mapToLong(MapOutput::getRecordsHash).sum()).isEqualTo(readHash);
   }
 
-  private MapOutput map(List<List<Object>> records) throws IOException {
-    Workload workload = workloads.generator(PROGRAM, partitions, 0, 1);
-    try (ShuffleWriter writer = ShuffleWriter.plain(layout, workload, new TaskContext(memory))) {
-      records.forEach(record -> emit(record, writer.sink()));
-      return writer.finish();
+  /**
+   * Some boundaries are whole keys and some are cut short. There are two bands, if there can be.
+   */
+  private void cutAtSampledKeys(List<List<Object>> records, SplittableRandom random)
+      throws IOException {
+    Workload.Builder workload = mapOf(1);
+    workload.getTaskBuilder().getMapBuilder().setSampleKeys(random.nextInt(1, 40));
+    var writer = ShuffleWriter.plain(layout, workload.build(), new TaskContext(memory));
+    records.forEach(record -> emit(record, writer.sink()));
+    var chosen = new TreeSet<>(KeyRanges.ORDER);
+    for (Boundary key : writer.finish(0).getSample().getKeysList()) {
+      int size = key.getKey().size();
+      if (size > 0) {
+        int length = random.nextBoolean() ? size : random.nextInt(size) + 1;
+        chosen.add(key.toBuilder().setKey(key.getKey().substring(0, length)).build());
+      }
+    }
+    boundaries = List.copyOf(chosen);
+    int count = ranges().count();
+    if (count > 1) {
+      int middle = random.nextInt(1, count);
+      bands = List.of(band(3, middle, count - middle), band(1, 0, middle));
     }
   }
 
-  private List<List<Object>> reduce(int partition, List<MapOutput> maps) throws IOException {
-    Workload workload = workloads.reduce(PROGRAM, partitions, partition, maps);
+  private KeyRanges ranges() {
+    return new KeyRanges(partitions, boundaries);
+  }
+
+  private List<Band> bands() {
+    return bands.isEmpty() ? List.of(band(0, 0, ranges().count())) : bands;
+  }
+
+  private static Band band(int number, int firstRange, int ranges) {
+    return Band.newBuilder().setNumber(number).setFirstRange(firstRange).setRanges(ranges).build();
+  }
+
+  private static long digest(TaskOutput map) {
+    return map.getRunsList().stream().mapToLong(MapOutput::getDigest).sum();
+  }
+
+  private Workload.Builder mapOf(int splits) throws IOException {
+    Workload.Builder workload = workloads.generator(PROGRAM, partitions, 0, 1).toBuilder();
+    workload
+        .getTaskBuilder()
+        .getMapBuilder()
+        .addAllSplits(Collections.nCopies(splits, Split.getDefaultInstance()))
+        .addAllBoundaries(boundaries)
+        .clearBands()
+        .addAllBands(bands());
+    scratches.put(workload.getTask().getAttempt(), workload.getScratch());
+    return workload;
+  }
+
+  private TaskOutput map(List<List<Object>> records) throws IOException {
+    return mapSplits(List.of(records));
+  }
+
+  private TaskOutput mapSplits(List<List<List<Object>>> splits) throws IOException {
+    var writer = ShuffleWriter.plain(layout, mapOf(splits.size()).build(), new TaskContext(memory));
+    for (int split = 0; split < splits.size(); split++) {
+      if (split > 0) {
+        writer.sink().nextSplit();
+      }
+      splits.get(split).forEach(record -> emit(record, writer.sink()));
+    }
+    return writer.finish(0).build();
+  }
+
+  private Workload reduceOf(int range, List<TaskOutput> maps) throws IOException {
+    KeyRanges ranges = ranges();
+    Workload.Builder workload =
+        workloads.reduce(PROGRAM, partitions, ranges.partition(range), List.of()).toBuilder();
+    workload
+        .getTaskBuilder()
+        .getReduceBuilder()
+        .setFrom(ranges.start(range).getKey())
+        .setTo(ranges.end(range).getKey());
+    for (Band band : bands()) {
+      int section = range - band.getFirstRange();
+      for (MapOutput run : maps.stream().flatMap(map -> map.getRunsList().stream()).toList()) {
+        if (run.getBand() == band.getNumber() && section >= 0 && section < band.getRanges()) {
+          long id = run.getObject().getId();
+          Path file = Path.of(scratches.get(id - id % ObjectIds.PER_ATTEMPT), ObjectIds.name(id));
+          Extent extent = ObjectIndex.extent(id, file, section, 1);
+          workload.addExtents(extent.toBuilder().setSection(section).setDigest(run.getDigest()));
+        }
+      }
+    }
+    return workload.build();
+  }
+
+  private List<List<Object>> reduce(int range, List<TaskOutput> maps) throws IOException {
+    Workload workload = reduceOf(range, maps);
     List<List<Object>> records;
     try (ShuffleReader reader = new ShuffleReader(layout, workload, new TaskContext(memory))) {
       records = readAll(reader.open());
-      assertThat(reader.piecesDigest())
-          .isEqualTo(maps.stream().mapToLong(MapOutput::getDigest).sum());
+      TaskOutput.Builder read = reader.report(TaskOutput.newBuilder());
+      assertThat(read.getPiecesDigest())
+          .isEqualTo(workload.getExtentsList().stream().mapToLong(Extent::getDigest).sum());
+      assertThat(read.getRecordsRead()).isEqualTo(records.size());
+      readHash += read.getRecordsHash();
     }
     assertThat(Path.of(workload.getScratch())).isEmptyDirectory();
     return records;
@@ -307,14 +480,19 @@ class ShuffleTest {
                 ? new String(cursor.bytes(), cursor.offset(field), cursor.length(field), ISO_8859_1)
                 : cursor.number(field));
       }
+      int group = layout.groupFields();
+      boolean first =
+          records.isEmpty()
+              || !records.getLast().subList(0, group).equals(record.subList(0, group));
+      assertThat(cursor.startsGroup()).isEqualTo(first);
       records.add(record);
     }
     return records;
   }
 
-  private Comparator<List<Object>> keyOrder() {
+  private Comparator<List<Object>> recordOrder() {
     Comparator<List<Object>> order = (_, _) -> 0;
-    for (int index = 0; index < layout.keyFields(); index++) {
+    for (int index = 0; index < layout.fields(); index++) {
       int field = index;
       order =
           layout.types().get(field) == TEXT

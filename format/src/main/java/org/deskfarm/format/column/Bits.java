@@ -3,12 +3,12 @@ package org.deskfarm.format.column;
 import org.deskfarm.format.scan.Words;
 
 /**
- * Packs runs of values into bytes, lowest bit first. Each run starts on a byte, and each method
- * returns where the next would. They touch up to eight bytes beyond that.
+ * Packs runs of values into bytes, lowest bit first. A run starts at any bit, and each method
+ * returns the bit at which the next would. They touch up to eight bytes beyond that.
  */
 public final class Bits {
   /** So many bits lie within one word, wherever in a byte they start. */
-  static final int WIDEST = Long.SIZE - Byte.SIZE;
+  public static final int WIDEST = Long.SIZE - Byte.SIZE;
 
   private Bits() {}
 
@@ -17,40 +17,58 @@ public final class Bits {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 
-  /** Writes values that each fit in {@code width} bits: up to {@link #WIDEST}, or a whole word. */
-  static int write(long[] values, int count, int width, byte[] bytes, int start) {
-    int at = start;
-    long open = 0;
-    int filled = 0;
-    long carries = width == Long.SIZE ? 0 : -1;
-    for (int i = 0; i < count; i++) {
-      open |= values[i] << filled;
+  /** The width at which to write values up to this one: up to {@link #WIDEST}, or a whole word. */
+  public static int width(long largest) {
+    return length(largest) > WIDEST ? Long.SIZE : length(largest);
+  }
+
+  /** The first byte that starts at or after a bit. */
+  public static int nextByte(int bit) {
+    return (bit + 7) >>> 3;
+  }
+
+  /** Writes the low {@code width} bits of each value less {@code base}. */
+  public static int write(
+      long[] values, int from, int to, int width, long base, byte[] bytes, int bit) {
+    if (width == 0) {
+      return bit;
+    }
+    if (width == Long.SIZE) {
+      return writeWords(values, from, to, base, bytes, nextByte(bit));
+    }
+    long mask = ~(-1L << width);
+    int at = bit >>> 3;
+    int filled = bit & 7;
+    long open = bytes[at] & ~(-1L << filled);
+    for (int i = from; i < to; i++) {
+      open |= ((values[i] - base) & mask) << filled;
       Words.put(bytes, at, open);
       filled += width;
       at += filled >>> 3;
-      open = (open >>> (filled & -Byte.SIZE)) & carries;
+      open >>>= filled & -Byte.SIZE;
       filled &= 7;
     }
-    return end(bytes, at, open, filled);
+    return at * Byte.SIZE + filled;
   }
 
-  /** Reads what {@link #write} wrote, and adds {@code base} to each value. */
-  static int read(byte[] bytes, int start, int count, int width, long base, long[] values) {
+  /** Reads what {@link #write} wrote. */
+  public static int read(
+      byte[] bytes, int start, int width, long base, long[] values, int from, int to) {
     long mask = width == 0 ? 0 : -1L >>> -width;
-    int bit = start * Byte.SIZE;
-    for (int i = 0; i < count; i++) {
+    int bit = width == Long.SIZE ? nextByte(start) * Byte.SIZE : start;
+    for (int i = from; i < to; i++) {
       values[i] = base + (peek(bytes, bit) & mask);
       bit += width;
     }
-    return Math.ceilDiv(bit, Byte.SIZE);
+    return bit;
   }
 
   /** Writes the bits below each value's highest one, which its length already implies. */
-  static int writeTails(long[] values, int count, byte[] bytes, int start) {
-    int at = start;
-    long open = 0;
-    int filled = 0;
-    for (int i = 0; i < count; i++) {
+  static int writeTails(long[] values, int from, int to, byte[] bytes, int bit) {
+    int at = bit >>> 3;
+    int filled = bit & 7;
+    long open = bytes[at] & ~(-1L << filled);
+    for (int i = from; i < to; i++) {
       int width = length(values[i] >>> 1);
       open |= (values[i] & ~(-1L << width)) << filled;
       Words.put(bytes, at, open);
@@ -59,17 +77,17 @@ public final class Bits {
       open >>>= filled & -Byte.SIZE;
       filled &= 7;
     }
-    return end(bytes, at, open, filled);
+    return at * Byte.SIZE + filled;
   }
 
   /**
    * Replaces each length by the value that {@link #writeTails} wrote, plus {@code base}. If the
    * lengths lead beyond the array, so does the result.
    */
-  static int readTails(byte[] bytes, int start, int count, long base, long[] lengths) {
-    int bit = start * Byte.SIZE;
+  static int readTails(byte[] bytes, int start, long base, long[] lengths, int from, int to) {
+    int bit = start;
     try {
-      for (int i = 0; i < count; i++) {
+      for (int i = from; i < to; i++) {
         int length = (int) lengths[i];
         long limit = 1L << length;
         lengths[i] = base + (limit >>> 1 | (peek(bytes, bit) & (limit - 1) >>> 1));
@@ -77,14 +95,52 @@ public final class Bits {
       }
     } catch (IndexOutOfBoundsException beyond) {
       // Adding the lengths up first would cost every sound run another pass.
-      return Integer.MAX_VALUE;
+      return bytes.length * Byte.SIZE;
     }
-    return Math.ceilDiv(bit, Byte.SIZE);
+    return bit;
   }
 
-  private static int end(byte[] bytes, int at, long open, int filled) {
-    bytes[at] = (byte) open;
-    return at + Math.ceilDiv(filled, Byte.SIZE);
+  /**
+   * Writes each value, shifted right and then below {@link #WIDEST}, as so many zeros and a one.
+   */
+  static int writeUnary(long[] values, int from, int to, int shift, byte[] bytes, int bit) {
+    int at = bit >>> 3;
+    int filled = bit & 7;
+    long open = bytes[at] & ~(-1L << filled);
+    for (int i = from; i < to; i++) {
+      filled += (int) values[i] >>> shift;
+      open |= 1L << filled++;
+      Words.put(bytes, at, open);
+      at += filled >>> 3;
+      open >>>= filled & -Byte.SIZE;
+      filled &= 7;
+    }
+    return at * Byte.SIZE + filled;
+  }
+
+  /** Adds what {@link #writeUnary} wrote to values that hold the bits that it shifted out. */
+  static int readUnary(byte[] bytes, int start, int shift, long[] values, int from, int to) {
+    int next = start;
+    int wordStart = start;
+    long word = peek(bytes, wordStart) & ~(-1L << WIDEST);
+    for (int i = from; i < to; i++) {
+      while (word == 0) {
+        wordStart += WIDEST;
+        word = peek(bytes, wordStart) & ~(-1L << WIDEST);
+      }
+      int one = wordStart + Long.numberOfTrailingZeros(word);
+      word &= word - 1;
+      values[i] += (long) (one - next) << shift;
+      next = one + 1;
+    }
+    return next;
+  }
+
+  private static int writeWords(long[] values, int from, int to, long base, byte[] bytes, int at) {
+    for (int i = from; i < to; i++) {
+      Words.put(bytes, at + (i - from) * Long.BYTES, values[i] - base);
+    }
+    return (at + (to - from) * Long.BYTES) * Byte.SIZE;
   }
 
   private static long peek(byte[] bytes, int bit) {

@@ -12,12 +12,6 @@ import org.deskfarm.format.scan.Words;
 public final class ColumnCodec {
   public static final int SLACK = Long.BYTES;
 
-  // The transforms. Their numbers are stored; the odd ones zigzag the differences.
-  private static final int ABOVE_SMALLEST = 0;
-  private static final int NEAR_ZERO = 1;
-  private static final int RISING = 2;
-  private static final int NEAR_PREVIOUS = 3;
-
   private static final int OWN_LENGTHS = 4;
   private static final int BASE_LENGTH_SHIFT = 3;
 
@@ -28,14 +22,11 @@ public final class ColumnCodec {
 
   private static final String CUT_SHORT = "a packed run is cut short";
 
-  private long[] codes = {};
+  private final Transform coded = new Transform();
   private long[] lengths = {};
   private int transform;
   private boolean ownLengths;
   private int valuesUntilTrial;
-
-  /** What the last call of {@link #apply} counted from. */
-  private long base;
 
   /** The most that a run can take, with its slack. */
   public static int maxBytes(int count) {
@@ -44,9 +35,8 @@ public final class ColumnCodec {
 
   /** Writes the first {@code count} values, which must be at least one. */
   public void write(long[] values, int count, ByteBuffer out) {
-    if (codes.length < count) {
-      codes = new long[Math.max(count + count / 8, SAMPLE)];
-      lengths = new long[codes.length];
+    if (lengths.length < count) {
+      lengths = new long[count + count / 8];
     }
     if (valuesUntilTrial <= 0) {
       int sample = Math.min(count, SAMPLE);
@@ -55,22 +45,23 @@ public final class ColumnCodec {
       valuesUntilTrial = Math.min(VALUES_PER_TRIAL, sample * sample);
     }
     valuesUntilTrial -= count;
-    int width = apply(values, count);
+    int width = coded.apply(transform, values, count);
     boolean own = ownLengths && width <= Bits.WIDEST;
-    int baseLength = Math.ceilDiv(Bits.length(zigzag(base)), Byte.SIZE);
+    int baseLength = Math.ceilDiv(Bits.length(Transform.zigzag(coded.base)), Byte.SIZE);
 
     out.put((byte) (transform | (own ? OWN_LENGTHS : 0) | baseLength << BASE_LENGTH_SHIFT));
     out.put((byte) width);
     byte[] bytes = out.array();
-    Words.put(bytes, out.position(), zigzag(base));
-    int at = out.position() + baseLength;
+    Words.put(bytes, out.position(), Transform.zigzag(coded.base));
+    int bit = (out.position() + baseLength) * Byte.SIZE;
     if (own) {
       measureLengths(count);
-      at = Bits.write(lengths, count, Bits.length(width), bytes, at);
-      out.position(Bits.writeTails(codes, count, bytes, at));
+      bit = Bits.write(lengths, 0, count, Bits.length(width), 0, bytes, bit);
+      bit = Bits.writeTails(coded.codes, 0, count, bytes, Bits.nextByte(bit) * Byte.SIZE);
     } else {
-      out.position(Bits.write(codes, count, width, bytes, at));
+      bit = Bits.write(coded.codes, 0, count, width, 0, bytes, bit);
     }
+    out.position(Bits.nextByte(bit));
   }
 
   /** Makes the next run choose afresh, as it is not like the last. */
@@ -83,7 +74,7 @@ public final class ColumnCodec {
     MalformedException.unless(in.remaining() >= 2, CUT_SHORT);
     int choices = Byte.toUnsignedInt(in.get());
     int width = Byte.toUnsignedInt(in.get());
-    int transform = choices & NEAR_PREVIOUS;
+    int transform = choices & Transform.NEAR_PREVIOUS;
     int baseLength = choices >>> BASE_LENGTH_SHIFT;
     boolean own = (choices & OWN_LENGTHS) != 0;
     MalformedException.unless(
@@ -92,30 +83,25 @@ public final class ColumnCodec {
     long bits = (long) count * (own ? Bits.length(width) : width);
     MalformedException.unless(bits <= (long) Byte.SIZE * (in.remaining() - baseLength), CUT_SHORT);
     byte[] bytes = in.array();
-    long base = unzigzag(Words.first(Words.at(bytes, in.position()), baseLength));
-    long added = transform == ABOVE_SMALLEST ? base : 0;
-    int at = in.position() + baseLength;
+    long base = Transform.unzigzag(Words.first(Words.at(bytes, in.position()), baseLength));
+    long added = Transform.added(transform, base);
+    int bit = (in.position() + baseLength) * Byte.SIZE;
     if (own) {
-      at = Bits.read(bytes, at, count, Bits.length(width), 0, values);
-      at = Bits.readTails(bytes, at, count, added, values);
+      bit = Bits.read(bytes, bit, Bits.length(width), 0, values, 0, count);
+      bit = Bits.readTails(bytes, Bits.nextByte(bit) * Byte.SIZE, added, values, 0, count);
     } else {
-      at = Bits.read(bytes, at, count, width, added, values);
+      bit = Bits.read(bytes, bit, width, added, values, 0, count);
     }
-    MalformedException.unless(at <= in.limit(), CUT_SHORT);
-    in.position(at);
-    if (transform == NEAR_ZERO || transform == NEAR_PREVIOUS) {
-      unzigzagAll(values, count);
-    }
-    if (transform >= RISING) {
-      addUp(base, values, count);
-    }
+    MalformedException.unless(Bits.nextByte(bit) <= in.limit(), CUT_SHORT);
+    in.position(Bits.nextByte(bit));
+    Transform.undo(transform, base, values, 0, count);
   }
 
   private void choose(long[] values, int count) {
-    int best = ABOVE_SMALLEST;
+    int best = Transform.ABOVE_SMALLEST;
     int fewestBits = Integer.MAX_VALUE;
-    for (transform = ABOVE_SMALLEST; transform <= NEAR_PREVIOUS; transform++) {
-      int width = apply(values, count);
+    for (transform = 0; transform <= Transform.NEAR_PREVIOUS; transform++) {
+      int width = coded.apply(transform, values, count);
       int atOneWidth = count * width;
       int withOwnLengths =
           width > Bits.WIDEST ? atOneWidth : count * Bits.length(width) + tailBits(count);
@@ -128,91 +114,17 @@ public final class ColumnCodec {
     transform = best;
   }
 
-  /** Codes the values and returns their width. Differences wrap, so any transform is exact. */
-  private int apply(long[] values, int count) {
-    long all;
-    if (transform >= RISING) {
-      base = values[0];
-      all = differences(values, count, transform & 1);
-    } else {
-      base = transform == NEAR_ZERO ? 0 : smallest(values, count);
-      all = distances(values, count, transform & 1);
-    }
-    return Bits.length(all) > Bits.WIDEST ? Long.SIZE : Bits.length(all);
-  }
-
-  private long distances(long[] values, int count, int signed) {
-    long[] codes = this.codes;
-    long from = base;
-    long all = 0;
-    for (int i = 0; i < count; i++) {
-      long code = code(values[i] - from, signed);
-      codes[i] = code;
-      all |= code;
-    }
-    return all;
-  }
-
-  private long differences(long[] values, int count, int signed) {
-    long[] codes = this.codes;
-    long previous = base;
-    long all = 0;
-    for (int i = 0; i < count; i++) {
-      long value = values[i];
-      long code = code(value - previous, signed);
-      previous = value;
-      codes[i] = code;
-      all |= code;
-    }
-    return all;
-  }
-
   private int tailBits(int count) {
     int bits = 0;
     for (int i = 0; i < count; i++) {
-      bits += Bits.length(codes[i] >>> 1);
+      bits += Bits.length(coded.codes[i] >>> 1);
     }
     return bits;
   }
 
   private void measureLengths(int count) {
     for (int i = 0; i < count; i++) {
-      lengths[i] = Bits.length(codes[i]);
+      lengths[i] = Bits.length(coded.codes[i]);
     }
-  }
-
-  private static void unzigzagAll(long[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      values[i] = unzigzag(values[i]);
-    }
-  }
-
-  private static void addUp(long base, long[] values, int count) {
-    long sum = base;
-    for (int i = 0; i < count; i++) {
-      sum += values[i];
-      values[i] = sum;
-    }
-  }
-
-  private static long smallest(long[] values, int count) {
-    long smallest = Long.MAX_VALUE;
-    for (int i = 0; i < count; i++) {
-      smallest = Math.min(smallest, values[i]);
-    }
-    return smallest;
-  }
-
-  /** A difference as it is if {@code signed} is 0, and zigzagged if it is 1. */
-  private static long code(long difference, int signed) {
-    return (difference << signed) ^ ((difference >> 63) & -signed);
-  }
-
-  private static long zigzag(long value) {
-    return code(value, 1);
-  }
-
-  private static long unzigzag(long value) {
-    return (value >>> 1) ^ -(value & 1);
   }
 }

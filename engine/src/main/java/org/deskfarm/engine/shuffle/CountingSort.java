@@ -1,0 +1,51 @@
+package org.deskfarm.engine.shuffle;
+
+import java.util.Arrays;
+
+/** Orders rows by a small number that each has, and tells where each number's rows lie. Stable. */
+final class CountingSort {
+  int[] order = {};
+
+  private int[] ends = {};
+
+  /** Sorts the first {@code count} rows by a number below {@code keys}, after shifting it right. */
+  void sort(long[] numbers, int count, int shift, int keys) {
+    if (order.length < count) {
+      order = new int[numbers.length];
+    }
+    if (ends.length < keys) {
+      ends = new int[keys];
+    }
+    Arrays.fill(ends, 0);
+    count(numbers, count, shift);
+    for (int key = 0, start = 0; key < keys; key++) {
+      int size = ends[key];
+      ends[key] = start;
+      start += size;
+    }
+    scatter(numbers, count, shift);
+  }
+
+  int start(int key) {
+    return key == 0 ? 0 : ends[key - 1];
+  }
+
+  int end(int key) {
+    return ends[key];
+  }
+
+  private void count(long[] numbers, int count, int shift) {
+    int[] counts = ends;
+    for (int row = 0; row < count; row++) {
+      counts[(int) numbers[row] >>> shift]++;
+    }
+  }
+
+  private void scatter(long[] numbers, int count, int shift) {
+    int[] next = ends;
+    int[] order = this.order;
+    for (int row = 0; row < count; row++) {
+      order[next[(int) numbers[row] >>> shift]++] = row;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.deskfarm.engine.shuffle;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Workload;
+
+/**
+ * Holds a map's records, and writes a sorted run for each band whenever they fill its memory, and
+ * at its end. The runs are objects in the scratch folder, numbered from the attempt's id.
+ */
+final class Runs implements MapResult {
+  /** For a map that kept nothing, and so has nothing to measure. */
+  private static final int GUESSED_FIELD_BYTES = 4;
+
+  private final Layout layout;
+  private final Task task;
+  private final Path scratch;
+  private final MapMemory memory;
+  private final TaskContext context;
+  private final List<Band> bands;
+  private final Router router;
+  private final Buckets buckets;
+  private final List<MapOutput> written = new ArrayList<>();
+
+  /** For each band, the sum of the constants that were added to its runs' digests. */
+  private long salts;
+
+  Runs(Layout layout, Workload workload, MapMemory memory, TaskContext context) {
+    this.layout = layout;
+    this.memory = memory;
+    this.context = context;
+    task = workload.getTask();
+    scratch = Path.of(workload.getScratch());
+    bands = task.getMap().getBandsList();
+    router = new Router(layout, task.getReducers(), task.getMap().getBoundariesList(), bands);
+    buckets = new Buckets(router.sections(), memory.batchBytes() / Long.BYTES / layout.fields());
+  }
+
+  @Override
+  public Router router() {
+    return router;
+  }
+
+  @Override
+  public void add(Rows rows, long[] sections, SectionSums sums) throws IOException {
+    buckets.add(rows, sections);
+    if (buckets.bytes() >= memory.heldBytes()) {
+      writeRuns(sums, RowHash.finish(RowHash.SEED - written.size() - 1));
+    }
+  }
+
+  @Override
+  public void finish(long records, SectionSums sums, TaskOutput.Builder output) throws IOException {
+    // A band's constants add up to the same, however many runs it has.
+    writeRuns(sums, RowHash.finish(RowHash.SEED + task.getMap().getIndex()) - salts);
+    long kept = records - sums.dropped();
+    double bytes = written.stream().mapToLong(run -> run.getObject().getSize()).sum();
+    double perRecord = kept == 0 ? layout.fields() * GUESSED_FIELD_BYTES : bytes / kept;
+    output.addAllRuns(written).setEmittedBytes(Math.round(bytes + perRecord * sums.dropped()));
+  }
+
+  /** The salt keeps an empty run's digest from being zero, so that leaving it out shows. */
+  private void writeRuns(SectionSums sums, long salt) throws IOException {
+    var sorter = new SectionSorter(layout, router, buckets, memory.sortBytes(), context);
+    int section = 0;
+    for (Band band : bands) {
+      long id = nextId();
+      long digest = salt;
+      try (var run =
+          new RunFile(
+              layout, id, task.getKey().toByteArray(), scratch.resolve(ObjectIds.name(id)))) {
+        for (int end = section + band.getRanges(); section < end; section++) {
+          sorter.write(section, sums.asFolded(section), run);
+          digest += sums.asEmitted(section);
+        }
+        written.add(run.finish().setBand(band.getNumber()).setDigest(digest).build());
+      }
+    }
+    salts += salt;
+    sums.clear();
+  }
+
+  private long nextId() {
+    if (written.size() == ObjectIds.PER_ATTEMPT) {
+      throw new TaskException(
+          Blame.PROGRAM,
+          "A map's output filled its memory %d times. Use more maps, or raise --memory."
+              .formatted(written.size() / bands.size()));
+    }
+    return task.getAttempt() + written.size();
+  }
+}

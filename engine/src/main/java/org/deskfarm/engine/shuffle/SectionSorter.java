@@ -1,0 +1,117 @@
+package org.deskfarm.engine.shuffle;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.deskfarm.engine.TaskContext;
+
+/**
+ * Empties a map's buckets into pieces, section after section. A bucket that is too large to sort at
+ * once is sorted in parts, which are packed in memory and merged.
+ */
+final class SectionSorter {
+  private final Layout layout;
+  private final Router router;
+  private final Buckets buckets;
+  private final TaskContext context;
+  private final int mostRows;
+  private final long mostTextBytes;
+  private final Rows rows;
+  private final RowSorter sorter;
+  private final CountingSort bySection = new CountingSort();
+  private long[] rowSections = {};
+  private int bucket = -1;
+
+  /** For each section of the bucket, its sorted parts. Empty if the bucket is all in the rows. */
+  private final List<List<PieceReader>> parts = new ArrayList<>();
+
+  SectionSorter(
+      Layout layout, Router router, Buckets buckets, long memoryBytes, TaskContext context) {
+    this.layout = layout;
+    this.router = router;
+    this.buckets = buckets;
+    this.context = context;
+    long rowBytes = (layout.fields() + 1L) * Long.BYTES + Integer.BYTES + RowSorter.BYTES_PER_ROW;
+    // Text grows by doubling.
+    mostTextBytes = Math.max(1, memoryBytes / 4);
+    mostRows = (int) Math.max(1, (layout.hasText() ? memoryBytes / 2 : memoryBytes) / rowBytes);
+    rows = new Rows(layout);
+    sorter = new RowSorter(rows);
+  }
+
+  /** Writes a section, which must follow the last, and whose hashes must add up to this sum. */
+  void write(int section, long hash, RunFile run) throws IOException {
+    if (section >>> buckets.shift != bucket) {
+      load(section >>> buckets.shift);
+    }
+    int index = section - (bucket << buckets.shift);
+    long records;
+    if (parts.isEmpty()) {
+      records = writeSorted(index, run.pieces);
+      run.pieces.end(hash);
+    } else {
+      var merger = new Merger(layout, router.partition(section), parts.set(index, List.of()));
+      merger.writeTo(run.pieces, context::alive);
+      if (merger.sealedHash() != hash) {
+        throw Faults.corruption("Records changed between being emitted and being sorted");
+      }
+      records = merger.header().rows();
+    }
+    run.endSection(records);
+    context.alive();
+  }
+
+  private void load(int next) throws IOException {
+    bucket = next;
+    parts.clear();
+    int sections = Math.min(1 << buckets.shift, router.sections() - (bucket << buckets.shift));
+    take(sections);
+    if (!buckets.isEmpty(bucket)) {
+      for (int index = 0; index < sections; index++) {
+        parts.add(new ArrayList<>());
+      }
+      for (; rows.size > 0; take(sections)) {
+        packParts();
+        context.alive();
+      }
+    }
+  }
+
+  private void take(int sections) {
+    try {
+      rowSections = buckets.take(bucket, mostRows, mostTextBytes, rows, rowSections);
+      bySection.sort(rowSections, rows.size, 0, sections);
+    } catch (IndexOutOfBoundsException e) {
+      throw Faults.corruption("Records that were held in memory can't be unpacked");
+    }
+  }
+
+  private void packParts() throws IOException {
+    List<byte[]> frames = new ArrayList<>();
+    var writer =
+        new PieceWriter(
+            layout,
+            (bytes, from, length) -> frames.add(Arrays.copyOfRange(bytes, from, from + length)));
+    for (int index = 0; index < parts.size(); index++) {
+      if (bySection.start(index) < bySection.end(index)) {
+        writeSorted(index, writer);
+        // The parts are checked together, when they are merged.
+        writer.end(writer.hash());
+        parts.get(index).add(new PieceReader(layout, new HeldFrames(new ArrayDeque<>(frames))));
+        frames.clear();
+      }
+    }
+  }
+
+  private int writeSorted(int index, PieceWriter writer) throws IOException {
+    int from = bySection.start(index);
+    int to = bySection.end(index);
+    int partition = router.partition((bucket << buckets.shift) + index);
+    sorter.sort(bySection.order, from, to);
+    writer.start(PieceHeader.of(partition, rows, bySection.order, from, to));
+    writer.write(rows, bySection.order, from, to);
+    return to - from;
+  }
+}

@@ -1,0 +1,122 @@
+package org.deskfarm.format.column;
+
+import java.util.Arrays;
+
+/**
+ * A Rice code for the bit lengths of a column's codes. Lengths are ranked by their distance from a
+ * usual length, perhaps after zero. A rank's low bits are written as they are, and the rest in
+ * unary. That comes near the entropy of heavy-tailed amounts, and of gaps between sorted keys, and
+ * needs no table for each column, so thousands of columns can be decoded in turn.
+ *
+ * <p>A code is one int: the usual length, whether zero comes first, and the number of low bits.
+ */
+final class LengthCode {
+  static final int LENGTHS = 64;
+  static final int MOST_LOW_BITS = 3;
+
+  /** A longer code's rank might not fit in a word in unary. */
+  static final int LONGEST = Bits.WIDEST - 1;
+
+  private static final int ZERO_FIRST = LENGTHS;
+  private static final int ORDERS = 2 * LENGTHS;
+  private static final int LOW_BITS_SHIFT = 7;
+  static final int CODES = (MOST_LOW_BITS + 1) << LOW_BITS_SHIFT;
+
+  // For each order: the rank of each length, and the length of each rank.
+  private static final byte[] RANKS = new byte[ORDERS * LENGTHS];
+  private static final byte[] BY_RANK = new byte[ORDERS * LENGTHS];
+
+  static {
+    for (int order = 0; order < ORDERS; order++) {
+      int shortest = order >= ZERO_FIRST ? 1 : 0;
+      int rank = shortest;
+      for (int distance = 0; distance < 2 * LENGTHS; distance++) {
+        int length = order % LENGTHS + (int) Transform.unzigzag(distance);
+        if (length >= shortest && length <= LONGEST) {
+          RANKS[order * LENGTHS + length] = (byte) rank;
+          BY_RANK[order * LENGTHS + rank++] = (byte) length;
+        }
+      }
+    }
+  }
+
+  private final int[] counts = new int[LENGTHS];
+
+  /** What the last call of {@link #choose} found best. */
+  int code;
+
+  /**
+   * Chooses a code for some values of up to {@code width} bits, and returns how many bits they take
+   * with it, their tails included.
+   */
+  long choose(long[] values, int count, int width) {
+    Arrays.fill(counts, 0);
+    for (int i = 0; i < count; i++) {
+      counts[Bits.length(values[i]) & (LENGTHS - 1)]++;
+    }
+    long tailBits = 0;
+    int median = 0;
+    for (int length = 1, shorter = 0; length <= width; length++) {
+      tailBits += (long) counts[length] * (length - 1);
+      median = 2 * shorter <= count - counts[0] ? length : median;
+      shorter += counts[length];
+    }
+    long fewest = Long.MAX_VALUE;
+    for (int usual = median; usual <= median + 1; usual++) {
+      fewest = tryOrder(usual, count, width, fewest);
+      if (counts[0] > 0) {
+        fewest = tryOrder(usual | ZERO_FIRST, count, width, fewest);
+      }
+    }
+    return fewest + tailBits;
+  }
+
+  /** Fills {@code ranks} for {@link #write}. */
+  static void rank(int code, long[] values, int count, long[] ranks) {
+    int order = code % ORDERS * LENGTHS;
+    for (int i = 0; i < count; i++) {
+      ranks[i] = RANKS[order + Bits.length(values[i])];
+    }
+  }
+
+  static int write(int code, long[] values, long[] ranks, int from, int to, byte[] out, int start) {
+    int lowBits = code >>> LOW_BITS_SHIFT;
+    int bit = Bits.write(ranks, from, to, lowBits, 0, out, start);
+    bit = Bits.writeUnary(ranks, from, to, lowBits, out, bit);
+    return Bits.writeTails(values, from, to, out, bit);
+  }
+
+  static int read(int code, byte[] in, int start, long added, long[] values, int from, int to) {
+    int lowBits = code >>> LOW_BITS_SHIFT;
+    int bit = Bits.read(in, start, lowBits, 0, values, from, to);
+    bit = Bits.readUnary(in, bit, lowBits, values, from, to);
+    lookUp((code & (ORDERS - 1)) * LENGTHS, values, from, to);
+    return Bits.readTails(in, bit, added, values, from, to);
+  }
+
+  private static void lookUp(int order, long[] ranks, int from, int to) {
+    for (int i = from; i < to; i++) {
+      ranks[i] = BY_RANK[order + ((int) ranks[i] & (LENGTHS - 1))];
+    }
+  }
+
+  private long tryOrder(int order, int count, int width, long fewestSoFar) {
+    long fewest = fewestSoFar;
+    for (int lowBits = 0; lowBits <= MOST_LOW_BITS; lowBits++) {
+      long bits = count * (lowBits + 1L) + unaryZeros(order * LENGTHS, width, lowBits);
+      if (bits < fewest) {
+        fewest = bits;
+        code = order | lowBits << LOW_BITS_SHIFT;
+      }
+    }
+    return fewest;
+  }
+
+  private int unaryZeros(int order, int width, int lowBits) {
+    int zeros = 0;
+    for (int length = 0; length <= width; length++) {
+      zeros += counts[length] * (RANKS[order + length] >>> lowBits);
+    }
+    return zeros;
+  }
+}

@@ -1,0 +1,134 @@
+package org.deskfarm.format.column;
+
+import org.deskfarm.format.scan.Words;
+
+/**
+ * Packs a block of one column's values as a header and then strips, which may lie between those of
+ * other columns. A reader can thus decode a few rows at a time, and keep only two words for each
+ * column in between. docs/formats/shuffle.md has the layout.
+ *
+ * <p>Positions are in bits. Arrays have {@link ColumnCodec#SLACK} bytes after what they hold. A
+ * reader of bytes that no writer made may get an {@link IndexOutOfBoundsException}.
+ */
+public final class StripCodec {
+  /** How many longs a reader keeps for a column. */
+  public static final int STATE_WORDS = 2;
+
+  public static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
+  public static final int MAX_VALUE_BYTES = 15;
+
+  // A header is a transform (2 bits), the base's length (4), a packing (10), and then the base.
+  private static final int LENGTH_SHIFT = 2;
+  private static final int PACKING_SHIFT = 6;
+
+  /** A packing below this is a width. Any other, less this, is a {@link LengthCode}. */
+  private static final int BY_LENGTH = LengthCode.CODES;
+
+  /** The transform is chosen on a sample of this size, and kept for this many values. */
+  private static final int SAMPLE = 256;
+
+  private static final int VALUES_PER_TRIAL = 32_768;
+
+  private final Transform coded = new Transform();
+  private final LengthCode lengths = new LengthCode();
+  private long[] ranks = {};
+  private int usualTransform;
+  private boolean triesLengths;
+  private int valuesUntilTrial;
+  private int packing;
+
+  /** Starts a block of the first {@code count} values, and writes its header from a byte on. */
+  public int start(long[] values, int count, byte[] out, int at) {
+    if (valuesUntilTrial <= 0) {
+      int sample = Math.min(count, SAMPLE);
+      chooseTransform(values, sample);
+      // A choice that was made on few values doesn't last long.
+      valuesUntilTrial = Math.min(VALUES_PER_TRIAL, 2 * sample * sample);
+    }
+    valuesUntilTrial -= count;
+    // A field is in order wherever those before it are constant, which may be in only some blocks.
+    boolean rising = rises(values, count);
+    int transform = rising ? Transform.RISING : usualTransform;
+    pack(transform, values, count, rising || triesLengths);
+    if (packing >= BY_LENGTH) {
+      ranks = ranks.length < count ? new long[coded.codes.length] : ranks;
+      LengthCode.rank(packing - BY_LENGTH, coded.codes, count, ranks);
+    }
+    long base = Transform.zigzag(coded.base);
+    int baseLength = Bits.nextByte(Bits.length(base));
+    Words.put(out, at, transform | baseLength << LENGTH_SHIFT | packing << PACKING_SHIFT);
+    Words.put(out, at + 2, base);
+    return at + 2 + baseLength;
+  }
+
+  /** Writes the block's values from one position up to another. */
+  public int write(int from, int to, byte[] out, int bit) {
+    return packing < BY_LENGTH
+        ? Bits.write(coded.codes, from, to, packing, 0, out, bit)
+        : LengthCode.write(packing - BY_LENGTH, coded.codes, ranks, from, to, out, bit);
+  }
+
+  /** Reads a header that starts at a byte into a column's state, and returns the byte after it. */
+  public static int readHeader(byte[] in, int at, long[] states, int column) {
+    int header = (int) Words.at(in, at) & 0xffff;
+    int baseLength = header >>> LENGTH_SHIFT & 15;
+    int packing = header >>> PACKING_SHIFT;
+    MalformedException.unless(
+        baseLength <= Long.BYTES
+            && (packing <= Bits.WIDEST || packing == Long.SIZE || packing >= BY_LENGTH),
+        "a column has an impossible width");
+    states[STATE_WORDS * column] = header;
+    states[STATE_WORDS * column + 1] =
+        Transform.unzigzag(Words.first(Words.at(in, at + 2), baseLength));
+    return at + 2 + baseLength;
+  }
+
+  /** Decodes a column's next strip into {@code values}, from one position up to another. */
+  public static int read(
+      byte[] in, int bit, long[] states, int column, long[] values, int from, int to) {
+    int header = (int) states[STATE_WORDS * column];
+    long base = states[STATE_WORDS * column + 1];
+    int transform = header & Transform.NEAR_PREVIOUS;
+    int packing = header >>> PACKING_SHIFT;
+    long added = Transform.added(transform, base);
+    int end =
+        packing < BY_LENGTH
+            ? Bits.read(in, bit, packing, added, values, from, to)
+            : LengthCode.read(packing - BY_LENGTH, in, bit, added, values, from, to);
+    states[STATE_WORDS * column + 1] = Transform.undo(transform, base, values, from, to);
+    return end;
+  }
+
+  /** Leaves out the transform for rising values, which is of no use for a block that falls once. */
+  private void chooseTransform(long[] values, int count) {
+    long fewest = Long.MAX_VALUE;
+    for (int transform = 0; transform <= Transform.NEAR_PREVIOUS; transform++) {
+      long bits = transform == Transform.RISING ? fewest : pack(transform, values, count, true);
+      if (bits < fewest) {
+        fewest = bits;
+        usualTransform = transform;
+        triesLengths = packing >= BY_LENGTH;
+      }
+    }
+  }
+
+  /** Codes the values, chooses their packing, and returns how many bits they will take. */
+  private long pack(int transform, long[] values, int count, boolean tryLengths) {
+    int width = coded.apply(transform, values, count);
+    long atOneWidth = (long) count * width;
+    long byLength =
+        tryLengths && width > 1 && width <= LengthCode.LONGEST
+            ? lengths.choose(coded.codes, count, width)
+            : atOneWidth;
+    packing = byLength < atOneWidth ? BY_LENGTH + lengths.code : width;
+    return Math.min(byLength, atOneWidth);
+  }
+
+  private static boolean rises(long[] values, int count) {
+    int i = 1;
+    while (i < count && values[i - 1] <= values[i]) {
+      i++;
+    }
+    return i == count;
+  }
+}
