@@ -15,6 +15,7 @@ import org.deskfarm.engine.stream.LocalStreaming;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 import org.junit.jupiter.api.Test;
@@ -97,8 +98,8 @@ class StreamingExamplesTest {
         .clearReducer()
         .addReducer(reducer);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    TaskResult result =
-        LocalStreaming.run(program.build(), shipped, List.of(inputs), 1, Long.MAX_VALUE, out);
+    var job = SubmitJob.newBuilder().setProgram(program).addAllShipped(shipped).setReducers(1);
+    TaskResult result = LocalStreaming.run(job.build(), List.of(inputs), Long.MAX_VALUE, out);
     assumeFalse(result.getFailure().getBlame() == Blame.HOST, result.getFailure().getMessage());
     assertThat(result.hasOutput()).as(result.toString()).isTrue();
     return out.toString(UTF_8).lines().toList();
