@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.job.WarmUp;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.WorkerOrder;
 import org.deskfarm.format.wire.WorkerReport;
@@ -25,6 +26,7 @@ public final class WorkerMain {
   private static final long REPORT_MILLIS = 200;
 
   private final Link link;
+  private final SelfCheck selfCheck;
   private final Path folder = Objects.requireNonNull(Path.of("").toAbsolutePath().getParent());
   private final Map<Long, RunningTask> running = new ConcurrentHashMap<>();
   private final BlockingQueue<WorkerReport> results = new LinkedBlockingQueue<>();
@@ -39,12 +41,14 @@ public final class WorkerMain {
 
   private volatile boolean ending;
 
-  private WorkerMain(Link link) {
+  private WorkerMain(Link link, long nurseryBytes) {
     this.link = link;
+    selfCheck = new SelfCheck(() -> new MemoryTest(nurseryBytes).run());
   }
 
+  /** The one argument is the size of the nursery, in bytes. */
   public static void main(String[] arguments) throws IOException {
-    WorkerMain worker = new WorkerMain(Link.connect(System.in));
+    WorkerMain worker = new WorkerMain(Link.connect(System.in), Long.parseLong(arguments[0]));
     System.setIn(InputStream.nullInputStream());
     RunningTask.captureStandardStreams();
     Runtime.getRuntime().addShutdownHook(new Thread(worker::beforeExit));
@@ -101,14 +105,18 @@ public final class WorkerMain {
     heapCap.allow(running.size() * workload.getTask().getProgram().getMemoryBytes());
     alone = Tenant.needsOwnWorker(workload.getTask());
     // A new thread has no earlier task's thread-local values, name or interrupt.
-    Thread.ofPlatform().name("task").start(() -> run(attempt, task));
+    Thread.ofPlatform().name("task").start(() -> run(workload.getTask().getJob(), attempt, task));
   }
 
-  private void run(long attempt, RunningTask task) {
-    TaskResult result = task.run(runner);
+  private void run(long job, long attempt, RunningTask task) {
+    long start = System.nanoTime();
+    TaskResult unchecked = task.run(runner);
+    TaskResult result = selfCheck.vouchFor(unchecked, job, System.nanoTime() - start);
     running.remove(attempt);
     var report = WorkerReport.newBuilder().setAttempt(attempt).setResult(result);
-    results.add(report.setSpent(runner.isSpent()).build());
+    // Whatever was corrupted may be part of the worker itself, such as its compiled code.
+    boolean corrupted = result.getFailure().getBlame() == Blame.CORRUPTION;
+    results.add(report.setSpent(corrupted || runner.isSpent()).build());
   }
 
   private void sendResults() throws InterruptedException {
