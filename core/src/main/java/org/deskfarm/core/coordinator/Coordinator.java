@@ -12,11 +12,15 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.jobs.JobTable;
+import org.deskfarm.core.quarantine.Quarantine;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.QuarantineChange;
+import org.deskfarm.format.wire.QuarantineImage;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SnapshotHead;
 
@@ -32,6 +36,7 @@ public final class Coordinator implements Replica {
   private Answers answers = new Answers(List.of());
   private Register register = new Register(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
+  private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
   private long time;
 
   public Coordinator(Loop loop) {
@@ -59,6 +64,7 @@ public final class Coordinator implements Replica {
     jobs.save(image);
     register.save(image.getAccessBuilder());
     changes.save(image.getAccessBuilder());
+    quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
 
     List<ByteString> parts = new ArrayList<>();
     parts.add(head.build().toByteString());
@@ -86,6 +92,7 @@ public final class Coordinator implements Replica {
       answers = new Answers(image.getCallersList());
       register = new Register(catalogue, image.getAccess());
       changes = new Changes(image.getAccess());
+      quarantine = new Quarantine(image.getAccess().getQuarantine());
       time = image.getTimeMillis();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the catalogue's snapshot can't be read", e);
@@ -96,11 +103,13 @@ public final class Coordinator implements Replica {
   public void recovered() {
     jobs.recovered(time);
     catalogue.recovered();
+    quarantine.recovered();
   }
 
   @Override
   public Leadership lead(Log log) {
-    return new Leader(loop, log, notary, new Porter.Books(register, changes, catalogue), jobs);
+    return new Leader(
+        loop, log, notary, new Porter.Books(register, changes, catalogue), jobs, quarantine);
   }
 
   private Reply.Builder recordedChange(LogRecord record) {
@@ -116,10 +125,23 @@ public final class Coordinator implements Replica {
         () ->
             switch (record.getKindCase()) {
               case STORE -> catalogue.apply(record.getStore(), user, time);
-              case JOB -> jobs.apply(record.getJob(), user, time);
+              case JOB -> changeJob(record.getJob(), user);
               case ACCESS ->
-                  register.apply(record.getAccess(), user.name(), record.getTimeMillis());
+                  record.getAccess().hasQuarantine()
+                      ? changeQuarantine(record.getAccess().getQuarantine())
+                      : register.apply(record.getAccess(), user.name(), record.getTimeMillis());
               case KIND_NOT_SET -> Reply.newBuilder();
             });
+  }
+
+  private Reply.Builder changeJob(JobRecord record, Identity user) {
+    Reply.Builder reply = jobs.apply(record, user, time);
+    quarantine.follow(record, reply.getJob().getStatus());
+    return reply;
+  }
+
+  private Reply.Builder changeQuarantine(QuarantineChange change) {
+    quarantine.apply(change, time);
+    return Reply.newBuilder();
   }
 }

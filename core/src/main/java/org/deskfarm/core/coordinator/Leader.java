@@ -13,11 +13,14 @@ import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.JobLeader;
 import org.deskfarm.core.jobs.JobTable;
+import org.deskfarm.core.quarantine.Quarantine;
+import org.deskfarm.core.quarantine.QuarantineLeader;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.StoreLeader;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Hello;
@@ -40,15 +43,25 @@ final class Leader implements Replica.Leadership, Roster.Listener {
   private final StoreLeader store;
   private final JobLeader jobs;
   private final Porter porter;
+  private final QuarantineLeader quarantine;
   private boolean deposed;
 
-  Leader(Loop loop, Replica.Log log, Notary notary, Porter.Books books, JobTable jobTable) {
+  Leader(
+      Loop loop,
+      Replica.Log log,
+      Notary notary,
+      Porter.Books books,
+      JobTable jobTable,
+      Quarantine quarantined) {
     this.loop = loop;
     this.log = log;
     roster = new Roster(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), roster, log);
     jobs = new JobLeader(loop, jobTable, roster, store, log);
     porter = new Porter(loop, log, roster, notary, books);
+    quarantine =
+        new QuarantineLeader(
+            loop, log, roster, quarantined, books.catalogue().departures(), jobs::follow);
     loop.execute(this::tick);
   }
 
@@ -101,7 +114,9 @@ final class Leader implements Replica.Leadership, Roster.Listener {
   @Override
   public void reported(Session peer, Report report) {
     store.reported(peer, report);
-    jobs.reported(peer, report);
+    if (!quarantine.convicts(peer, report, store.members())) {
+      jobs.reported(peer, report);
+    }
   }
 
   @Override
@@ -112,7 +127,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
   private void greet(Link from, Hello hello) {
     try {
-      roster.hello(from, porter.screen(from.remote(), hello));
+      roster.hello(from, quarantine.screen(porter.screen(from.remote(), hello)));
     } catch (Refused refused) {
       Roster.dismiss(from, hello.getBoot(), hello.getSession(), refused.toMessage().getMessage());
     }
@@ -136,6 +151,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
             .addAllStandbys(seating.getStandbysList().stream().map(Contact::getName).toList());
     store.describe(status);
     jobs.describe(status);
+
     return Reply.newBuilder().setStatus(status);
   }
 
@@ -155,17 +171,22 @@ final class Leader implements Replica.Leadership, Roster.Listener {
         switch (request.getKindCase()) {
           case STORE -> store.handle(request.getStore(), this);
           case JOB -> jobs.handle(request.getJob(), this);
-          case ACCESS ->
-              porter.handle(
-                  request.getAccess(),
-                  this,
-                  applied ->
-                      append(LogRecord.newBuilder().setAccess(request.getAccess()), applied));
+          case ACCESS -> access(request.getAccess());
           case STATUS -> read(Leader.this::status);
           case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
         }
       } catch (Refused refused) {
         answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+      }
+    }
+
+    private void access(AccessRequest access) {
+      Consumer<Consumer<Reply>> logged =
+          applied -> append(LogRecord.newBuilder().setAccess(access), applied);
+      if (access.hasQuarantine()) {
+        quarantine.handle(access.getQuarantine(), this, logged);
+      } else {
+        porter.handle(access, this, logged);
       }
     }
 

@@ -1,0 +1,66 @@
+package org.deskfarm.core.quarantine;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.QuarantineChange;
+import org.deskfarm.format.wire.QuarantineImage;
+import org.deskfarm.format.wire.QuarantinedPeer;
+
+/** The replicated set of peers that may not compute. {@link QuarantineLeader} decides on them. */
+public final class Quarantine {
+  private final Map<String, QuarantinedPeer> peers = new TreeMap<>();
+  private final Provenance provenance;
+
+  public Quarantine(QuarantineImage image) {
+    image.getPeersList().forEach(peer -> peers.put(peer.getPeer(), peer));
+    provenance = new Provenance(image);
+  }
+
+  public void save(QuarantineImage.Builder image) {
+    provenance.save(image.addAllPeers(peers.values()));
+  }
+
+  /** Returns whether a peer was added, whose work for running jobs must now be discarded. */
+  public boolean apply(QuarantineChange change, long time) {
+    String peer = change.getPeer();
+    if (change.getClear()) {
+      peers.remove(peer);
+      return false;
+    } else if (peers.containsKey(peer)) {
+      return false;
+    }
+    peers.put(
+        peer,
+        QuarantinedPeer.newBuilder()
+            .setPeer(peer)
+            .setReason(change.getReason())
+            .setSinceMillis(time)
+            .addAllOutputs(provenance.take(peer))
+            .build());
+    return true;
+  }
+
+  /** Notes a job's record that has been applied, and the state that it left the job in. */
+  public void follow(JobRecord record, JobStatus job) {
+    if (record.hasWon()) {
+      provenance.worked(job.getJob(), record.getWon().getPeer());
+    }
+    provenance.follow(job);
+  }
+
+  /** A recovery fails every running job. */
+  public void recovered() {
+    provenance.runningJobsFailed();
+  }
+
+  boolean contains(String peer) {
+    return peers.containsKey(peer);
+  }
+
+  Collection<QuarantinedPeer> all() {
+    return peers.values();
+  }
+}
