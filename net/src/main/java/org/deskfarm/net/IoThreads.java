@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
@@ -28,9 +29,25 @@ public final class IoThreads {
 
   private IoThreads() {}
 
-  /** For a process about to exit: the JVM would wait 300 ms for threads that sit in native code. */
+  /**
+   * For a process about to exit: the JVM would wait 300 ms for threads that sit in native code.
+   * They are parked, because a group that was shut down logs a warning for each call still on its
+   * way.
+   */
   public static void stop() {
-    GROUP.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly(100);
+    var parked = new CountDownLatch(THREADS);
+    GROUP.forEach(
+        thread ->
+            thread.execute(
+                () -> {
+                  parked.countDown();
+                  new CompletableFuture<Void>().join();
+                }));
+    try {
+      var _ = parked.await(100, MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /**

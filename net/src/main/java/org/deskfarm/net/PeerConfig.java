@@ -40,12 +40,37 @@ public record PeerConfig(
   /** The file's name in a peer's folder. */
   public static final String FILE = "peer.properties";
 
+  /** Every key that the file may have, whichever part of the peer reads it. */
+  private static final List<String> KEYS =
+      List.of(
+          "name",
+          "host",
+          "port",
+          "listen_host",
+          "floor",
+          "switch",
+          "machine",
+          "slots",
+          "may_hold_seat",
+          "disk_allowance_bytes",
+          "disk_reserve_bytes",
+          "port_bits_per_second",
+          "trunk_bits_per_second",
+          "peers",
+          "founder",
+          "owner",
+          "owner_idle_seconds",
+          "owner_command",
+          "serve_while_busy",
+          "memory_allowance_bytes",
+          "confine_jobs");
+
   public String name() {
     return contact.getName();
   }
 
   public static PeerConfig read(Path folder) throws IOException {
-    Settings settings = Settings.read(folder.resolve(FILE));
+    Settings settings = Settings.read(folder.resolve(FILE)).allowOnly(KEYS);
     String host = settings.string("host");
     return new PeerConfig(
         Contact.newBuilder()

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,6 +44,18 @@ public final class Settings {
     }
     settings.number("version", VERSION, VERSION);
     return settings;
+  }
+
+  /** Refuses a key that nothing would read, such as a misspelt one. */
+  public Settings allowOnly(List<String> keys) throws IOException {
+    for (String key : new TreeSet<>(values.stringPropertyNames())) {
+      if (!key.equals("version") && !keys.contains(key)) {
+        throw new IOException(
+            "%s: there is no setting \"%s\"; the settings are %s"
+                .formatted(file, key, String.join(", ", keys)));
+      }
+    }
+    return this;
   }
 
   public boolean has(String key) {

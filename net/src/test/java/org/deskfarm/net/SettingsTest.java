@@ -99,6 +99,11 @@ class SettingsTest {
     assertThat(PeerConfig.read(folder)).isEqualTo(config);
 
     Path file = folder.resolve(PeerConfig.FILE);
+    Files.writeString(file, Files.readString(file) + "confine_job = true\n");
+    assertThatThrownBy(() -> PeerConfig.read(folder))
+        .hasMessageContainingAll("there is no setting \"confine_job\"", "confine_jobs");
+
+    config.write(folder);
     Files.writeString(file, Files.readString(file).replace("slots = 3", "slots = many"));
     assertThatThrownBy(() -> PeerConfig.read(folder))
         .hasMessageEndingWith("slots must be a whole number from 0 to 1024, not \"many\"");

@@ -1,8 +1,9 @@
 package org.deskfarm.engine.input;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_32;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.deskfarm.format.text.TextOptionsCheck.keepsAscii;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -14,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.Head;
-import org.deskfarm.format.text.RecordScanner;
+import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.TextOptions;
 
 /**
@@ -27,69 +28,89 @@ import org.deskfarm.format.wire.TextOptions;
 record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-  static Content of(InputStream stored, Source.Span span, TextOptions options) throws IOException {
-    Charset charset =
-        options.getEncoding().isEmpty() ? UTF_8 : Charset.forName(options.getEncoding());
+  /** An archive can be made to hold itself. */
+  private static final int MOST_LAYERS = 4;
+
+  /**
+   * @param ownOptions the options were given for this very file, and not for all of a job's
+   */
+  static Content of(InputStream stored, Source.Span span, TextOptions options, boolean ownOptions)
+      throws IOException {
+    Charset named = TextOptionsCheck.charset(options);
+    byte[] storedHead = span.head();
+    Charset charset = storedHead != null && markLength(storedHead) > 0 ? UTF_8 : named;
     if (!span.wholeFile() && !keepsAscii(charset)) {
       throw new BadRecordException(
           "the file doesn't look like " + charset + "; check --encoding, or convert it to UTF-8");
     }
     boolean verbatim = !span.wholeFile() && charset.equals(UTF_8);
-    if (span.head() != null) {
-      byte[] head = toUtf8(new ByteArrayInputStream(span.head()), charset).readAllBytes();
-      int mark = markLength(head);
-      return new Content(
-          toUtf8(stored, charset), Arrays.copyOfRange(head, mark, head.length), () -> verbatim);
+    byte[] head =
+        storedHead == null
+            ? null
+            : toUtf8(new ByteArrayInputStream(storedHead), charset, true).readAllBytes();
+    if (head != null && !span.startsFile()) {
+      return new Content(toUtf8(stored, charset, ownOptions), withoutMark(head), () -> verbatim);
     }
-    InputStream text = decode(stored, span.wholeFile(), charset);
+    InputStream text = decode(stored, span.wholeFile(), options, ownOptions, MOST_LAYERS);
     byte[] start = text.readNBytes(Head.LOOKAHEAD);
-    byte[] head = Head.of(start, start.length);
-    int mark = markLength(start);
-    var readAhead = new ByteArrayInputStream(start, mark, start.length);
+    var readAhead = new ByteArrayInputStream(start, markLength(start), start.length);
     return new Content(
         new SequenceInputStream(readAhead, text),
-        Arrays.copyOfRange(head, Math.min(mark, head.length), head.length),
+        withoutMark(head != null ? head : Head.of(start, start.length)),
         () -> verbatim && readAhead.available() == 0);
   }
 
+  Content withoutTrailingTabs() {
+    return new Content(new TrailingTabs(bytes), head, () -> false);
+  }
+
   /** Reads from a file's start, whose first bytes say what it is. */
-  private static InputStream decode(InputStream stored, boolean wholeFile, Charset charset)
+  private static InputStream decode(
+      InputStream stored, boolean wholeFile, TextOptions options, boolean ownOptions, int layers)
       throws IOException {
     byte[] start = stored.readNBytes(FileKind.LOOKAHEAD);
     FileKind kind = FileKind.of(start, start.length);
     InputStream bytes = new SequenceInputStream(new ByteArrayInputStream(start), stored);
-    if (kind == FileKind.TEXT) {
-      return toUtf8(bytes, charset);
+    Charset charset = TextOptionsCheck.charset(options);
+    // These kinds are told by weak signs, which the user may overrule.
+    boolean unsure =
+        kind == FileKind.BINARY || kind == FileKind.WIDE || kind == FileKind.HADOOP_BLOCKS;
+    if (markLength(start) > 0) {
+      return bytes;
+    } else if (kind == FileKind.TEXT
+        || (unsure
+            && (!keepsAscii(charset) || options.getEncoding().equals(TextOptionsCheck.BYTES)))) {
+      return toUtf8(bytes, charset, ownOptions);
     }
     String problem = "the file is " + kind.description();
     if (!wholeFile) {
-      // Only a job's output gets here: a put would have marked the file as indivisible.
-      throw new BadRecordException(problem + ", written by a job; get it and put it again");
+      // A job wrote it, or an older release stored it: a put now marks it as indivisible.
+      throw new BadRecordException(problem + ", but was stored as text; get it and put it again");
+    }
+    InputStream unpacked = layers == 0 ? null : Unpacker.open(kind, bytes);
+    if (unpacked != null) {
+      return decode(unpacked, true, options, ownOptions, layers - 1);
     }
     return switch (kind) {
-      case GZIP -> decode(Gunzip.open(bytes), true, charset);
-      case UTF_16 -> toUtf8(bytes, UTF_16);
-      case WIDE -> {
-        if (keepsAscii(charset)) {
-          throw new BadRecordException(problem + "; name it, as in --encoding UTF-16LE");
-        }
-        yield toUtf8(bytes, charset);
-      }
-      default ->
-          throw new BadRecordException(problem + "; jobs read text and CSV, plain or in gzip");
+      case UTF_16 -> toUtf8(bytes, UTF_16, true);
+      case UTF_32 -> toUtf8(bytes, UTF_32, true);
+      case WIDE -> throw new BadRecordException(problem + "; name it, as in --encoding UTF-16LE");
+      case BINARY ->
+          throw new BadRecordException(
+              problem + "; if it is text, give its --encoding, or --encoding bytes for none");
+      default -> throw new BadRecordException(problem + "; jobs read text and CSV");
     };
   }
 
-  /** Whether the cutter, which looks at bytes, found the line ends and quotes of such text. */
-  private static boolean keepsAscii(Charset charset) {
-    String syntax = "\r\n\"" + RecordScanner.DELIMITERS;
-    // ISO 2022 has escapes after which the same bytes mean something else.
-    return new String(syntax.getBytes(US_ASCII), charset).equals(syntax)
-        && !charset.name().contains("2022");
+  private static InputStream toUtf8(InputStream bytes, Charset charset, boolean certain) {
+    if (charset.equals(UTF_8)) {
+      return bytes;
+    }
+    return new Utf8Converter(certain ? bytes : new NotUtf8(bytes, charset), charset);
   }
 
-  private static InputStream toUtf8(InputStream bytes, Charset charset) {
-    return charset.equals(UTF_8) ? bytes : new Utf8Converter(bytes, charset);
+  private static byte[] withoutMark(byte[] head) {
+    return Arrays.copyOfRange(head, markLength(head), head.length);
   }
 
   private static int markLength(byte[] start) {
@@ -97,5 +118,35 @@ record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
     return Arrays.equals(start, 0, Math.min(length, start.length), BYTE_ORDER_MARK, 0, length)
         ? length
         : 0;
+  }
+
+  /** Refuses, at its end, text that is UTF-8 throughout: converting it would garble it. */
+  private static final class NotUtf8 extends BulkInputStream {
+    private final InputStream bytes;
+    private final Charset charset;
+    private final Utf8Check check = new Utf8Check();
+
+    NotUtf8(InputStream bytes, Charset charset) {
+      this.bytes = bytes;
+      this.charset = charset;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = bytes.read(into, offset, length);
+      if (count < 0 && check.sawUtf8 && !check.sawOther) {
+        throw new BadRecordException(
+            "the file looks like UTF-8, not %s; put each file with its own --encoding"
+                .formatted(charset));
+      } else if (!check.sawOther) {
+        check.feed(into, offset, offset + count);
+      }
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      bytes.close();
+    }
   }
 }

@@ -1,12 +1,11 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -14,7 +13,10 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
-import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.scan.Words;
+import org.deskfarm.format.text.DatePattern;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads dates: YYYY-MM-DD fast, and other spellings where only one reading is possible. A date is
@@ -28,7 +30,13 @@ final class Dates {
   /** The epoch day on which each month from {@link #FIRST_YEAR} starts. */
   private static final int[] MONTH_STARTS = new int[12 * YEARS + 1];
 
+  /** What a time of day and its zone are made of. */
+  private static final boolean[] TIME_BYTES = new boolean[128];
+
   static {
+    for (char next = ' '; next < TIME_BYTES.length; next++) {
+      TIME_BYTES[next] = Character.isLetterOrDigit(next) || " :.,+-".indexOf(next) >= 0;
+    }
     MONTH_STARTS[0] = (int) LocalDate.of(FIRST_YEAR, 1, 1).toEpochDay();
     for (int i = 0; i < 12 * YEARS; i++) {
       MONTH_STARTS[i + 1] =
@@ -36,39 +44,60 @@ final class Dates {
     }
   }
 
+  /** The years of two digits that Excel, POSIX and Python all put in the same century. */
+  private static final int FIRST_UNDISPUTED = 1969;
+
+  private static final int LAST_UNDISPUTED = 2029;
+
+  private static final int KEY_BYTES = 3 * Long.BYTES;
+  private static final int SHORTEST = "1/1/24".length();
+  private static final int LONGEST = 64;
+
   /** Built only if a file has a date that isn't plain. */
   private static final class Spellings {
-    static final List<DateTimeFormatter> CERTAIN =
+    static final List<DatePattern> CERTAIN =
         Stream.of(
                 "yyyy-M-d",
                 "yyyy/M/d",
                 "yyyy.M.d",
                 "yyyyMMdd",
-                "d-MMM-yyyy",
-                "d MMM yyyy",
-                "d MMMM yyyy",
-                "ddMMMyyyy",
-                "MMM d[,] yyyy",
-                "MMMM d[,] yyyy")
-            .map(TextOptionsCheck::dateFormat)
+                "d-MMM-y",
+                "dMMMy",
+                "d/MMM/yyyy",
+                "yyyy-MMM-d",
+                "[EEEE, ][EEE, ]d MMMM yyyy",
+                "[EEEE, ][EEE, ]d MMM yyyy",
+                "[EEEE, ][EEE, ]MMMM d[,] yyyy",
+                "[EEEE, ][EEE, ]MMM [ ]d[,] yyyy",
+                "EEE MMM [ ]d HH:mm:ss [zzz ]yyyy")
+            .map(DatePattern::new)
             .toList();
-
-    /** Spreadsheets and databases add this to a plain date. */
-    static final Pattern MIDNIGHT = Pattern.compile("[T ]0?0:00(:00(\\.0+)?)?Z?$");
 
     static final Pattern YEAR_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   }
 
   private final String pattern;
-  private final List<DateTimeFormatter> given;
+  private final @Nullable DatePattern given;
+  private final int firstYear;
+  private final boolean allDigits;
+  private final boolean hasWords;
 
   /** False if the given pattern reads YYYY-MM-DD in some other way. */
   private final boolean plainIsIso;
 
-  Dates(String pattern) {
-    this.pattern = pattern;
-    given = pattern.isEmpty() ? List.of() : List.of(TextOptionsCheck.dateFormat(pattern));
-    plainIsIso = pattern.isEmpty() || firstReading("2001-02-03", given) == NOT_PLAIN;
+  private final DateCache known = new DateCache();
+  private final DateCache knownAsGiven = new DateCache();
+  private final byte[] key = new byte[KEY_BYTES];
+  private final byte[] buffer = new byte[Digits.DATE_LENGTH + LONGEST];
+  private final Text respelled = new Text();
+
+  Dates(TextOptions options) {
+    pattern = options.getDateFormat();
+    firstYear = options.getFirstYear();
+    allDigits = pattern.matches("[yuMd]+(\\W[Hhk].*)?");
+    hasWords = pattern.matches(".*(MMM|[LEe']|[^\\p{ASCII}]).*");
+    given = pattern.isEmpty() ? null : new DatePattern(pattern);
+    plainIsIso = given == null || given.read("2001-02-03") == null;
   }
 
   static int epochDay(long date) {
@@ -79,10 +108,9 @@ final class Dates {
     return (int) (date >> Integer.SIZE);
   }
 
-  /** A real date as YYYY-MM-DD, perhaps in quotes, or else {@code NOT_PLAIN}. */
+  /** A real date as YYYY-MM-DD, or else {@code NOT_PLAIN}. */
   long plain(byte[] bytes, int from, int to) {
-    int quote = bytes[from] == '"' ? 1 : 0;
-    long written = Digits.date(bytes, from + quote, to - quote);
+    long written = Digits.date(bytes, from, to);
     return written == NOT_PLAIN ? NOT_PLAIN : inCalendar(written);
   }
 
@@ -100,20 +128,20 @@ final class Dates {
   }
 
   long parse(Column column, Text text) {
+    int length = lengthWithoutTime(text);
+    long date = lookUp(known, column, text, length, true);
+    if (date != NOT_PLAIN) {
+      return date;
+    }
     String written = text.toString().strip();
     if (written.isEmpty()) {
       throw new BadRecordException(column + " is empty, and a date is needed");
     }
-    long date = firstReading(written, given);
-    if (date == NOT_PLAIN && plainIsIso) {
-      String day = Spellings.MIDNIGHT.matcher(written).replaceFirst("");
-      date = firstReading(day, given);
-      date = date != NOT_PLAIN ? date : firstReading(day, Spellings.CERTAIN);
-    }
+    // The time may come before the year.
+    date = read(column, written, true);
     if (date != NOT_PLAIN) {
       return date;
-    }
-    if (Spellings.YEAR_FIRST.matcher(written).matches()) {
+    } else if (Spellings.YEAR_FIRST.matcher(written).matches()) {
       throw Numbers.bad(column, written, "is not a date in the calendar");
     }
     throw Numbers.bad(
@@ -125,18 +153,136 @@ final class Dates {
             : "is not a date as --date-format " + pattern);
   }
 
-  private static long firstReading(String written, List<DateTimeFormatter> formats) {
-    for (DateTimeFormatter format : formats) {
-      try {
-        LocalDate date = LocalDate.parse(written, format);
-        if (date.getYear() <= LAST_YEAR) {
-          return pack(date.getYear(), (int) date.toEpochDay());
-        }
-      } catch (DateTimeParseException e) {
-        // The next spelling may fit.
+  /** The date that a text's first so many bytes are, or else {@code NOT_PLAIN}. */
+  long parseStart(Column column, Text text, int length) {
+    return lookUp(known, column, text, length, true);
+  }
+
+  boolean isGiven(String written) {
+    return given != null && given.read(written) != null;
+  }
+
+  /** A date in the given format as YYYY-MM-DD, with any time after it as it was; or else null. */
+  @Nullable Text respell(Column column, Text text) {
+    if (text.length() < SHORTEST || text.length() > LONGEST) {
+      return null;
+    }
+    int length = lengthWithoutTime(text);
+    long date =
+        mayBeGiven(text, length) ? lookUp(knownAsGiven, column, text, length, false) : NOT_PLAIN;
+    if (date == NOT_PLAIN) {
+      return null;
+    }
+    var day = LocalDate.ofEpochDay(epochDay(date));
+    Digits.spellDate(
+        Digits.date(day.getYear(), day.getMonthValue(), day.getDayOfMonth()), buffer, 0);
+    int rest = text.length() - length;
+    System.arraycopy(text.bytes(), text.offset() + length, buffer, Digits.DATE_LENGTH, rest);
+    if (rest > 0 && buffer[Digits.DATE_LENGTH] == ':') {
+      buffer[Digits.DATE_LENGTH] = ' ';
+    }
+    return respelled.wrap(buffer, 0, Digits.DATE_LENGTH + rest);
+  }
+
+  /** The length of what comes before a time of day. A zone after that doesn't move the date. */
+  static int lengthWithoutTime(Text text) {
+    byte[] bytes = text.bytes();
+    int start = text.offset();
+    int end = start + text.length();
+    int colon = start + SHORTEST;
+    while (colon < end && bytes[colon] != ':') {
+      colon++;
+    }
+    if (colon >= end - 1 || !isDigit(bytes[colon + 1]) || !isDigit(bytes[colon - 1])) {
+      return text.length();
+    }
+    for (int at = colon; at < end; at++) {
+      if (bytes[at] < ' ' || !TIME_BYTES[bytes[at]]) {
+        return text.length();
       }
     }
-    return NOT_PLAIN;
+    int before = isDigit(bytes[colon - 2]) ? colon - 3 : colon - 2;
+    if (bytes[before] == 'T' && isDigit(bytes[before - 1])) {
+      return before - start;
+    } else if (bytes[before] != ' ') {
+      // SAS joins the time on with a colon.
+      return colon - start;
+    }
+    while (before > start && (bytes[before - 1] == ' ' || bytes[before - 1] == ',')) {
+      before--;
+    }
+    return before - start;
+  }
+
+  /** Spares the formatter most of the values that are no dates. */
+  private boolean mayBeGiven(Text text, int length) {
+    int digits = 0;
+    int others = 0;
+    for (int i = 0; i < length; i++) {
+      digits += isDigit(text.byteAt(i)) ? 1 : 0;
+      others += text.byteAt(i) >= 'A' ? 1 : 0;
+    }
+    return digits >= 3 && (digits < length || allDigits) && (others == 0 || hasWords);
+  }
+
+  private long lookUp(DateCache cache, Column column, Text text, int length, boolean certainToo) {
+    if (length == 0 || length >= KEY_BYTES) {
+      return read(column, start(text, length), certainToo);
+    }
+    Words.put(key, 0, 0);
+    Words.put(key, Long.BYTES, 0);
+    Words.put(key, 2 * Long.BYTES, (long) length << (Long.SIZE - Byte.SIZE));
+    System.arraycopy(text.bytes(), text.offset(), key, 0, length);
+    long first = Words.at(key, 0);
+    long second = Words.at(key, Long.BYTES);
+    long third = Words.at(key, 2 * Long.BYTES);
+    long date = cache.get(first, second, third);
+    if (date == NOT_PLAIN) {
+      date = read(column, start(text, length), certainToo);
+      if (date != NOT_PLAIN) {
+        cache.put(first, second, third, date);
+      }
+    }
+    return date;
+  }
+
+  private static String start(Text text, int length) {
+    return new String(text.bytes(), text.offset(), length, UTF_8).strip();
+  }
+
+  private long read(Column column, String written, boolean certainToo) {
+    DatePattern.Reading reading = given == null ? null : given.read(written);
+    if (reading == null && certainToo && plainIsIso) {
+      for (int i = 0; reading == null && i < Spellings.CERTAIN.size(); i++) {
+        reading = Spellings.CERTAIN.get(i).read(written);
+      }
+    }
+    if (reading == null || reading.date().getYear() > LAST_YEAR) {
+      return NOT_PLAIN;
+    }
+    LocalDate date = reading.date();
+    int year = reading.twoDigitYear() ? fullYear(column, written, date.getYear()) : date.getYear();
+    LocalDate moved = date.withYear(year);
+    return moved.getDayOfMonth() == date.getDayOfMonth()
+        ? pack(year, (int) moved.toEpochDay())
+        : NOT_PLAIN;
+  }
+
+  private int fullYear(Column column, String written, int lastDigits) {
+    int first = firstYear == 0 ? FIRST_UNDISPUTED : firstYear;
+    int year = first + Math.floorMod(lastDigits - first, 100);
+    if (firstYear == 0 && year > LAST_UNDISPUTED) {
+      throw Numbers.bad(
+          column,
+          written,
+          "has a two-digit year that may be %d or %d; give the earliest that it can be, as in --first-year 1930, to settle the century"
+              .formatted(year - 100, year));
+    }
+    return year;
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
   }
 
   private static long pack(int year, int epochDay) {

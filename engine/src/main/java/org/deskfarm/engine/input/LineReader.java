@@ -11,8 +11,13 @@ import org.deskfarm.format.wire.TextOptions;
 public final class LineReader extends RecordReader implements Line {
   private final int skipped;
 
+  /** Reads one source alone. */
   public LineReader(Source source, TextOptions options) throws IOException {
-    super(Opened.of(source, RecordKind.LINES, options), Marker.forLines());
+    this(source, new Readers(RecordKind.LINES, options));
+  }
+
+  LineReader(Source source, Readers readers) throws IOException {
+    super(Opened.of(source, RecordKind.LINES, readers), Marker.forLines());
     skipped = options.getSkipRows();
   }
 
@@ -20,9 +25,17 @@ public final class LineReader extends RecordReader implements Line {
   public boolean next() throws IOException {
     try {
       window.skipLinesBefore(skipped + 1L);
-      return window.nextLine();
+      if (window.nextLine()) {
+        if (!window.ascii && !(encoding.sawUtf8 && encoding.sawOther)) {
+          noteEncoding(text());
+        }
+        return true;
+      }
     } catch (BadRecordException e) {
       throw blame(e);
     }
+    // Lines that have both kinds of bytes are no text in any one encoding, and pass as they are.
+    reportEncoding(encoding.sawUtf8 && !encoding.sawOther, encoding.sawOther && !encoding.sawUtf8);
+    return false;
   }
 }

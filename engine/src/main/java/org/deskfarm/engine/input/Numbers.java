@@ -1,171 +1,211 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.math.BigDecimal;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Arrays;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
-import org.deskfarm.format.scan.Digits;
+import org.jspecify.annotations.Nullable;
 
-/** Reads numbers: plain ones fast, and as people write them where only one reading is possible. */
+/**
+ * Reads numbers. The usual ones are scanned here, with no allocation: a minus, digits, thousands
+ * and a decimal mark. {@link SpelledNumber} reads the rest, and finds fault with them.
+ */
 final class Numbers {
-  /** Up to this many digits, both a number and its power of ten are exact as doubles. */
-  private static final int EXACT_DIGITS = 15;
+  static final int MOST_DIGITS = 18;
 
-  private static final int LONGEST = 1000;
+  /** Below this a whole number is exact as a double, and so is each of {@link #TENS}. */
+  private static final long EXACT = 1L << 53;
 
-  /** Compiled only if a file has a number that isn't plain. */
-  private static final class Spellings {
-    static final Pattern UNGROUPED = pattern("", "\\.");
-    static final Pattern POINT = pattern(",", "\\.");
-    static final Pattern COMMA = pattern(".", ",");
-    static final Pattern MAYBE_THOUSANDS = Pattern.compile("[1-9]\\d{0,2}\\.\\d{3}");
-    static final Pattern HAS_MARKS = Pattern.compile("[-+(]?\\d*+[.,][\\d.,]++\\)?");
+  private static final long[] TENS = new long[MOST_DIGITS + 1];
+  private static final int GROUP = 3;
+  private static final int NO_BYTE = 0x100;
 
-    static Pattern pattern(String grouping, String decimal) {
-      return Pattern.compile(
-          "\\h*(?<sign>[-+\\u2212]|(?<bracket>\\())?(?<number>"
-              + "(?<whole>[1-9]\\d{0,2}(?:[\\h'\\u2019%s]\\d{3})+|\\d*)".formatted(grouping)
-              + "(?:%s(?<fraction>\\d*))?)".formatted(decimal)
-              + "(?<exponent>[eE][-+]?\\d{1,4})?(?<close>\\))?\\h*");
-    }
+  static {
+    Arrays.setAll(TENS, power -> Math.powExact(10L, power));
   }
 
-  private final String decimalMark;
+  /** The mark that starts decimals. */
+  final byte mark;
+
+  private final String declaredMark;
+  private final int groupMark;
 
   /** Semicolons come from places where 1.234 is over a thousand. */
   private final boolean doubtPoints;
 
+  /** The decimals of the number that was last scanned. */
+  private int scale;
+
+  private final Text respelled = new Text();
+  private final byte[] buffer = new byte[2 * MOST_DIGITS];
+
   Numbers(String decimalMark, byte delimiter) {
-    this.decimalMark = decimalMark;
-    this.doubtPoints = decimalMark.isEmpty() && delimiter == ';';
+    declaredMark = decimalMark;
+    mark = (byte) (decimalMark.equals(",") ? ',' : '.');
+    groupMark = decimalMark.isEmpty() ? NO_BYTE : mark == ',' ? '.' : ',';
+    doubtPoints = decimalMark.isEmpty() && delimiter == ';';
   }
 
-  /** A {@link Digits#number}, perhaps in quotes. */
-  static long plainLong(byte[] bytes, int from, int to) {
-    int quote = bytes[from] == '"' ? 1 : 0;
-    return Digits.number(bytes, from + quote, to - quote);
+  /** Whether a number with so many decimals may be one with thousands instead. */
+  boolean isDoubtful(int decimals, boolean whole) {
+    return decimals == GROUP && (whole ? declaredMark.isEmpty() : doubtPoints);
+  }
+
+  /** {@code digits} over ten to the {@code scale}, correctly rounded; or else NaN. */
+  static double quotient(long digits, int scale) {
+    return Math.abs(digits) < EXACT ? (double) digits / TENS[scale] : Double.NaN;
+  }
+
+  /** The same number with another scale, or {@code NOT_PLAIN} if that loses digits. */
+  static long rescale(long digits, int from, int to) {
+    if (from > to) {
+      long factor = TENS[from - to];
+      long result = digits / factor;
+      return result * factor == digits ? result : NOT_PLAIN;
+    }
+    long factor = TENS[to - from];
+    long result = digits * factor;
+    return Math.multiplyHigh(digits, factor) == result >> 63 ? result : NOT_PLAIN;
   }
 
   long toLong(Column column, Text text) {
-    long plain = longPlainLong(text);
-    if (plain != NOT_PLAIN) {
-      return plain;
-    }
-    String written = text.toString();
-    Matcher parts = parts(column, written, decimalMark.isEmpty());
-    BigDecimal value = value(parts);
-    // R writes 100000 as 1e+05, exactly. A spreadsheet writes 123456789012 as 1.23457E+11.
-    if (value.scale() < 0 && written.contains("E")) {
-      throw bad(column, written, "has an exponent, so digits may have been lost");
-    }
-    if (value.stripTrailingZeros().scale() > 0) {
-      throw bad(column, written, "is not a whole number");
-    }
-    try {
-      return value.longValueExact();
-    } catch (ArithmeticException e) {
-      throw bad(column, written, "doesn't fit in 64 bits");
-    }
+    long digits = scan(text);
+    long value =
+        digits == NOT_PLAIN || isDoubtful(scale, true) ? NOT_PLAIN : rescale(digits, scale, 0);
+    return value != NOT_PLAIN ? value : spelled(column, text, declaredMark.isEmpty()).scaled(0);
+  }
+
+  /** The value times ten to the {@code decimals}. */
+  long toScaled(Column column, Text text, int decimals) {
+    long digits = scan(text);
+    long value =
+        digits == NOT_PLAIN || isDoubtful(scale, false)
+            ? NOT_PLAIN
+            : rescale(digits, scale, decimals);
+    return value != NOT_PLAIN ? value : spelled(column, text, doubtPoints).scaled(decimals);
+  }
+
+  BigDecimal toDecimal(Column column, Text text) {
+    long digits = scan(text);
+    return digits == NOT_PLAIN || isDoubtful(scale, false)
+        ? spelled(column, text, doubtPoints).value()
+        : BigDecimal.valueOf(digits, scale);
   }
 
   double toDouble(Column column, Text text) {
-    double plain = doubtPoints ? Double.NaN : plainDouble(text);
-    if (!Double.isNaN(plain)) {
-      return plain;
+    boolean isLong = text.length() > MOST_DIGITS - 2;
+    double value = isLong ? fullPrecision(text) : Double.NaN;
+    if (Double.isNaN(value)) {
+      long digits = scan(text);
+      if (digits != NOT_PLAIN) {
+        value = isDoubtful(scale, false) ? Double.NaN : quotient(digits, scale);
+      } else if (!isLong) {
+        value = fullPrecision(text);
+      }
     }
-    String written = text.toString();
-    double value = value(parts(column, written, doubtPoints)).doubleValue();
-    if (Double.isInfinite(value)) {
-      throw bad(column, written, "is too large");
+    if (!Double.isFinite(value)) {
+      value = spelled(column, text, doubtPoints).value().doubleValue();
+      if (Double.isInfinite(value)) {
+        throw bad(column, text.toString(), "is too large");
+      }
     }
     return value;
   }
 
-  /** An optional minus, digits and a decimal mark, or else NaN. */
-  private double plainDouble(Text text) {
+  /** A number that has marks, with a point and no thousands; or else null. */
+  @Nullable Text respell(Text text) {
+    boolean marks = false;
+    for (int i = 0; i < text.length(); i++) {
+      byte next = text.byteAt(i);
+      if (next >= 'A' && (next | ' ') != 'e') {
+        return null;
+      }
+      marks |= next == ',' || next == groupMark;
+    }
+    if (!marks) {
+      return null;
+    } else if (scan(text) == NOT_PLAIN) {
+      var written = new String(text.toByteArray(), UTF_8);
+      BigDecimal value = SpelledNumber.valueOf(written, declaredMark);
+      return value == null ? null : Text.of(value.toPlainString());
+    }
+    int length = 0;
+    for (int i = 0; i < text.length(); i++) {
+      byte next = text.byteAt(i);
+      if (next != groupMark) {
+        buffer[length++] = next == mark ? (byte) '.' : next;
+      }
+    }
+    return respelled.wrap(buffer, 0, length);
+  }
+
+  /** Returns the digits as one signed number and sets {@link #scale}; or else {@code NOT_PLAIN}. */
+  private long scan(Text text) {
     byte[] bytes = text.bytes();
     int end = text.offset() + text.length();
     boolean negative = !text.isEmpty() && bytes[text.offset()] == '-';
-    char mark = decimalMark.equals(",") ? ',' : '.';
+    int start = text.offset() + (negative ? 1 : 0);
     long digits = 0;
     int count = 0;
-    long divisor = 0;
-    for (int i = text.offset() + (negative ? 1 : 0); i < end; i++) {
-      if (bytes[i] >= '0' && bytes[i] <= '9' && ++count <= EXACT_DIGITS) {
-        digits = 10 * digits + (bytes[i] - '0');
-        divisor *= 10;
-      } else if (bytes[i] == mark && divisor == 0) {
-        divisor = 1;
+    int markAt = end;
+    int groupAt = -1;
+    for (int i = start; i < end; i++) {
+      int digit = bytes[i] - '0';
+      if (digit >= 0 && digit <= 9) {
+        digits = 10 * digits + digit;
+        count++;
+      } else if (bytes[i] == mark && markAt == end) {
+        markAt = i;
+      } else if (bytes[i] == groupMark
+          && markAt == end
+          && (groupAt < 0
+              ? count > 0 && count <= GROUP && bytes[start] != '0'
+              : i - groupAt == GROUP + 1)) {
+        groupAt = i;
       } else {
-        return Double.NaN;
-      }
-    }
-    return count == 0 ? Double.NaN : (double) (negative ? -digits : digits) / Math.max(1, divisor);
-  }
-
-  private Matcher parts(Column column, String written, boolean doubtPoint) {
-    if (written.isBlank()) {
-      throw new BadRecordException(column + " is empty, and a number is needed");
-    }
-    if (written.length() > LONGEST) {
-      throw bad(column, written, "is too long for a number");
-    }
-    Pattern spelling =
-        switch (decimalMark) {
-          case "." -> Spellings.POINT;
-          case "," -> Spellings.COMMA;
-          default -> Spellings.UNGROUPED;
-        };
-    Matcher parts = spelling.matcher(written);
-    boolean matches =
-        parts.matches()
-            && parts.group("number").chars().anyMatch(Character::isDigit)
-            && (parts.group("bracket") == null) == (parts.group("close") == null);
-    if (matches
-        ? doubtPoint && Spellings.MAYBE_THOUSANDS.matcher(parts.group("number")).matches()
-        : decimalMark.isEmpty() && Spellings.HAS_MARKS.matcher(written.strip()).matches()) {
-      throw bad(
-          column,
-          written,
-          "has a mark that may start decimals or group thousands; say which with --decimal-mark ."
-              + " or --decimal-mark ,");
-    }
-    if (!matches) {
-      throw bad(column, written, "is not a number");
-    }
-    return parts;
-  }
-
-  private static BigDecimal value(Matcher parts) {
-    var plain = new StringBuilder("0");
-    parts.group("whole").chars().filter(Character::isDigit).forEach(plain::appendCodePoint);
-    if (parts.group("fraction") != null) {
-      plain.append('.').append(parts.group("fraction"));
-    }
-    if (parts.group("exponent") != null) {
-      plain.append(parts.group("exponent"));
-    }
-    var magnitude = new BigDecimal(plain.toString());
-    String sign = parts.group("sign");
-    return sign == null || sign.equals("+") ? magnitude : magnitude.negate();
-  }
-
-  /** As {@link #plainLong} for up to 19 digits, which identifiers and timestamps often have. */
-  private static long longPlainLong(Text text) {
-    int start = !text.isEmpty() && text.byteAt(0) == '-' ? 1 : 0;
-    long value = 0;
-    for (int i = start; i < text.length(); i++) {
-      int digit = text.byteAt(i) - '0';
-      if (digit < 0 || digit > 9 || value > (Long.MAX_VALUE - digit) / 10) {
         return NOT_PLAIN;
       }
-      value = 10 * value + digit;
     }
-    return text.length() == start ? NOT_PLAIN : start == 0 ? value : -value;
+    if (count == 0 || count > MOST_DIGITS || (groupAt >= 0 && markAt - groupAt != GROUP + 1)) {
+      return NOT_PLAIN;
+    }
+    scale = Math.max(0, end - markAt - 1);
+    return negative ? -digits : digits;
+  }
+
+  /** A number as programs write doubles, with many digits or an exponent; or else NaN. */
+  private double fullPrecision(Text text) {
+    if (mark != '.' || text.isEmpty() || text.length() > 2 * MOST_DIGITS) {
+      return Double.NaN;
+    }
+    // The library also reads Java's 1d, 0x1p3 and NaN, and skips control characters.
+    byte first = text.byteAt(0);
+    int digitsAt = first == '-' ? 1 : 0;
+    if (text.length() < digitsAt + 2
+        || !isDigit(text.byteAt(digitsAt))
+        || (text.byteAt(digitsAt + 1) | ' ') == 'x'
+        || !isDigit(text.byteAt(text.length() - 1))) {
+      return Double.NaN;
+    }
+    try {
+      // Adding zero turns minus zero into zero, as the other ways of reading it do.
+      return JavaDoubleParser.parseDouble(text.bytes(), text.offset(), text.length()) + 0.0;
+    } catch (NumberFormatException e) {
+      return Double.NaN;
+    }
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private SpelledNumber spelled(Column column, Text text, boolean doubtPoint) {
+    return SpelledNumber.read(column, text.toString(), declaredMark, doubtPoint);
   }
 
   static BadRecordException bad(Column column, String written, String problem) {

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
+import org.deskfarm.format.text.ColumnNames;
 
 /** Where each column is in one file. An exact name comes before one in other case or spacing. */
 final class Places {
@@ -14,6 +15,7 @@ final class Places {
   private final Header header;
   private final Map<String, Integer> exact = new HashMap<>();
   private final Map<String, Integer> loose = new HashMap<>();
+  private final Map<String, Integer> bare = new HashMap<>();
   private int[] byId;
 
   Places(Header header) {
@@ -22,6 +24,7 @@ final class Places {
       String name = header.names().get(place);
       exact.merge(name, place, (_, _) -> REPEATED);
       loose.merge(loosely(name), place, (_, _) -> REPEATED);
+      bare.merge(ColumnNames.withoutLayout(name), place, (_, _) -> REPEATED);
     }
     // Not on first use: a branch taken once per file would make the JIT drop the compiled map.
     byId = findAll();
@@ -61,7 +64,8 @@ final class Places {
   }
 
   private int find(String name) {
-    return exact.getOrDefault(name, loose.getOrDefault(loosely(name), MISSING));
+    int place = exact.getOrDefault(name, loose.getOrDefault(loosely(name), MISSING));
+    return place != MISSING ? place : bare.getOrDefault(ColumnNames.withoutLayout(name), MISSING);
   }
 
   private static String loosely(String name) {

@@ -10,6 +10,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.scan.Marker;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.table.TableSource;
+import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
@@ -23,18 +24,34 @@ import org.deskfarm.format.wire.TextOptions;
 public abstract sealed class RecordReader implements InputRecord, Closeable
     permits LineReader, RowReader {
   final Window window;
+  final TextOptions options;
+
+  /** What has been seen of the text that the job was given. */
+  final Utf8Check encoding = new Utf8Check();
 
   private final Source source;
   private final Opened opened;
-  private final Text text = new Text();
+  private final Text record = new Text();
 
   /** A source that is open, and has yet to get a reader. */
-  record Opened(Source source, Source.Span span, CountingStream counted, Content content) {
-    static Opened of(Source source, RecordKind kind, TextOptions options) throws IOException {
+  record Opened(
+      Source source,
+      Readers readers,
+      TextOptions options,
+      Source.Span span,
+      CountingStream counted,
+      Content content) {
+    Opened withoutTrailingTabs() {
+      return new Opened(source, readers, options, span, counted, content.withoutTrailingTabs());
+    }
+
+    static Opened of(Source source, RecordKind kind, Readers readers) throws IOException {
+      TextOptions options = readers.optionsOf(source);
       Source.Span span = source.open(kind);
       var counted = new CountingStream(span.bytes());
       try {
-        return new Opened(source, span, counted, Content.of(counted, span, options));
+        Content content = Content.of(counted, span, options, source.reading != null);
+        return new Opened(source, readers, options, span, counted, content);
       } catch (BadRecordException e) {
         span.bytes().close();
         throw new TaskException(Blame.INPUT, source.path() + ": " + e.getMessage(), e);
@@ -48,6 +65,7 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
   RecordReader(Opened opened, Marker marker) {
     this.source = opened.source();
     this.opened = opened;
+    options = opened.options();
     window = new Window(opened.content().bytes(), marker, opened.span().line(), source.size());
   }
 
@@ -63,7 +81,7 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
 
   /** The record as it was written, without its line end. */
   public final Text text() {
-    return text.wrap(window.bytes, window.start, window.end - window.start);
+    return record.wrap(window.bytes, window.start, window.end - window.start);
   }
 
   @Override
@@ -82,6 +100,17 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
 
   public static String location(InputRecord record) {
     return record.file() + ", line " + record.lineNumber();
+  }
+
+  final void noteEncoding(Text value) {
+    encoding.feed(value.bytes(), value.offset(), value.offset() + value.length());
+    encoding.end();
+  }
+
+  final void reportEncoding(boolean utf8, boolean undecoded) {
+    if (!options.getEncoding().equals(TextOptionsCheck.BYTES)) {
+      opened.readers().report(file(), utf8, undecoded);
+    }
   }
 
   /** As {@link TableSource#readTable}, for the bytes that the window would get next. */

@@ -9,31 +9,42 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
-import org.deskfarm.format.scan.Marker;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.text.Head;
+import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a source's CSV rows, leaving out the header, the rows above it, and blank rows. */
+/** Reads a source's CSV rows, leaving out the header, the rows above it, and those with no data. */
 public final class RowReader extends RecordReader implements Row {
-  private final Header header;
-  private final RowSplitter splitter;
-  private final int fieldCount;
-  private final Text[] values;
-  private final Numbers numbers;
-  private final Dates dates;
-  private final Places places;
-  private final TableRows tableRows;
+  final Header header;
+  final RowSplitter splitter;
+  final Numbers numbers;
+  final Dates dates;
+  final Places places;
+  final Text[] values;
 
+  private final RowFilter filter;
+  private final int fieldCount;
+  private final TableRows tableRows;
+  private @Nullable PlainValues plainValues;
+
+  /** A row of so many fields, on one line, needs no further check. -1 if every row does. */
+  private final int regularFields;
+
+  /** Reads one source alone, and takes its first row for the header unseen. */
   public RowReader(Source source, TextOptions options) throws IOException {
-    Opened opened = Opened.of(source, RecordKind.CSV_ROWS, options);
-    Header.Found found = Header.find(opened.content().head(), options);
-    super(opened, Marker.forRows(found.delimiter()));
+    this(source, new Readers(RecordKind.CSV_ROWS, options));
+  }
+
+  RowReader(Source source, Readers readers) throws IOException {
+    Opened opened = Opened.of(source, RecordKind.CSV_ROWS, readers);
+    FirstRows first = FirstRows.find(opened.content().head(), opened.options());
+    super(first.trailingTabs() ? opened.withoutTrailingTabs() : opened, first.dialect().marker());
     try {
-      window.line = found.line();
-      header = found.split();
+      window.line = first.line();
+      header = Header.read(opened.content().head(), first, options);
       window.skipLinesBefore(header.bodyLine());
     } catch (IOException | RuntimeException e) {
       close();
@@ -42,14 +53,16 @@ public final class RowReader extends RecordReader implements Row {
       }
       throw e;
     }
-    splitter = new RowSplitter(window, header.delimiter());
+    splitter = new RowSplitter(window, first.dialect());
+    filter = new RowFilter(header.names(), header.bodyLine(), splitter, options);
     fieldCount = header.names().size();
+    regularFields = header.width() == fieldCount ? fieldCount : -1;
     places = new Places(header);
     values = new Text[fieldCount];
     Arrays.setAll(values, _ -> new Text());
-    numbers = new Numbers(options.getDecimalMark(), header.delimiter());
-    dates = new Dates(options.getDateFormat());
-    tableRows = new TableRows(this, places, numbers, dates, values);
+    numbers = new Numbers(options.getDecimalMark(), first.dialect().delimiter());
+    dates = readers.dates(options);
+    tableRows = new TableRows(this);
   }
 
   /**
@@ -57,7 +70,7 @@ public final class RowReader extends RecordReader implements Row {
    * much the quickest way to read them, but {@link #next} gives the same rows.
    */
   public @Nullable TableRows nextTable() throws IOException {
-    if (!window.isUsedUp() || !readTable(tableRows.table, this::isSplitAlike)) {
+    if (!window.isUsedUp() || !readTable(tableRows.table, this::isReadAlike)) {
       return null;
     }
     tableRows.start(window.nextLine);
@@ -69,19 +82,18 @@ public final class RowReader extends RecordReader implements Row {
   public boolean next() throws IOException {
     try {
       while (splitter.next()) {
-        byte first = window.bytes[window.start];
-        // Every blank row starts with a delimiter, a quote, a space or its own line end.
-        if ((first > '"' && first != header.delimiter()) || !splitter.isBlank()) {
-          if (splitter.fields() != fieldCount) {
-            throw wrongFieldCount();
+        if (filter.isData()) {
+          if (splitter.fields() != regularFields || splitter.spansLines()) {
+            checkShape();
           }
           return true;
         }
       }
-      return false;
     } catch (BadRecordException e) {
       throw blame(e);
     }
+    reportEncoding(encoding.sawUtf8, encoding.sawOther);
+    return false;
   }
 
   /** The same for every row of the file. */
@@ -89,10 +101,30 @@ public final class RowReader extends RecordReader implements Row {
     return fieldCount;
   }
 
+  /** A column's place from 0. */
+  public int placeOf(Column column) {
+    return places.of(column);
+  }
+
   /** A value, without its quotes, by its place from 0. */
   public Text field(int index) {
-    Text value = splitter.value(index, values[Objects.checkIndex(index, fieldCount)]);
+    Text value = values[Objects.checkIndex(index, fieldCount)];
+    if (index >= splitter.fields()) {
+      return value.wrap(window.bytes, 0, 0);
+    }
+    splitter.value(index, value);
+    if (!window.ascii) {
+      noteEncoding(value);
+    }
     return header.padded() ? withoutSpaces(value) : value;
+  }
+
+  /** As {@link #field}, with dates and numbers {@link PlainValues respelled}. */
+  public Text plainField(int index) {
+    if (plainValues == null) {
+      plainValues = new PlainValues(this);
+    }
+    return plainValues.get(index);
   }
 
   @Override
@@ -113,7 +145,12 @@ public final class RowReader extends RecordReader implements Row {
   @Override
   public long getLong(Column column) {
     int field = places.of(column);
-    long value = Numbers.plainLong(window.bytes, splitter.start(field), splitter.end(field));
+    long value = Digits.NOT_PLAIN;
+    if (field < splitter.fields()) {
+      int quotes = splitter.quotes(field);
+      value =
+          Digits.number(window.bytes, splitter.start(field) + quotes, splitter.end(field) - quotes);
+    }
     return value != Digits.NOT_PLAIN ? value : numbers.toLong(column, field(field));
   }
 
@@ -132,16 +169,69 @@ public final class RowReader extends RecordReader implements Row {
     return Dates.year(date(column));
   }
 
+  /**
+   * A header that has one of the job's columns is a header. Any other must at least look like one.
+   */
+  void checkHeader(List<Column> named) {
+    if (header.declared() || fieldCount == 0 || named.stream().anyMatch(places::has)) {
+      return;
+    }
+    try {
+      if (!named.isEmpty() && header.sample().isEmpty()) {
+        // With no row to map, the job would never find its columns missing.
+        places.of(named.getFirst());
+      } else if (!options.getHasHeader()) {
+        HeaderCheck.check(header, file());
+      }
+    } catch (BadRecordException e) {
+      window.line = header.line();
+      throw blame(e);
+    }
+  }
+
+  void requireColumns(List<Column> needed) {
+    try {
+      if (fieldCount > 0) {
+        needed.forEach(places::of);
+      }
+    } catch (BadRecordException e) {
+      window.line = header.line();
+      throw blame(e);
+    }
+  }
+
   private long date(Column column) {
     int field = places.of(column);
-    long date = dates.plain(window.bytes, splitter.start(field), splitter.end(field));
+    long date = Digits.NOT_PLAIN;
+    if (field < splitter.fields()) {
+      int quotes = splitter.quotes(field);
+      date =
+          dates.plain(window.bytes, splitter.start(field) + quotes, splitter.end(field) - quotes);
+    }
     return date != Digits.NOT_PLAIN ? date : dates.parse(column, field(field));
   }
 
-  private boolean isSplitAlike(Table table) {
-    return table.delimiter() == header.delimiter()
-        && table.columnCount() == fieldCount
-        && !header.padded();
+  private boolean isReadAlike(Table table) {
+    Dialect dialect = splitter.dialect;
+    boolean quotedAlike =
+        (dialect.quoting() == Quoting.UNDECLARED || dialect.quoting() == Quoting.DOUBLED)
+            ? !(dialect.mayHaveStrayQuotes() && table.mayQuoteWholeRows())
+            : !table.mayHaveQuotes();
+    return table.delimiter() == dialect.delimiter()
+        && table.columnCount() == header.width()
+        && (header.width() == fieldCount || isEmptyPastNames(table))
+        && !header.padded()
+        && quotedAlike
+        && filter.isAllData(table);
+  }
+
+  private boolean isEmptyPastNames(Table table) {
+    for (int column = fieldCount; column < table.columnCount(); column++) {
+      if (table.column(column).cells().totalLength(table.rows()) > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Text withoutSpaces(Text value) {
@@ -156,18 +246,37 @@ public final class RowReader extends RecordReader implements Row {
     return value.wrap(value.bytes(), value.offset() + start, end - start);
   }
 
-  private BadRecordException wrongFieldCount() {
+  private void checkShape() {
+    int fields = splitter.fields();
     if (fieldCount == 0) {
-      return new BadRecordException(
+      throw new BadRecordException(
           "no header was found; it must end within the file's first %d rows and %d KB"
               .formatted(Head.MAX_ROWS, Head.MAX_BYTES / 1000));
     }
-    return new BadRecordException(
-        "the row has %d field%s instead of %d; %s"
-            .formatted(
-                splitter.fields(),
-                splitter.fields() == 1 ? "" : "s",
-                fieldCount,
-                header.describe()));
+    boolean fits = fields == header.width() || (fields < header.width() && options.getShortRows());
+    for (int field = fieldCount; field < fields; field++) {
+      fits &= splitter.end(field) - splitter.start(field) == 2 * splitter.quotes(field);
+    }
+    if (!fits) {
+      throw new BadRecordException(
+          "the row has %d field%s instead of %d; %s. %s"
+              .formatted(
+                  fields,
+                  fields == 1 ? "" : "s",
+                  fields == header.width() ? fieldCount : header.width(),
+                  header.describe(),
+                  fields < fieldCount
+                      ? "If it is a footer or a note, give --skip-prefix; if empty last fields are"
+                          + " left off, --short-rows"
+                      : "If the header leaves a column unnamed, as R's does, give --skip-rows 1"
+                          + " and name them all with --columns"));
+    }
+    if (splitter.spansLines()
+        && splitter.dialect.mayHaveStrayQuotes()
+        && splitter.quotesWholeRows()) {
+      throw new BadRecordException(
+          "quotes enclose what look like whole rows, up to line %d; give --quotes none if a quote is an ordinary character in this file, or else --quotes doubled"
+              .formatted(window.nextLine - 1));
+    }
   }
 }

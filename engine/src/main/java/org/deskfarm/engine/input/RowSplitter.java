@@ -3,15 +3,28 @@ package org.deskfarm.engine.input;
 import java.io.IOException;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.text.RecordScanner;
+import org.deskfarm.format.wire.Quoting;
 
 /**
- * Splits a window into rows and fields, strictly by RFC 4180. A row's field ends are consecutive
- * marks, so a row without quotes needs nothing written; in one with quotes, the marks inside them
- * are squeezed out.
+ * Splits a window into rows and fields by RFC 4180, or as the dialect says. A row's field ends are
+ * consecutive marks, so a row without quotes needs nothing written; in one with quotes, the marks
+ * inside them are squeezed out.
  */
 final class RowSplitter {
-  private final Window window;
+  private static final String ADVICE =
+      "if the file doesn't quote its fields, give --quotes none; if it writes \\\" inside them,"
+          + " --quotes backslash";
+
+  /** What DOS and some mainframe transfers end a file with. */
+  private static final byte END_OF_FILE = 0x1A;
+
+  final Window window;
+  final Dialect dialect;
+
   private final byte delimiter;
+  private final int quote;
+  private final boolean backslashes;
 
   /** The index of the mark just before the current row. */
   private int first;
@@ -19,9 +32,12 @@ final class RowSplitter {
   private int fields;
   private int lines;
 
-  RowSplitter(Window window, byte delimiter) {
+  RowSplitter(Window window, Dialect dialect) {
     this.window = window;
-    this.delimiter = delimiter;
+    this.dialect = dialect;
+    delimiter = dialect.delimiter();
+    quote = dialect.quote();
+    backslashes = dialect.quoting() == Quoting.BACKSLASH;
   }
 
   boolean next() throws IOException {
@@ -44,7 +60,8 @@ final class RowSplitter {
       }
     } while (window.refill());
     if (window.hasUnfinishedRecord()) {
-      throw new BadRecordException("field " + fields + " opens a quote that is never closed");
+      throw new BadRecordException(
+          "field " + fields + " opens a quote that is never closed; " + ADVICE);
     }
     return false;
   }
@@ -68,19 +85,45 @@ final class RowSplitter {
   }
 
   /** Points {@code into} at the value of a field as it was written. */
-  static Text value(byte[] bytes, int start, int end, Text into) {
-    return bytes[start] == '"' && start < end
+  Text value(byte[] bytes, int start, int end, Text into) {
+    return bytes[start] == quote && start < end
         ? unquote(bytes, start + 1, end - 1, into)
         : into.wrap(bytes, start, end - start);
   }
 
-  /** Whether no field holds more than spaces, as in the empty rows that spreadsheets write. */
+  /** 1 if the field is in quotes, and otherwise 0. */
+  int quotes(int field) {
+    return window.bytes[start(field)] == quote ? 1 : 0;
+  }
+
+  /** Whether the row has a quoted line break. */
+  boolean spansLines() {
+    return lines > 1;
+  }
+
+  /** Whether a field holds a line break and a whole row's delimiters, as two stray quotes would. */
+  boolean quotesWholeRows() {
+    for (int field = 0; field < fields; field++) {
+      int delimiters = 0;
+      boolean breaks = false;
+      for (int i = start(field); i < end(field); i++) {
+        delimiters += window.bytes[i] == delimiter ? 1 : 0;
+        breaks |= window.bytes[i] == '\n' || window.bytes[i] == '\r';
+      }
+      if (breaks && fields > 1 && delimiters >= fields - 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether no field holds more than padding, as in the empty rows that spreadsheets write. */
   boolean isBlank() {
     byte[] bytes = window.bytes;
     for (int field = 0; field < fields; field++) {
-      int quote = bytes[start(field)] == '"' ? 1 : 0;
-      for (int i = start(field) + quote; i < end(field) - quote; i++) {
-        if (bytes[i] != ' ' && bytes[i] != '\t') {
+      int quotes = quotes(field);
+      for (int i = start(field) + quotes; i < end(field) - quotes; i++) {
+        if (bytes[i] != ' ' && bytes[i] != '\t' && bytes[i] != 0 && bytes[i] != END_OF_FILE) {
           return false;
         }
       }
@@ -91,14 +134,14 @@ final class RowSplitter {
   /**
    * Splits the rest of a row, and returns the index of its line end's mark, or of the last mark.
    */
-  private int splitFromQuote(byte[] bytes, int[] marks, int quote) {
-    int mark = quote;
+  private int splitFromQuote(byte[] bytes, int[] marks, int firstQuote) {
+    int mark = firstQuote;
     while (true) {
       if (bytes[marks[mark]] == '"') {
-        if (marks[mark] != start(fields - 1)) {
-          throw badQuote("has a quote but doesn't start with one");
-        }
-        mark = skipQuoted(bytes, marks, mark);
+        mark =
+            marks[mark] == start(fields - 1)
+                ? skipQuoted(bytes, marks, mark)
+                : skipBare(bytes, marks, mark);
       }
       marks[first + fields] = marks[mark];
       if (bytes[marks[mark]] != delimiter) {
@@ -109,12 +152,30 @@ final class RowSplitter {
     }
   }
 
+  /**
+   * A quote in an unquoted field, as in 6" pipe, is an ordinary character, unless it may be meant
+   * to open a field. The {@link RecordScanner} takes it the same way.
+   */
+  private int skipBare(byte[] bytes, int[] marks, int firstQuote) {
+    int text = start(fields - 1);
+    while (bytes[text] == ' ') {
+      text++;
+    }
+    int mark = firstQuote;
+    for (; bytes[marks[mark]] == '"'; mark++) {
+      if (marks[mark] == text || RecordScanner.DELIMITERS.indexOf(bytes[marks[mark] - 1]) >= 0) {
+        throw badQuote("has a quote but doesn't start with one");
+      }
+    }
+    return mark;
+  }
+
   /** Returns the index of the mark after the closing quote, or of the last mark. */
   private int skipQuoted(byte[] bytes, int[] marks, int opening) {
     for (int mark = opening + 1; ; mark++) {
       int at = marks[mark];
       byte found = bytes[at];
-      if (found == '"') {
+      if (found == '"' && !(backslashes && isEscaped(bytes, at))) {
         if (marks[++mark] != at + 1) {
           throw badQuote("goes on after its closing quote");
         }
@@ -129,25 +190,34 @@ final class RowSplitter {
     }
   }
 
-  private BadRecordException badQuote(String problem) {
-    window.line = window.nextLine;
-    return new BadRecordException(
-        "field %d %s; put the whole field in quotes and double each quote inside it"
-            .formatted(fields, problem));
+  private static boolean isEscaped(byte[] bytes, int at) {
+    int before = at - 1;
+    while (bytes[before] == '\\') {
+      before--;
+    }
+    return (at - before) % 2 == 0;
   }
 
-  private static Text unquote(byte[] bytes, int start, int end, Text into) {
-    int quote = start;
-    while (bytes[quote] != '"') {
-      quote++;
+  private BadRecordException badQuote(String problem) {
+    window.line = window.nextLine;
+    return new BadRecordException("field %d %s; %s".formatted(fields, problem, ADVICE));
+  }
+
+  private Text unquote(byte[] bytes, int start, int end, Text into) {
+    int inner = start;
+    while (bytes[inner] != '"') {
+      inner++;
     }
-    if (quote == end) {
+    if (inner == end && !backslashes) {
       return into.wrap(bytes, start, end - start);
     }
     // Not in place: the row as it was written must stay readable.
     byte[] plain = new byte[end - start];
     int length = 0;
-    for (int i = start; i < end; i += bytes[i] == '"' ? 2 : 1) {
+    for (int i = start; i < end; i++) {
+      boolean escapes =
+          backslashes && bytes[i] == '\\' && (bytes[i + 1] == '"' || bytes[i + 1] == '\\');
+      i += escapes || bytes[i] == '"' ? 1 : 0;
       plain[length++] = bytes[i];
     }
     return into.wrap(plain, 0, length);

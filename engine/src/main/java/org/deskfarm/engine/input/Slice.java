@@ -47,7 +47,9 @@ final class Slice extends BulkInputStream implements TableSource {
     scanner = skipToFirstRecord(chunk, firstRecord);
     if (from > firstRecord) {
       pending = new byte[Math.min(chunk.getLength(), ObjectWriter.FRAME_BYTES)];
+      var skipped = new Table();
       while (position == limit && limit >= 0) {
+        skipTables(skipped, chunk.getOffset() + from);
         limit = bodies.read(pending);
         position = limit < 0 ? 0 : seek(chunk.getOffset() + from, pending, 0, limit);
       }
@@ -92,6 +94,7 @@ final class Slice extends BulkInputStream implements TableSource {
     long room = last ? Long.MAX_VALUE : end - scanner.offset();
     if (ended
         || position < limit
+        || !(last || scanner.isBetweenRows())
         || !tables.readTable(into, wanted.and(table -> table.textLength() <= room))) {
       return false;
     }
@@ -103,6 +106,15 @@ final class Slice extends BulkInputStream implements TableSource {
   @Override
   public void close() throws IOException {
     bodies.close();
+  }
+
+  /** A table states its length and its lines, so one before the range needn't be spelled out. */
+  private void skipTables(Table table, long target) throws IOException {
+    while (scanner.isBetweenRows()
+        && tables.readTable(table, next -> scanner.offset() + next.textLength() <= target)) {
+      scanner =
+          new RecordScanner(scanner.offset() + table.textLength(), scanner.line() + table.lines());
+    }
   }
 
   /** Skips the tail of a record that belongs to an earlier chunk, counting the lines in it. */

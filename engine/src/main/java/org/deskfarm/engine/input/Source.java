@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +26,18 @@ public final class Source {
    *
    * @param tables another way to read on in the same bytes
    * @param line the number of the first line
-   * @param head the file's first rows, or null if the bytes are themselves the file's start
+   * @param head the file's first rows, or null if the bytes start with them
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Span(
-      InputStream bytes, TableSource tables, long line, byte @Nullable [] head, boolean wholeFile) {
+      InputStream bytes,
+      TableSource tables,
+      long line,
+      byte @Nullable [] head,
+      boolean startsFile,
+      boolean wholeFile) {
     static Span ofWholeFile(InputStream bytes) {
-      return new Span(bytes, TableSource.NONE, 1, null, true);
+      return new Span(bytes, TableSource.NONE, 1, null, true, true);
     }
   }
 
@@ -42,7 +50,11 @@ public final class Source {
   private final long size;
   private final Opener opener;
 
-  private Source(String path, long start, long size, Opener opener) {
+  /** How to read this file, if it was stored with options. */
+  final @Nullable TextOptions reading;
+
+  private Source(String path, long start, long size, @Nullable TextOptions reading, Opener opener) {
+    this.reading = reading;
     this.path = path;
     this.start = start;
     this.size = size;
@@ -58,19 +70,32 @@ public final class Source {
     List<Source> sources = new ArrayList<>();
     for (Split split : workload.getTask().getMap().getSplitsList()) {
       var stored = new StoredSplit(split, extents);
-      sources.add(new Source(split.getPath(), stored.start(), stored.size(), stored::open));
+      TextOptions reading = split.hasReading() ? split.getReading() : null;
+      sources.add(
+          new Source(split.getPath(), stored.start(), stored.size(), reading, stored::open));
     }
     return sources;
   }
 
   public static Source ofFile(Path file) throws IOException {
     return new Source(
-        file.toString(), 0, Files.size(file), _ -> Span.ofWholeFile(Files.newInputStream(file)));
+        file.toString(),
+        0,
+        Files.size(file),
+        null,
+        _ -> Span.ofWholeFile(Files.newInputStream(file)));
+  }
+
+  /** A stored file, whose bytes the caller has fetched. */
+  public static Source ofFetched(NamedFile file, InputStream bytes) {
+    Manifest manifest = file.getManifest();
+    TextOptions reading = manifest.hasReading() ? manifest.getReading() : null;
+    return new Source(file.getPath(), 0, manifest.getSize(), reading, _ -> Span.ofWholeFile(bytes));
   }
 
   public static Source ofBytes(String name, byte[] bytes) {
     return new Source(
-        name, 0, bytes.length, _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)));
+        name, 0, bytes.length, null, _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)));
   }
 
   public String path() {

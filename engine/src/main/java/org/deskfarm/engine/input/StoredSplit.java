@@ -63,8 +63,9 @@ final class StoredSplit {
       long from = (long) first.getLength() * split.getSlice() / slices;
       long to = (long) first.getLength() * (split.getSlice() + 1) / slices;
       var slice = new Slice(bodies, bodies, first, kind, from, to);
-      byte[] head = slice.offset() == 0 ? null : head(first, kind);
-      return new Source.Span(slice, slice, slice.line(), head, false);
+      boolean startsFile = slice.offset() == 0;
+      byte[] head = startsFile && slices == 1 ? null : head(first, kind);
+      return new Source.Span(slice, slice, slice.line(), head, startsFile, false);
     } catch (IOException | RuntimeException e) {
       bodies.close();
       throw e;
@@ -86,7 +87,7 @@ final class StoredSplit {
       } else if (first.getOffset() > 0) {
         return section(bodies.files, first, Cut.HEAD_SECTION).readAll();
       }
-      // A later slice of the first chunk, which doesn't repeat its own rows.
+      // A slice of the first chunk, which doesn't repeat its own rows.
       return wholeRows(bodies.readNBytes(Head.LOOKAHEAD));
     } catch (DamagedObjectException e) {
       throw damaged(e);

@@ -31,6 +31,7 @@ public final class TableRows implements Row {
   private final long[][] dateColumns;
   private final long[][] serialColumns;
   private final Cells[] textColumns;
+  private final boolean[] ascii;
 
   /** What each of {@link #serialColumns} was first asked for as. */
   private final Serial[] serials;
@@ -39,12 +40,13 @@ public final class TableRows implements Row {
   private int row;
   private int rows;
 
-  TableRows(RowReader reader, Places places, Numbers numbers, Dates dates, Text[] values) {
+  TableRows(RowReader reader) {
     this.reader = reader;
-    this.places = places;
-    this.numbers = numbers;
-    this.dates = dates;
-    this.values = values;
+    places = reader.places;
+    numbers = reader.numbers;
+    dates = reader.dates;
+    values = reader.values;
+    ascii = new boolean[values.length];
     numberColumns = new long[values.length][];
     dateColumns = new long[values.length][];
     serialColumns = new long[values.length][];
@@ -91,7 +93,12 @@ public final class TableRows implements Row {
   public Text getText(Column column) {
     int place = places.of(column);
     Cells cells = textColumns[place] != null ? textColumns[place] : findText(place);
-    return RowSplitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
+    Text value =
+        reader.splitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
+    if (!ascii[place]) {
+      reader.noteEncoding(value);
+    }
+    return value;
   }
 
   @Override
@@ -125,6 +132,7 @@ public final class TableRows implements Row {
 
   private Cells findText(int place) {
     textColumns[place] = table.column(place).cells();
+    ascii[place] = textColumns[place].areAscii(rows);
     return textColumns[place];
   }
 
@@ -146,9 +154,7 @@ public final class TableRows implements Row {
       numberColumns[place] = decoded;
       return decoded[row];
     }
-    Cells cells = table.column(place).cells();
-    long value = Numbers.plainLong(cells.bytes(), cells.start(row), cells.end(row));
-    return value != Digits.NOT_PLAIN ? value : numbers.toLong(column, getText(column));
+    return numbers.toLong(column, getText(column));
   }
 
   private long date(Column column) {
@@ -165,8 +171,8 @@ public final class TableRows implements Row {
       dateColumns[place] = decoded;
       date = dates.inCalendar(decoded[row]);
     } else {
-      Cells cells = table.column(place).cells();
-      date = dates.plain(cells.bytes(), cells.start(row), cells.end(row));
+      Text text = getText(column);
+      date = dates.plain(text.bytes(), text.offset(), text.offset() + text.length());
     }
     return date != Digits.NOT_PLAIN ? date : dates.parse(column, getText(column));
   }

@@ -7,6 +7,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Marker;
+import org.deskfarm.format.scan.Words;
 
 /**
  * The part of the input that is in memory, its {@link Marker marks}, and the current record in it.
@@ -42,6 +43,9 @@ final class Window {
   int end;
   long line;
   long nextLine;
+
+  /** Whether all the bytes in memory are ASCII. */
+  boolean ascii;
 
   private final InputStream input;
   private final Marker marker;
@@ -126,6 +130,7 @@ final class Window {
     }
     Arrays.fill(bytes, limit, limit + Marker.GROUP, (byte) 0);
     marks = marker.mark(bytes, FRONT, limit);
+    ascii = Words.areAscii(bytes, FRONT, limit);
     cursor = 0;
     return true;
   }

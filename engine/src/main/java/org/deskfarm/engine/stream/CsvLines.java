@@ -8,7 +8,9 @@ import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.Source;
 
 /**
  * Writes CSV rows in one spelling, however they were saved: commas between the fields, quotes only
@@ -18,10 +20,17 @@ final class CsvLines {
   private static final byte[] LINE_BREAK = "\u240A".getBytes(UTF_8);
 
   private final List<Column> columns;
+  private final boolean headersMayDiffer;
 
-  /** With no columns, every field is written. */
-  CsvLines(List<String> columns) {
+  /** With no columns, every field is written, and the files' headers must as a rule agree. */
+  CsvLines(List<String> columns, boolean headersMayDiffer) {
+    this.headersMayDiffer = headersMayDiffer;
     this.columns = columns.stream().map(Column::named).toList();
+  }
+
+  /** Opens a source, and checks that it has the columns. */
+  RowReader open(Readers readers, Source source) throws IOException {
+    return headersMayDiffer ? readers.rows(source, columns) : readers.rowsWith(source, columns);
   }
 
   /** The names of the fields that {@link #write} will write for this file, as a CSV row. */
@@ -40,7 +49,7 @@ final class CsvLines {
   void write(RowReader row, LineWriter out) throws IOException {
     int count = columns.isEmpty() ? row.fieldCount() : columns.size();
     for (int field = 0; field < count; field++) {
-      Text value = columns.isEmpty() ? row.field(field) : row.getText(columns.get(field));
+      Text value = row.plainField(columns.isEmpty() ? field : row.placeOf(columns.get(field)));
       writeField(value, field, count, out);
     }
   }

@@ -18,10 +18,12 @@ import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
@@ -107,12 +109,17 @@ public final class LocalStreaming {
     List<List<Portion>> maps = maps(sources, bytes, sampleRecords);
     List<MapOutput> shuffled = new ArrayList<>();
     long read = 0;
+    var agreement = new InputAgreement(program.getRecords());
     long written = 0;
     for (int index = 0; index < maps.size(); index++) {
       StreamingTasks map = tasks(workloads.generator(program, reducers, index, maps.size()));
       TaskOutput.Builder output =
           reducers == 0 ? map.mapOnly(maps.get(index), out) : map.mapIntoShuffle(maps.get(index));
       read += output.getInputRecords();
+      String disagreement = agreement.add(output.getInputTraits());
+      if (disagreement != null) {
+        throw new TaskException(Blame.INPUT, disagreement);
+      }
       written += reducers == 0 ? output.getOutputRecords() : 0;
       shuffled.add(output.getMap());
     }

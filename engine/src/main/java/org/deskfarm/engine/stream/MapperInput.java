@@ -1,6 +1,7 @@
 package org.deskfarm.engine.stream;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RecordReader;
 import org.deskfarm.engine.input.RowReader;
 import org.deskfarm.engine.input.Source;
@@ -19,8 +21,6 @@ import org.deskfarm.format.wire.RecordKind;
 
 /** Feeds a map's records to its mapper: as a rule, a fresh process for each file. */
 final class MapperInput {
-  private static final String HEADER_VARIABLE = "stream_csv_header";
-
   /** Linux starts no process with a longer variable than 128 KB. */
   private static final int MAX_HEADER_LENGTH = 40_000;
 
@@ -33,6 +33,7 @@ final class MapperInput {
   private final List<String> command;
   private final boolean combinesFiles;
   private final CsvLines csv;
+  private final Readers readers;
   private final boolean keepsPortionsApart;
   private final MapperFormat format;
   private final List<Portion> portions;
@@ -42,11 +43,23 @@ final class MapperInput {
   private long offset;
 
   MapperInput(
-      Program program, StreamingSettings settings, List<Portion> portions, TaskContext context) {
+      Program program,
+      StreamingSettings settings,
+      List<Portion> portions,
+      Readers readers,
+      Path shipped,
+      TaskContext context)
+      throws IOException {
+    this.readers = readers;
     this.program = program;
     this.command = settings.mapper;
     this.combinesFiles = settings.combinesFiles;
-    this.csv = new CsvLines(settings.csvColumns);
+    this.csv =
+        new CsvLines(
+            settings.csvColumns,
+            program.getRecords() == RecordKind.CSV_ROWS
+                && settings.csvColumns.isEmpty()
+                && HeaderVariable.isNamedIn(command, shipped));
     this.keepsPortionsApart = settings.linesPerMap > 0;
     this.format = settings.mapInput;
     this.portions = portions;
@@ -88,10 +101,10 @@ final class MapperInput {
       variables.putAll(ScriptEnvironment.ofInputFile(first.path(), first.start(), length));
     }
     if (program.getRecords() == RecordKind.CSV_ROWS) {
-      try (RowReader rows = new RowReader(first.source(), program.getText())) {
+      try (RowReader rows = csv.open(readers, first.source())) {
         String header = csv.header(rows, context);
         if (header.length() <= MAX_HEADER_LENGTH) {
-          variables.put(HEADER_VARIABLE, header);
+          variables.put(HeaderVariable.NAME, header);
         }
       }
     }
@@ -124,7 +137,10 @@ final class MapperInput {
 
   private void copy(Portion part, LineWriter input) throws IOException {
     Source source = part.source();
-    try (RecordReader reader = RecordReader.open(source, program.getRecords(), program.getText())) {
+    try (RecordReader reader =
+        program.getRecords() == RecordKind.CSV_ROWS
+            ? csv.open(readers, source)
+            : readers.lines(source)) {
       for (long skipped = 0; skipped < part.skipped() && reader.next(); skipped++) {
         context.alive();
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.shuffle.RecordCursor;
@@ -27,6 +28,8 @@ public final class StreamingTasks {
   private final StreamingSettings settings;
   private final ShuffledLines shuffled;
   private final Scripts scripts;
+  private final Readers readers;
+  private final Path shipped;
 
   /**
    * Runs a task whose files are in the folder {@code shipped}.
@@ -58,6 +61,8 @@ public final class StreamingTasks {
     } catch (IllegalArgumentException e) {
       throw new TaskException(Blame.INPUT, String.valueOf(e.getMessage()), e);
     }
+    this.shipped = shipped;
+    readers = new Readers(task.getProgram().getRecords(), task.getProgram().getText());
     shuffled = new ShuffledLines(settings);
     scripts = new Scripts(task, settings, shipped, Path.of(workload.getScratch()), context, log);
   }
@@ -70,6 +75,7 @@ public final class StreamingTasks {
       long records = map(input, shuffled.fromMapper(writer.sink()));
       return TaskOutput.newBuilder()
           .setInputRecords(records)
+          .setInputTraits(readers.traits())
           .setOutputRecords(writer.sink().records())
           .setMap(writer.finish());
     }
@@ -79,7 +85,10 @@ public final class StreamingTasks {
     LineWriter lines = new LineWriter(out, context);
     long records = map(input, asOutput(settings.mapOutput, lines));
     lines.flush();
-    return TaskOutput.newBuilder().setInputRecords(records).setOutputRecords(lines.lines());
+    return TaskOutput.newBuilder()
+        .setInputRecords(records)
+        .setInputTraits(readers.traits())
+        .setOutputRecords(lines.lines());
   }
 
   /**
@@ -118,7 +127,8 @@ public final class StreamingTasks {
   }
 
   private long map(List<Portion> input, LineSplitter.Receiver output) throws IOException {
-    return new MapperInput(task.getProgram(), settings, input, context).map(scripts, output);
+    return new MapperInput(task.getProgram(), settings, input, readers, shipped, context)
+        .map(scripts, output);
   }
 
   /** One process for all partitions. */

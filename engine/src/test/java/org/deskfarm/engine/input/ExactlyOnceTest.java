@@ -133,10 +133,10 @@ class ExactlyOnceTest {
 
   @Test
   void onlyTheSplitThatOwnsAStrayQuoteFails() throws IOException {
-    byte[] content = ("a,b\n1,5\" pipe\n" + "2,\"x\ny\"\n".repeat(20)).getBytes(UTF_8);
+    byte[] content = ("a,b\n1,\"5\" pipe\n" + "2,\"x\ny\"\n".repeat(20)).getBytes(UTF_8);
     List<Source> sources = StoredFile.put(folder, content, 16).sources(CSV_ROWS, 1);
 
-    assertThat(outcome(sources.subList(0, 1))).contains("line 2: field 2 has a quote");
+    assertThat(outcome(sources.subList(0, 1))).contains("line 2: field 2 goes on after");
     assertThat(Records.rows(sources.subList(1, sources.size()), DEFAULTS)).hasSize(20);
   }
 

@@ -2,13 +2,18 @@ package org.deskfarm.engine.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Reads sources to the end, as strings that start with each record's line number. */
 public final class Records {
@@ -42,6 +47,39 @@ public final class Records {
       }
     }
     return rows;
+  }
+
+  /** As a script would get the rows, with bars between the fields. */
+  static List<String> plainRows(TextOptions options, Source... sources) throws IOException {
+    var readers = new Readers(RecordKind.CSV_ROWS, options);
+    List<String> rows = new ArrayList<>();
+    for (Source source : sources) {
+      try (RowReader reader = readers.rowsWith(source, List.of())) {
+        while (reader.next()) {
+          rows.add(
+              IntStream.range(0, reader.fieldCount())
+                  .mapToObj(i -> new String(reader.plainField(i).toByteArray(), UTF_8))
+                  .collect(Collectors.joining("|")));
+        }
+      }
+    }
+    return rows;
+  }
+
+  static Source fetched(String path, String content) {
+    return fetched(path, content, null);
+  }
+
+  static Source fetched(String path, String content, @Nullable TextOptions own) {
+    return fetched(path, content.getBytes(UTF_8), own);
+  }
+
+  static Source fetched(String path, byte[] content, @Nullable TextOptions own) {
+    NamedFile.Builder file = NamedFile.newBuilder().setPath(path);
+    if (own != null) {
+      file.getManifestBuilder().setReading(own);
+    }
+    return Source.ofFetched(file.build(), new ByteArrayInputStream(content));
   }
 
   static List<Source> local(String content) {

@@ -7,16 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.input.Records.DEFAULTS;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -43,6 +41,14 @@ class SavedFilesTest {
         "full_name;paid\nZoë;12\nAl;-3\n",
         "full_name\tpaid\nZoë\t12\nAl\t-3\n",
         "full_name|paid\nZoë|12\nAl|-3\n",
+        "FullName,paid\nZoë,12,\nAl,-3,\n",
+        "full.name,paid,\nZoë,12\nAl,-3\n",
+        "\"full\nname\",paid,note\nZoë,12,6\" pipe\nAl,-3,\n",
+        "full\u00a0name,paid\n---------,----\nZoë,12\nAl,-3\n\n(2 rows affected)\n",
+        CLEAN + "\032",
+        CLEAN + "\0\0\0\n",
+        "full_name\1paid\nZoë\00112\nAl\1-3\n",
+        "sep=^\nfull_name^paid\nZoë^12\nAl^-3\n",
         "sep=;\nfull_name;paid;a,b,c,d\nZoë;12;\nAl;-3;\n",
       })
   void readsLikeTheCleanFile(String text) throws IOException {
@@ -56,6 +62,40 @@ class SavedFilesTest {
       assertRefused(content, "line 2", "\"Claims of 2024\"", "--skip-rows");
       assertThat(read(content, TextOptions.newBuilder().setSkipRows(1).build())).isEqualTo(VALUES);
     }
+  }
+
+  @Test
+  void whatHasTwoReadingsNamesAnOptionThatWorks() throws IOException {
+    assertNeeds(
+        "full_name\tpaid\tnote\nZoë\t12\t\"as said\nAl\t-3\tcrack of 6\"\n",
+        "--quotes none",
+        TextOptions.newBuilder().setQuoting(Quoting.UNQUOTED));
+    assertNeeds(
+        "full_name|paid|note\nZoë|12|\"a\nb|1|c\"\nAl|-3|\n",
+        "--quotes doubled",
+        TextOptions.newBuilder().setQuoting(Quoting.DOUBLED));
+    assertNeeds(
+        "full_name,paid,note\nZoë,12,\"6\\\" pipe, \\\\\"\nAl,-3,\n",
+        "--quotes backslash",
+        TextOptions.newBuilder().setQuoting(Quoting.BACKSLASH));
+    assertNeeds(
+        "full_name,paid,note\nZoë,12,x\nAl,-3\n",
+        "--short-rows",
+        TextOptions.newBuilder().setShortRows(true));
+    assertNeeds(
+        CLEAN + "Printed today\n",
+        "--skip-prefix",
+        TextOptions.newBuilder().addSkipPrefixes("Printed"));
+    assertNeeds(
+        "full_name,paid\n1,Zoë,12\n2,Al,-3\n",
+        "--columns",
+        TextOptions.newBuilder().setSkipRows(1).addAllColumns(List.of("row", "full_name", "paid")));
+  }
+
+  private static void assertNeeds(String text, String option, TextOptions.Builder given)
+      throws IOException {
+    assertRefused(text, option);
+    assertThat(read(text.getBytes(UTF_8), given.build())).isEqualTo(VALUES);
   }
 
   @Test
@@ -83,12 +123,8 @@ class SavedFilesTest {
 
   @Test
   void otherFormatsAreRefusedByName() throws IOException {
-    var zip = new ByteArrayOutputStream();
-    try (var out = new ZipOutputStream(zip)) {
-      out.putNextEntry(new ZipEntry("a.csv"));
-    }
-    assertRefused(zip.toByteArray(), "zip archive");
-    assertRefused("BZh91AY&SY....".getBytes(UTF_8), "bzip2");
+    assertRefused("7z\u00bc\u00af".getBytes(ISO_8859_1), "7z archive");
+    assertRefused("SEQ\6".getBytes(UTF_8), "SequenceFile");
   }
 
   @Test
@@ -108,10 +144,10 @@ class SavedFilesTest {
     assertRefused("full_name,paid\n\"a\nb\",1\nc\n", "line 4: the row has 1 field instead of 2");
     assertRefused("full_name,paid\na,1,2\n", "line 2: the row has 3 fields instead of 2");
     assertRefused("full_name,paid\na,1\nb,1x\n", "line 3: paid \"1x\" is not a number");
-    assertRefused("full_name,paid\na,1\nb\"c,1\n", "line 3: field 1 has a quote but");
+    assertRefused("full_name,paid\na,1\n \"c\",1\n", "line 3: field 1 has a quote but");
     assertRefused("full_name,paid\na,1\n\"b\"c,1\n", "line 3: field 1 goes on after");
     assertRefused("full_name,paid\na,1\nb,\"1\nc,2\n", "line 3: field 2 opens a quote that");
-    assertRefused("\nfull_name,pa\"id\na,1\n", "line 2: field 2 has a quote but");
+    assertRefused("\nfull_name, \"paid\"\na,1\n", "line 2: field 2 has a quote but");
     assertRefused("full_name,cost\na,1\n", "line 2: there is no column \"paid\"");
     assertRefused("full_name,paid,paid\na,1,2\n", "more than one column \"paid\"");
     assertRefused("\n".repeat(64) + CLEAN, "line 65: no header was found");

@@ -1,7 +1,10 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.input.Records.DEFAULTS;
 import static org.deskfarm.format.wire.RecordKind.CSV_ROWS;
 import static org.deskfarm.format.wire.RecordKind.LINES;
@@ -12,6 +15,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job can't tell whether its rows were stored as tables: the same file as text is the oracle. */
 class TableRowsTest {
@@ -69,8 +74,30 @@ class TableRowsTest {
   @Test
   void tablesAreReadAsTextIfTheJobSplitsOrDecodesThemOtherwise() throws IOException {
     assertReadAlike(file(", ", false, false), DEFAULTS.toBuilder());
-    assertReadAlike(file(",", false, false), DEFAULTS.toBuilder().setEncoding("windows-1252"));
+    byte[] latin = new String(file(",", false, false), UTF_8).getBytes(ISO_8859_1);
+    assertReadAlike(latin, DEFAULTS.toBuilder().setEncoding("windows-1252"));
     assertThat(rowsFromTables).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "x"})
+  void tablesHideNeitherHeadersNorStrayQuotes(String value) throws IOException {
+    String header = "id\tnote\n";
+    String rows =
+        new Random(1)
+            .ints(40_000, 0, 1 << 20)
+            .mapToObj(i -> value + i + "\troof\n")
+            .collect(joining());
+    byte[] joined = (header + rows + header + rows).getBytes(UTF_8);
+    assertThat(count(joined)).isEqualTo(80_000);
+    assertThat(rowsFromTables).isPositive();
+    byte[] stray = (header + rows + "1\t\"a\n2\tb\"\n" + rows).getBytes(UTF_8);
+    assertThatThrownBy(() -> count(stray)).hasMessageContaining("line 40002: quotes enclose");
+  }
+
+  private int count(byte[] file) throws IOException {
+    List<Source> sources = StoredFile.put(folder, file, 22_000_000).sources(CSV_ROWS, 1);
+    return read(sources, DEFAULTS, row -> row.getString(ID)).size();
   }
 
   private void assertReadAlike(byte[] file, TextOptions.Builder options) throws IOException {
@@ -107,6 +134,11 @@ class TableRowsTest {
   }
 
   private List<String> read(List<Source> sources, TextOptions options) throws IOException {
+    return read(sources, options, TableRowsTest::describe);
+  }
+
+  private List<String> read(List<Source> sources, TextOptions options, Function<Row, String> view)
+      throws IOException {
     List<String> rows = new ArrayList<>();
     for (Source source : sources) {
       try (var reader = new RowReader(source, options)) {
@@ -114,9 +146,9 @@ class TableRowsTest {
           TableRows table = reader.nextTable();
           while (table != null && table.next()) {
             rowsFromTables++;
-            rows.add(describe(table));
+            rows.add(view.apply(table));
           }
-          more = table != null || (reader.next() && rows.add(describe(reader)));
+          more = table != null || (reader.next() && rows.add(view.apply(reader)));
         }
       }
     }

@@ -82,6 +82,13 @@ class ValuesTest {
         "1e+05||100000",
         "2.5104E+04||25104",
         "0012||12",
+        "1.0E7||10000000",
+        "3.305E+03||3305",
+        "200-||-200",
+        "' -   '||0",
+        "$1,234.00||1234",
+        "1.234,00 €||1234",
+        "11,23,592|.|1123592",
         "12.00||12",
         "(12)||-12",
         "−12||-12",
@@ -101,6 +108,7 @@ class ValuesTest {
       value = {
         "''|is empty",
         "-|not a number",
+        "-1-|not a number",
         "1-2|not a number",
         "(12|not a number",
         "NULL|not a number",
@@ -139,6 +147,13 @@ class ValuesTest {
         "01-FEB-2024",
         "1 February 2024",
         "Feb 1, 2024",
+        "01FEB2024",
+        "01FEB24:13:45:00",
+        "1-Feb-24",
+        "Feb  1 2024 12:00AM",
+        "Thursday, February 1, 2024",
+        "Thu Feb 01 13:45:00 UTC 2024",
+        "2024-02-01 23:59:59.123456+01",
         "2024-02-01 00:00:00",
         "2024-02-01T00:00:00.000Z"
       })
@@ -173,6 +188,30 @@ class ValuesTest {
     assertThat(read("2024-01-02", dateFormat("yyyy-dd-MM"), date)).isEqualTo("2024-02-01");
     assertThatThrownBy(() -> read("31/02/2024", dateFormat("dd/MM/yyyy"), date))
         .isInstanceOf(BadRecordException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MM/dd/yy,   0,    05/07/98,         1998-05-07",
+    "M/d/y,      0,    5/7/24,           2024-05-07",
+    "M/d/y,      0,    5/7/2024,         2024-05-07",
+    "yyMMdd,     0,    000229,           2000-02-29",
+    "dd.MM.yy,   1930, 07.05.45,         1945-05-07",
+    "dd.MM.yy,   2000, 07.05.98,         2098-05-07",
+    "MM/dd/yyyy, 0,    5/7/2024 1:05 PM, 2024-05-07",
+    "dd/MM/yyyy HH:mm, 0, 7/5/2024,      2024-05-07"
+  })
+  void patternsReadAsPeopleMeanThem(String pattern, int firstYear, String written, LocalDate date)
+      throws IOException {
+    var options = dateFormat(pattern).toBuilder().setFirstYear(firstYear).build();
+    LocalDate read = read(written, options, row -> row.getDate(VALUE));
+    assertThat(read).isEqualTo(date);
+  }
+
+  @Test
+  void aDisputedCenturyIsRefused() {
+    assertThatThrownBy(() -> read("5/7/45", dateFormat("M/d/yy"), row -> row.getYear(VALUE)))
+        .hasMessageContainingAll("1945 or 2045", "--first-year");
   }
 
   @Test

@@ -77,7 +77,11 @@ public final class Digits {
     long day = (10 * back + (back >>> 8)) & 0xff;
     return ((tooHigh & HIGH_BITS) | (front & DASHES) | month >>> 4 | day >>> 5) != 0
         ? NOT_PLAIN
-        : year << 9 | month << 5 | day;
+        : date(year, month, day);
+  }
+
+  public static long date(long year, long month, long day) {
+    return year << 9 | month << 5 | day;
   }
 
   public static int year(long date) {

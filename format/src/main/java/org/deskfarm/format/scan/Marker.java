@@ -44,6 +44,10 @@ public final class Marker {
     return new Marker(delimiter, '"');
   }
 
+  public static Marker forUnquotedRows(byte delimiter) {
+    return new Marker(delimiter, delimiter);
+  }
+
   /** Returns {@code from - 1}, the marks in order, and {@code to}, in an array that is reused. */
   public int[] mark(byte[] bytes, int from, int to) {
     marks[0] = from - 1;

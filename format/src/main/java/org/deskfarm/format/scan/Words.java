@@ -27,6 +27,15 @@ public final class Words {
     return word & (~(-1L << (Byte.SIZE * count)) | (Long.BYTES - 1 - count) >> 31);
   }
 
+  /** It may look at up to seven bytes past the end. */
+  public static boolean areAscii(byte[] bytes, int from, int to) {
+    long all = 0;
+    for (int word = 0, words = Math.ceilDiv(to - from, Long.BYTES); word < words; word++) {
+      all |= at(bytes, from + word * Long.BYTES);
+    }
+    return (all & HIGH_BITS) == 0;
+  }
+
   /** An ASCII character in all eight bytes. */
   public static long repeat(int character) {
     return character * 0x0101010101010101L;

@@ -1,6 +1,7 @@
 package org.deskfarm.format.table;
 
 import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.scan.Words;
 
 /** One column's fields as they were written, quotes included: a range of bytes for each row. */
 public final class Cells {
@@ -25,11 +26,20 @@ public final class Cells {
     return ends[row];
   }
 
+  /** False if any of the rows' fields may have a byte beyond ASCII. */
+  public boolean areAscii(int rows) {
+    int end = MARGIN;
+    for (int row = 0; row < rows; row++) {
+      end = Math.max(end, ends[row]);
+    }
+    return Words.areAscii(bytes, MARGIN, end);
+  }
+
   int length(int row) {
     return ends[row] - starts[row];
   }
 
-  long totalLength(int rows) {
+  public long totalLength(int rows) {
     long total = 0;
     for (int row = 0; row < rows; row++) {
       total += length(row);

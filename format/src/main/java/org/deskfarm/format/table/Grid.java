@@ -16,6 +16,11 @@ final class Grid {
   int columns;
   boolean returns;
 
+  boolean quotes;
+
+  /** The most delimiters in a field that has a line break; -1 if no field has one. */
+  int mostQuotedDelimiters;
+
   /** The bytes that the rows take. */
   int length;
 
@@ -51,6 +56,8 @@ final class Grid {
       bounds = new int[2 * marks.length];
     }
     rows = 0;
+    quotes = false;
+    mostQuotedDelimiters = -1;
     bound = 0;
     int mark = 0;
     for (int next = addRow(bytes, 0); next != IRREGULAR; next = addRow(bytes, mark)) {
@@ -118,14 +125,22 @@ final class Grid {
 
   /** Returns the mark just after the closing quote. */
   private int skipQuoted(byte[] bytes, int opening) {
+    int breaksBefore = breaks;
+    int delimiters = 0;
+    quotes = true;
     for (int mark = opening + 1; marks[mark] != limit; mark++) {
       int at = marks[mark];
       if (bytes[at] == '"') {
         if (marks[++mark] != at + 1) {
           return IRREGULAR;
         } else if (bytes[at + 1] != '"') {
+          if (breaks > breaksBefore) {
+            mostQuotedDelimiters = Math.max(mostQuotedDelimiters, delimiters);
+          }
           return mark;
         }
+      } else if (bytes[at] == delimiter) {
+        delimiters++;
       } else if (bytes[at] == '\n' || (bytes[at] == '\r' && bytes[at + 1] != '\n')) {
         breaks++;
       }

@@ -13,7 +13,12 @@ import org.deskfarm.format.scan.Words;
  * docs/formats/tables.md has the layout. Whatever decodes may throw {@link MalformedException}.
  */
 public final class Table {
-  static final byte VERSION = 1;
+  static final byte VERSION = 2;
+
+  // The flags. Version 1 has the first only.
+  static final int RETURNS = 1;
+  static final int NO_QUOTES = 2;
+  static final int NO_QUOTED_ROWS = 4;
 
   /** It bounds what a reader allocates, since a constant column takes no bytes for its rows. */
   public static final int MOST_TEXT_BYTES = 256 << 10;
@@ -31,6 +36,7 @@ public final class Table {
   private long[] lineOffsets = {};
   private boolean hasLineOffsets;
   private byte delimiter;
+  private byte flags;
   private boolean returns;
   private int columnCount;
   private int rows;
@@ -52,13 +58,14 @@ public final class Table {
     ByteBuffer in = ByteBuffer.wrap(stored, 0, size);
     MalformedException.unless(size >= HEADER_BYTES, CUT_SHORT);
     byte version = in.get();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new MalformedException("a table has format " + version + ", not " + VERSION);
     }
     this.textLength = textLength;
     textLeft = textLength;
     delimiter = in.get();
-    returns = in.get() == 1;
+    flags = in.get();
+    returns = (flags & RETURNS) != 0;
     columnCount = in.getInt();
     rows = in.getInt();
     lines = in.getInt();
@@ -95,6 +102,15 @@ public final class Table {
   /** More than the rows, if some fields hold line ends. */
   public int lines() {
     return lines;
+  }
+
+  public boolean mayHaveQuotes() {
+    return (flags & NO_QUOTES) == 0;
+  }
+
+  /** Whether a field may hold a line break and a whole row's delimiters. */
+  public boolean mayQuoteWholeRows() {
+    return lines > rows && (flags & NO_QUOTED_ROWS) == 0;
   }
 
   public int textLength() {

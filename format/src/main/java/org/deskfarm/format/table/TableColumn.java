@@ -70,6 +70,11 @@ public final class TableColumn {
     return outside < 0 ? null : numbers;
   }
 
+  /** True only if every field starts with a digit or a minus, quotes aside. */
+  public boolean holdsOnlyFigures() {
+    return numeral != null && numeral.isBare();
+  }
+
   public Cells cells() {
     if (!hasCells) {
       if (numeral != null) {

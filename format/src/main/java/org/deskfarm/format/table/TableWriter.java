@@ -39,7 +39,7 @@ public final class TableWriter implements AutoCloseable {
     for (int row = 0; row < grid.rows; row++) {
       lines += grid.innerLines[row];
     }
-    out.clear().put(Table.VERSION).put(grid.delimiter).put((byte) (grid.returns ? 1 : 0));
+    out.clear().put(Table.VERSION).put(grid.delimiter).put(flags());
     out.putInt(grid.columns).putInt(grid.rows).putInt((int) lines);
     int start = beginPart();
     pack(grid.innerLines, grid.rows);
@@ -64,6 +64,13 @@ public final class TableWriter implements AutoCloseable {
   @Override
   public void close() {
     compressor.close();
+  }
+
+  private byte flags() {
+    return (byte)
+        ((grid.returns ? Table.RETURNS : 0)
+            | (grid.quotes ? 0 : Table.NO_QUOTES)
+            | (grid.mostQuotedDelimiters < grid.columns - 1 ? Table.NO_QUOTED_ROWS : 0));
   }
 
   private void reserve() {

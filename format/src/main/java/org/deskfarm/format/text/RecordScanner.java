@@ -71,6 +71,11 @@ public final class RecordScanner {
     return quoted;
   }
 
+  /** Whether the last byte was a line feed that ended a row. */
+  public boolean isBetweenRows() {
+    return previous == '\n' && !quoted;
+  }
+
   /** Consumes all of the given bytes. */
   public void advance(byte[] bytes, int from, int to) {
     if (from == to) {

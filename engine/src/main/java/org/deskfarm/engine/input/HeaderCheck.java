@@ -1,0 +1,119 @@
+package org.deskfarm.engine.input;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.deskfarm.api.BadRecordException;
+
+/**
+ * Refuses a first row that looks like data or like a title, for jobs that name no column by which
+ * to know a header. It judges by the rows beneath: a name stands out from its column's values.
+ */
+final class HeaderCheck {
+  /** Numbers, amounts, dates and times. */
+  private static final Pattern FIGURE =
+      Pattern.compile("[-+(\\p{Sc}\\h.]*+\\d(?:[-+\\d\\h.,:/'%)\\p{Sc}]|[eET](?=[-+\\d])|Z$)*+");
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Set<String> NULLS =
+      Set.of("", "-", "na", "n/a", "nan", "null", "none", "\\n");
+
+  /** What MapReduce calls its output, here and in Hadoop. It rarely has a header. */
+  private static final Pattern PART_FILE = Pattern.compile("(?s).*[/\\\\]part(-[mr])?-\\d{5}");
+
+  private static final String NO_HEADER =
+      "name its columns with --columns, or with --output-columns in the job that writes it; if the"
+          + " row is a header, give --has-header";
+
+  private final Header header;
+  private final List<List<String>> sample;
+
+  private HeaderCheck(Header header) {
+    this.header = header;
+    sample = header.sample().stream().filter(row -> row.size() == header.width()).toList();
+  }
+
+  static void check(Header header, String path) {
+    var check = new HeaderCheck(header);
+    List<String> names = header.names();
+    if (check.looksLikeTitle()) {
+      throw new BadRecordException(
+          "the first row, %s, looks like a title; leave it out with --skip-rows, or give --has-header"
+              .formatted(header.shown()));
+    } else if (check.columns().anyMatch(c -> standsOut(names.get(c), check.values(c, 0)))) {
+      return;
+    } else if (check.columns().anyMatch(check::looksLikeValue)) {
+      throw new BadRecordException(
+          "the first row, %s, looks like data, not a header; %s"
+              .formatted(header.shown(), NO_HEADER));
+    } else if (PART_FILE.matcher(path).matches()) {
+      throw new BadRecordException(
+          "this looks like a job's output, and nothing shows that its first row, %s, is a header; %s"
+              .formatted(header.shown(), NO_HEADER));
+    }
+  }
+
+  /** Either the next row is more like a header, or columns that have values have no name. */
+  private boolean looksLikeTitle() {
+    if (sample.isEmpty()) {
+      return false;
+    }
+    List<String> names = header.names();
+    List<String> next = sample.getFirst();
+    if (next.stream().anyMatch(HeaderCheck::isFigure)) {
+      return false;
+    }
+    // pandas and R leave the first column, their index, without a name.
+    boolean unnamed =
+        columns().anyMatch(c -> c > 0 && names.get(c).isEmpty() && !isNull(next.get(c)));
+    boolean sparse = names.stream().filter(name -> !name.isEmpty()).count() == 1;
+    return (unnamed && sparse)
+        || (next.stream().noneMatch(HeaderCheck::isNull)
+            && columns().anyMatch(c -> standsOut(next.get(c), values(c, 1))));
+  }
+
+  private boolean looksLikeValue(int column) {
+    String name = header.names().get(column);
+    List<String> values = values(column, 0);
+    String shape = shape(name);
+    return isFigure(name)
+        || values.contains(name)
+        || (!shape.equals(name)
+            && !values.isEmpty()
+            && values.stream().allMatch(value -> shape(value).equals(shape)));
+  }
+
+  /** A word above figures. */
+  private static boolean standsOut(String name, List<String> values) {
+    return !isFigure(name)
+        && !isNull(name)
+        && !values.isEmpty()
+        && values.stream().allMatch(HeaderCheck::isFigure);
+  }
+
+  private IntStream columns() {
+    return IntStream.range(0, header.names().size());
+  }
+
+  private List<String> values(int column, int firstRow) {
+    return sample.stream()
+        .skip(firstRow)
+        .map(row -> row.get(column))
+        .filter(v -> !isNull(v))
+        .toList();
+  }
+
+  private static String shape(String value) {
+    return DIGITS.matcher(value).replaceAll("#");
+  }
+
+  private static boolean isFigure(String value) {
+    return FIGURE.matcher(value).matches();
+  }
+
+  private static boolean isNull(String value) {
+    return NULLS.contains(value.toLowerCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,124 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.deskfarm.api.Column;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.text.InputAgreement;
+import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.InputTraits;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TextOptions;
+
+/** Opens one task's sources, each with its own options, and sees that they fit together. */
+public final class Readers {
+  private final TextOptions jobOptions;
+  private final InputAgreement agreement;
+  private final Map<TextOptions, Dates> dates = new HashMap<>();
+
+  public Readers(RecordKind records, TextOptions jobOptions) {
+    this.jobOptions = jobOptions;
+    agreement = new InputAgreement(records);
+  }
+
+  public LineReader lines(Source source) throws IOException {
+    return new LineReader(source, this);
+  }
+
+  /** For a job that may ask for any column, and is known to name these. */
+  public RowReader rows(Source source, List<Column> named) throws IOException {
+    return open(source, rows -> rows.checkHeader(named));
+  }
+
+  /**
+   * For a reader that needs all these columns. With none, it takes fields by their places, so every
+   * file must have the same header.
+   */
+  public RowReader rowsWith(Source source, List<Column> needed) throws IOException {
+    return open(
+        source,
+        rows -> {
+          rows.requireColumns(needed);
+          rows.checkHeader(needed);
+          List<String> names = rows.columnNames();
+          if (needed.isEmpty() && !names.isEmpty()) {
+            int named = names.size();
+            while (named > 0 && names.get(named - 1).isEmpty()) {
+              named--;
+            }
+            report(
+                InputTraits.newBuilder()
+                    .addAllHeader(names.subList(0, named))
+                    .setHeaderFile(source.path())
+                    .build());
+          }
+        });
+  }
+
+  /** What the job's other maps must agree with. */
+  public InputTraits traits() {
+    return agreement.traits();
+  }
+
+  /**
+   * A file that has options of its own takes only the job's spelling of dates, if it has none. That
+   * can't change a date that the file would have given without it.
+   */
+  TextOptions optionsOf(Source source) {
+    TextOptions own = source.reading;
+    if (own == null) {
+      return jobOptions;
+    }
+    return own.toBuilder()
+        .setDateFormat(
+            own.getDateFormat().isEmpty() ? jobOptions.getDateFormat() : own.getDateFormat())
+        .setFirstYear(own.getFirstYear() == 0 ? jobOptions.getFirstYear() : own.getFirstYear())
+        .setEncoding(
+            takesBytes() && own.getEncoding().isEmpty()
+                ? jobOptions.getEncoding()
+                : own.getEncoding())
+        .build();
+  }
+
+  /** Shared among files, for the dates that it remembers. */
+  Dates dates(TextOptions options) {
+    return dates.computeIfAbsent(options, Dates::new);
+  }
+
+  /** Notes what kinds of text a file gave. */
+  void report(String path, boolean utf8, boolean undecoded) {
+    if (!takesBytes()) {
+      report(
+          InputTraits.newBuilder()
+              .setUtf8File(utf8 ? path : "")
+              .setUndecodedFile(undecoded ? path : "")
+              .build());
+    }
+  }
+
+  private boolean takesBytes() {
+    return jobOptions.getEncoding().equals(TextOptionsCheck.BYTES);
+  }
+
+  private void report(InputTraits found) {
+    String problem = agreement.add(found);
+    if (problem != null) {
+      throw new TaskException(Blame.INPUT, problem);
+    }
+  }
+
+  private RowReader open(Source source, Consumer<RowReader> check) throws IOException {
+    var rows = new RowReader(source, this);
+    try {
+      check.accept(rows);
+      return rows;
+    } catch (RuntimeException e) {
+      rows.close();
+      throw e;
+    }
+  }
+}

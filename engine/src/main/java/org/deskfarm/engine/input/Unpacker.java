@@ -1,0 +1,96 @@
+package org.deskfarm.engine.input;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
+import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
+import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.text.FileKind;
+import org.jspecify.annotations.Nullable;
+
+/** A compressed file's content. What the codec objects to is the input's fault, not the disk's. */
+final class Unpacker extends BulkInputStream {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private interface Codec {
+    InputStream open(InputStream packed) throws IOException;
+  }
+
+  private final String name;
+  private final InputStream plain;
+
+  private Unpacker(String name, Codec codec, InputStream packed) throws IOException {
+    this.name = name;
+    try {
+      plain = codec.open(new BufferedInputStream(new Unchecked(packed), BUFFER_BYTES));
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (IOException e) {
+      throw damaged(name, e);
+    }
+  }
+
+  /** Null if files of this kind aren't compressed text. */
+  static @Nullable InputStream open(FileKind kind, InputStream packed) throws IOException {
+    return switch (kind) {
+      case GZIP -> new Unpacker("gzip", Gunzip::new, packed);
+      case ZLIB -> new Unpacker("deflate", Inflated::new, packed);
+      case BZIP2 -> new Unpacker("bzip2", in -> new BZip2CompressorInputStream(in, true), packed);
+      case XZ -> new Unpacker("xz", in -> new XZCompressorInputStream(in, true), packed);
+      case ZSTANDARD -> new Unpacker("zstd", ZstdInputStreamNoFinalizer::new, packed);
+      case LZ4 -> new Unpacker("lz4", in -> new FramedLZ4CompressorInputStream(in, true), packed);
+      case SNAPPY -> new Unpacker("snappy", FramedSnappyCompressorInputStream::new, packed);
+      case HADOOP_BLOCKS -> new Unpacker("compressed Hadoop", HadoopSnappy::new, packed);
+      case ZIP -> new Unpacker("zip", ZippedFile::new, packed);
+      default -> null;
+    };
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    try {
+      return length == 0 ? 0 : plain.read(into, offset, length);
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (IOException e) {
+      throw damaged(name, e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    plain.close();
+  }
+
+  private static BadRecordException damaged(String name, IOException cause) {
+    String problem =
+        cause instanceof EOFException
+            ? "cut short"
+            : "damaged or of another kind: " + cause.getMessage();
+    return new BadRecordException("the " + name + " file is " + problem);
+  }
+
+  /** Carries the disk's errors through the codec, so that they aren't taken for its own. */
+  private static final class Unchecked extends BulkInputStream {
+    private final InputStream bytes;
+
+    Unchecked(InputStream bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) {
+      try {
+        return bytes.read(into, offset, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

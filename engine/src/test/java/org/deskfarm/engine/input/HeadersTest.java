@@ -1,0 +1,146 @@
+package org.deskfarm.engine.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.engine.input.Records.DEFAULTS;
+import static org.deskfarm.engine.input.Records.fetched;
+import static org.deskfarm.engine.input.Records.plainRows;
+
+import java.io.IOException;
+import java.util.List;
+import org.deskfarm.api.Column;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No row is lost to being taken for a header, and no header is taken for a row. */
+class HeadersTest {
+  private static final TextOptions HAS_HEADER = TextOptions.newBuilder().setHasHeader(true).build();
+  private static final TextOptions ID_AND_PAID =
+      TextOptions.newBuilder().addColumns("id").addColumns("paid").build();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,10\n2,20\n",
+        "1,10\n",
+        "north,2024-05-07\nsouth,2024-05-08\n",
+        "P001,roof\nP002,pipe\n",
+        "alice,london\nbob,paris\ncarol,london\n",
+        "NA,\"1,250.00\"\n2,3\n"
+      })
+  void aFirstRowOfDataIsRefused(String text) throws IOException {
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))
+        .hasMessageContainingAll("/a.csv, line 1", "looks like data", "--columns");
+    assertThat(plainRows(ID_AND_PAID, fetched("/a.csv", text))).hasSize((int) text.lines().count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,paid\n1,10\n",
+        "name,city\nalice,london\n",
+        ",paid\n0,10\n",
+        "origin,12,24\n2019,100,180\n",
+        "q1,q2\n5,6\n"
+      })
+  void ordinaryHeadersPass(String text) throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/a.csv", text))).hasSize(1);
+  }
+
+  @Test
+  void aHeaderThatLooksLikeDataCanBeDeclared() throws IOException {
+    String text = "region,2023,2024\nnorth,1,2\n";
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))
+        .hasMessageContaining("--has-header");
+    assertThat(plainRows(HAS_HEADER, fetched("/a.csv", text))).containsExactly("north|1|2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Claims at 31 May,", ",Claims", "Claims,Printed today"})
+  void aTitleIsRefused(String title) {
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", title + "\nid,paid\n1,10\n")))
+        .hasMessageContainingAll("title", "--skip-rows");
+  }
+
+  @Test
+  void aJobsOutputOfWordsAloneNeedsItsColumns() {
+    assertThatThrownBy(
+            () -> plainRows(DEFAULTS, fetched("/out/part-00000", "al\tbath\nbo\tyork\n")))
+        .hasMessageContaining("--output-columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,\"a, b\"\n2,c\n",
+        "1\ta, b\n2\tc\n",
+        "1,\"a, b\"\t\n2,c\t\n",
+        "1\ta, b\t\n2\tc\t\n",
+        "id,paid\n1,\"a, b\"\n2,c\n"
+      })
+  void declaredColumnsFitAnyOutput(String text) throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/out/part-00000", text, ID_AND_PAID)))
+        .containsExactly("1|a, b", "2|c");
+  }
+
+  @Test
+  void oneDeclaredColumnIsTheWholeLine() throws IOException {
+    var word = TextOptions.newBuilder().addColumns("word").build();
+    assertThat(plainRows(word, fetched("/a", "a,b\t\nword\t\n"))).containsExactly("a,b", "word");
+  }
+
+  @Test
+  void filesThatAreReadByPlaceMustHaveOneHeader() throws IOException {
+    assertThat(
+            plainRows(DEFAULTS, fetched("/a", "id,paid\n1,2\n"), fetched("/b", "ID;Paid;\n3;4\n")))
+        .containsExactly("1|2", "3|4");
+    assertThatThrownBy(
+            () ->
+                plainRows(
+                    DEFAULTS, fetched("/a", "id,paid\n1,2\n"), fetched("/b", "paid,id\n4,3\n")))
+        .hasMessageContainingAll("/a", "/b", "--csv-columns");
+  }
+
+  @Test
+  void aFileOfOneRowMustBeTheJobsHeader() throws IOException {
+    var readers = new Readers(RecordKind.CSV_ROWS, DEFAULTS);
+    List<Column> named = List.of(Column.named("id"), Column.named("optional"));
+    readers.rows(fetched("/a", "id,paid\n"), named).close();
+    readers.rows(fetched("/a", ""), named).close();
+    assertThatThrownBy(() -> readers.rows(fetched("/a", "Export failed\n"), named))
+        .hasMessageContaining("there is no column \"id\"");
+    assertThatThrownBy(() -> readers.rowsWith(fetched("/a", "id,paid\n"), named))
+        .hasMessageContaining("there is no column \"optional\"");
+  }
+
+  @Test
+  void headersOfJoinedFilesAreLeftOutUnlessTheyDiffer() throws IOException {
+    String joined = "id,paid\n1,10\nid,paid\n2,20\n\uFEFF\"ID\",\"Paid\"\n3,30\n";
+    assertThat(plainRows(DEFAULTS, fetched("/a", joined))).containsExactly("1|10", "2|20", "3|30");
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", joined + "paid,id\n40,4\n")))
+        .hasMessageContaining("line 7: the row repeats the header");
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", "id\n1\nid\n2\n")))
+        .hasMessageContaining("repeats the header");
+  }
+
+  @Test
+  void scriptsGetDeclaredDatesAndNumbersInOneSpelling() throws IOException {
+    var german = TextOptions.newBuilder().setDecimalMark(",").setDateFormat("dd.MM.yyyy").build();
+    assertThat(
+            plainRows(
+                DEFAULTS,
+                fetched(
+                    "/a",
+                    "day;paid;note\n7.5.2024;1.250;v1.2\n08.05.2024 13:05;(0,50);a, b\n",
+                    german),
+                fetched("/b", "day,paid,note\n2024-05-09,1.250,\n")))
+        .containsExactly(
+            "2024-05-07|1250|v1.2", "2024-05-08 13:05|-0.50|a, b", "2024-05-09|1.250|");
+    var digits = TextOptions.newBuilder().setDateFormat("ddMMyyyy").build();
+    assertThat(plainRows(digits, fetched("/a", "id,day\n10101999,07052024\n5,\n")))
+        .containsExactly("10101999|2024-05-07", "5|");
+  }
+}

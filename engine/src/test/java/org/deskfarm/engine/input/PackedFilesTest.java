@@ -1,0 +1,113 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.engine.input.Records.DEFAULTS;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.compress.compressors.snappy.SnappyCompressorOutputStream;
+import org.deskfarm.format.wire.RecordKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A compressed file gives all its lines or is refused, and other binary files are refused. */
+class PackedFilesTest {
+  private static final String TEXT =
+      IntStream.range(0, 500)
+          .mapToObj(i -> "P" + i + "," + i * i + "\n")
+          .collect(Collectors.joining());
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"gz", "deflate", "bzip2", "xz", "zstd", "lz4-framed", "snappy-framed", "hadoop"})
+  void everyStreamOfAFileIsRead(String codec) throws IOException {
+    var twice = new ByteArrayOutputStream();
+    twice.write(pack(codec));
+    twice.write(pack(codec));
+    assertThat(read(twice.toByteArray()))
+        .isEqualTo(Records.lines(Records.local(TEXT + TEXT), DEFAULTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "deflate", "bzip2", "xz", "zstd", "lz4-framed", "hadoop", "zip"})
+  void aFileThatIsCutShortIsRefused(String codec) throws IOException {
+    byte[] packed = codec.equals("zip") ? zip("a.csv") : pack(codec);
+    assertThatThrownBy(() -> read(Arrays.copyOf(packed, packed.length / 2)))
+        .hasMessageMatching(".* file is (cut short|damaged).*");
+  }
+
+  @Test
+  void gzipMayBePaddedWithZeros() throws IOException {
+    byte[] packed = pack("gz");
+    for (int padding : new int[] {1, 5, 512, 200_000}) {
+      assertThat(read(Arrays.copyOf(packed, packed.length + padding))).hasSize(500);
+    }
+  }
+
+  @Test
+  void aZipMustHoldOneFile() throws IOException {
+    assertThat(read(zip("__MACOSX/._a.csv", "a.csv", "Thumbs.db"))).hasSize(500);
+    assertThatThrownBy(() -> read(zip("a.csv", "b.csv"))).hasMessageContaining("unpack it");
+    assertThatThrownBy(() -> read(zip("[Content_Types].xml"))).hasMessageContaining("workbook");
+  }
+
+  @Test
+  void bytesOfNoKnownKindAreNotText() {
+    var random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      byte[] noise = new byte[2000];
+      random.nextBytes(noise);
+      assertThatThrownBy(() -> read(noise)).hasMessageContaining("binary");
+    }
+  }
+
+  private List<String> read(byte[] content) throws IOException {
+    return Records.lines(
+        StoredFile.put(folder, content, 1000).sources(RecordKind.LINES, 1), DEFAULTS);
+  }
+
+  private static byte[] pack(String codec) throws IOException {
+    byte[] plain = TEXT.getBytes(UTF_8);
+    var packed = new ByteArrayOutputStream();
+    try (OutputStream out =
+        codec.equals("hadoop")
+            ? new SnappyCompressorOutputStream(packed, plain.length)
+            : new CompressorStreamFactory().createCompressorOutputStream(codec, packed)) {
+      out.write(plain);
+    }
+    var framed = new ByteArrayOutputStream();
+    if (codec.equals("hadoop")) {
+      new DataOutputStream(framed).writeLong((long) plain.length << Integer.SIZE | packed.size());
+    }
+    packed.writeTo(framed);
+    return framed.toByteArray();
+  }
+
+  private static byte[] zip(String... names) throws IOException {
+    var zip = new ByteArrayOutputStream();
+    try (var out = new ZipOutputStream(zip)) {
+      for (String name : names) {
+        out.putNextEntry(new ZipEntry(name));
+        out.write(TEXT.getBytes(UTF_8));
+      }
+    }
+    return zip.toByteArray();
+  }
+}

@@ -1,0 +1,104 @@
+package org.deskfarm.format.text;
+
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link DateTimeFormatter} pattern, read as people mean it: MM/dd/yyyy also reads 5/7/2024, a
+ * time of day may be missing, and 31 February is refused rather than moved.
+ */
+public final class DatePattern {
+  /** Quoted text is matched first, so that its letters are left alone. */
+  private static final Pattern YEAR = Pattern.compile("'[^']*'|([yu]+)");
+
+  private static final Pattern SEPARATED_PAIR =
+      Pattern.compile("'[^']*'|(?<![A-Za-z])(?:(d)d|(M)M)(?![A-Za-z])");
+  private static final Pattern TIME_AT_END = Pattern.compile("(,? +|'T'|:)[Hhk][^yuMd]*$");
+
+  private final List<DateTimeFormatter> fullYears = new ArrayList<>();
+  private final List<DateTimeFormatter> shortYears = new ArrayList<>();
+
+  /** A date as it was written. A two-digit year is given as one from 2000 to 2099. */
+  public record Reading(LocalDate date, boolean twoDigitYear) {}
+
+  /**
+   * @throws IllegalArgumentException if it is no pattern
+   */
+  public DatePattern(String pattern) {
+    String unpadded =
+        SEPARATED_PAIR
+            .matcher(pattern)
+            .replaceAll(pair -> pair.group().startsWith("'") ? "$0" : pair.group().substring(1));
+    String dateAlone = TIME_AT_END.matcher(unpadded).replaceFirst("");
+    for (String form :
+        dateAlone.equals(unpadded) ? List.of(unpadded) : List.of(dateAlone, unpadded)) {
+      fullYears.add(formatter(withYear(form, "yyyy")));
+      if (!form.contains("yyyy") && !form.contains("uuuu")) {
+        shortYears.add(formatter(withYear(form, "yy")));
+      }
+    }
+  }
+
+  /** Whether the pattern has a day, a month and a year. */
+  public static boolean readsWholeDates(String pattern) {
+    var date = LocalDate.of(2024, 11, 23);
+    try {
+      String written = formatter(pattern).format(date.atStartOfDay(ZoneOffset.UTC));
+      Reading reading = new DatePattern(pattern).read(written);
+      return reading != null && reading.date().equals(date);
+    } catch (IllegalArgumentException | DateTimeException e) {
+      return false;
+    }
+  }
+
+  public @Nullable Reading read(String written) {
+    LocalDate date = first(fullYears, written);
+    if (date != null) {
+      return new Reading(date, false);
+    }
+    date = first(shortYears, written);
+    return date == null ? null : new Reading(date, true);
+  }
+
+  private static @Nullable LocalDate first(List<DateTimeFormatter> formats, String written) {
+    for (DateTimeFormatter format : formats) {
+      try {
+        // Most misfits show here, without the cost of an exception.
+        if (format.parseUnresolved(written, new ParsePosition(0)) != null) {
+          return LocalDate.parse(written, format);
+        }
+      } catch (DateTimeException e) {
+        // The next form may fit.
+      }
+    }
+    return null;
+  }
+
+  private static String withYear(String pattern, String year) {
+    return YEAR.matcher(pattern)
+        .replaceAll(
+            found -> found.group(1) == null ? Matcher.quoteReplacement(found.group()) : year);
+  }
+
+  private static DateTimeFormatter formatter(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern)
+        // Strict parsing wants an era with "yyyy", which is how everyone writes a year.
+        .parseDefaulting(ChronoField.ERA, 1)
+        .toFormatter(Locale.US)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+}

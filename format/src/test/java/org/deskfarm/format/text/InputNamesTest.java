@@ -1,0 +1,30 @@
+package org.deskfarm.format.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InputNamesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "claims.csv, INPUT",
+    "part-00000, INPUT",
+    "~draft.csv, INPUT",
+    "thumbs.db.csv, INPUT",
+    "_late claims.csv, HIDDEN",
+    ".old, HIDDEN",
+    "claims.csv.lnk, HIDDEN",
+    "_SUCCESS, LITTER",
+    ".part-00000.crc, LITTER",
+    "Thumbs.db, LITTER",
+    "Desktop.ini, LITTER",
+    "claims.csv:Zone.Identifier, LITTER",
+    "~$claims.xlsx, LITTER",
+    "__MACOSX, LITTER",
+    "System Volume Information, LITTER"
+  })
+  void tellsDataFromWhatLiesBesideIt(String name, InputNames.Kind kind) {
+    assertThat(InputNames.kindOf(name)).isEqualTo(kind);
+  }
+}
