@@ -7,9 +7,12 @@ import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
@@ -17,12 +20,17 @@ import org.deskfarm.format.wire.RecordKind;
 /**
  * A file's manifest, kept serialised because that takes a quarter of the memory. Any one chunk can
  * be read without parsing the others, so every job shares this one copy.
+ *
+ * <p>Each part is checked whenever it is read, and fails with {@link DamagedState}.
  */
 public final class PackedManifest {
   private final byte[] bytes;
 
   /** Where each chunk's field starts in {@link #bytes}, and then where the last one ends. */
   private final int[] starts;
+
+  /** CRC32C of each chunk, and then of all the rest. */
+  private final int[] checksums;
 
   private final long size;
   private final int longestChunk;
@@ -33,6 +41,8 @@ public final class PackedManifest {
   PackedManifest(Manifest manifest) {
     bytes = manifest.toByteArray();
     starts = chunkStarts(bytes);
+    checksums = new int[starts.length];
+    Arrays.setAll(checksums, this::checksum);
     size = manifest.getSize();
     indivisible = manifest.getIndivisible();
     int longest = 0;
@@ -78,6 +88,7 @@ public final class PackedManifest {
 
   /** The manifest without its chunks. */
   public Manifest.Builder head() {
+    verify(chunkCount());
     int end = starts[chunkCount()];
     try {
       return Manifest.newBuilder()
@@ -126,10 +137,31 @@ public final class PackedManifest {
   }
 
   ByteString serialised() {
+    for (int part = 0; part < checksums.length; part++) {
+      verify(part);
+    }
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  private int checksum(int part) {
+    var crc = new CRC32C();
+    if (part < chunkCount()) {
+      crc.update(bytes, starts[part], starts[part + 1] - starts[part]);
+    } else {
+      crc.update(bytes, 0, starts[0]);
+      crc.update(bytes, starts[part], bytes.length - starts[part]);
+    }
+    return (int) crc.getValue();
+  }
+
+  private void verify(int part) {
+    if (checksum(part) != checksums[part]) {
+      throw new DamagedState("a file's manifest");
+    }
+  }
+
   private CodedInputStream inside(int index) throws IOException {
+    verify(index);
     var in = CodedInputStream.newInstance(bytes, starts[index], starts[index + 1] - starts[index]);
     in.readTag();
     in.readRawVarint32();
