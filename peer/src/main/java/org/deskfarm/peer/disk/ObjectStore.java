@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.ObjectIds;
@@ -34,6 +35,7 @@ final class ObjectStore implements LocalStore {
   private final Volume volume;
   private final Holdings holdings;
   private final ObjectLocks locks = new ObjectLocks();
+  private final AtomicLong uses = new AtomicLong();
   private volatile LongConsumer arrivals = _ -> {};
 
   ObjectStore(String peer, ObjectFolder folder, Volume volume, Holdings holdings)
@@ -49,6 +51,16 @@ final class ObjectStore implements LocalStore {
     arrivals = listener;
   }
 
+  /** Counts the objects that were looked up to be read, or were written. */
+  long uses() {
+    return uses.get();
+  }
+
+  /** 0 if it isn't held. */
+  long sizeOf(long id) {
+    return folder.fileOf(id).toFile().length();
+  }
+
   @Override
   public Copy identity() {
     return identity;
@@ -56,6 +68,7 @@ final class ObjectStore implements LocalStore {
 
   @Override
   public @Nullable Path find(long id) {
+    uses.incrementAndGet();
     return holdings.contains(id) ? folder.fileOf(id) : null;
   }
 
@@ -149,6 +162,7 @@ final class ObjectStore implements LocalStore {
   private void install(ObjectRef object, Path synced, BooleanSupplier wanted)
       throws IOException, InterruptedException {
     long id = object.getId();
+    uses.incrementAndGet();
     locks.lock(id);
     try {
       // Objects are immutable: a good copy is never replaced, so no writer can overwrite another's.

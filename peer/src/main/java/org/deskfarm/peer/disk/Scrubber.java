@@ -2,13 +2,11 @@ package org.deskfarm.peer.disk;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.transfer.LocalStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,11 +22,13 @@ final class Scrubber implements Runnable {
   /** So 15 GB takes half an hour, and is read twice a day. */
   private static final int REST_PER_WORK = 20;
 
-  private final LocalStore store;
+  private final ObjectStore store;
+  private final Idleness idleness;
   private final Duration shortestRest;
 
-  Scrubber(LocalStore store, Duration shortestRest) {
+  Scrubber(ObjectStore store, Duration shortestRest) {
     this.store = store;
+    idleness = new Idleness(store::uses, shortestRest);
     this.shortestRest = shortestRest;
   }
 
@@ -40,29 +40,33 @@ final class Scrubber implements Runnable {
       while (true) {
         Thread.sleep(Collections.max(List.of(shortestRest, worked.multipliedBy(REST_PER_WORK))));
         long start = System.nanoTime();
-        scrub();
-        worked = Duration.ofNanos(System.nanoTime() - start);
+        Duration waited = scrub();
+        worked = Duration.ofNanos(System.nanoTime() - start).minus(waited);
       }
     } catch (InterruptedException | InterruptedIOException _) {
       // The peer is stopping.
     }
   }
 
-  /** In random order, so that a PC that is never on for a whole pass still reaches every copy. */
-  private void scrub() throws InterruptedException, InterruptedIOException {
+  /**
+   * In random order, so that a PC that is never on for a whole pass still reaches every copy.
+   * Returns the time for which it gave way to jobs and other users of the disk.
+   */
+  private Duration scrub() throws InterruptedException, InterruptedIOException {
     List<Long> ids = new ArrayList<>(store.objects());
     Collections.shuffle(ids);
+    Duration waited = Duration.ZERO;
     for (long id : ids) {
+      waited = waited.plus(idleness.await());
       var pace = new Pace(BYTES_PER_SECOND);
-      long size = 0;
+      long size = store.sizeOf(id);
       try {
-        Path file = store.find(id);
-        size = file == null ? 0 : file.toFile().length();
         store.removeIfDamaged(id);
       } catch (IOException e) {
         log.info("Could not check object {}: {}", ObjectIds.name(id), e.toString());
       }
       pace.spend(size + BYTES_PER_FILE);
     }
+    return waited;
   }
 }
