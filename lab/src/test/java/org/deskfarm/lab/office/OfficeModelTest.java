@@ -32,9 +32,11 @@ class OfficeModelTest {
 
   @Test
   void aJobTakesAsLongAsItsShuffleNeedsOfTheTrunk() {
-    double hoursOfTrunk = DATA * 0.13 / 4 / (TRUNK / 8.0) / 3_600;
-    assertThat(run(Routine.SAME, 1, DATA, TRUNK).jobHours(50)).isGreaterThan(hoursOfTrunk);
-    assertThat(run(Routine.SAME, 1, DATA / 50, TRUNK).jobHours(50)).isLessThan(hoursOfTrunk);
+    // With 30% away a floor lacks 9% of the input, whose map output has to cross to it.
+    long trunk = TRUNK / 4;
+    double hoursOfTrunk = DATA * 0.13 * 0.09 / (trunk / 8.0) / 3_600;
+    assertThat(run(Routine.SAME, 1, DATA, trunk).jobHours(50)).isGreaterThan(hoursOfTrunk);
+    assertThat(run(Routine.SAME, 1, DATA / 50, trunk).jobHours(50)).isLessThan(hoursOfTrunk);
   }
 
   @Test
