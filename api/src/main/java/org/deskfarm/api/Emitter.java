@@ -5,6 +5,9 @@ import java.time.LocalDate;
 /**
  * Where a map sends its records: set the fields, then {@link #emit}. A field that is not set is
  * zero, empty or 1970-01-01. Text is copied when it is set.
+ *
+ * <p>Several threads may emit. Each has the emitter to itself from a record's first {@code set}
+ * until it calls {@link #emit} or {@link #discard}.
  */
 public abstract class Emitter {
   protected Emitter() {}
@@ -19,6 +22,11 @@ public abstract class Emitter {
    */
   public abstract void emit();
 
+  /** Unsets the fields that have been set since the last record, for a job that skips this one. */
+  public void discard() {
+    throw new UnsupportedOperationException();
+  }
+
   /** The job's output, which a map may write only if the job runs with no reducers. */
   public abstract Output output();
 
@@ -28,7 +36,9 @@ public abstract class Emitter {
   }
 
   public final Emitter set(DoubleField field, double value) {
-    setNumber(field.index, Field.ordered(Double.doubleToLongBits(value)) ^ field.flip);
+    // Adding zero turns -0.0 into 0.0, and changes nothing else.
+    double stored = field.isKey ? value + 0.0 : value;
+    setNumber(field.index, Field.ordered(Double.doubleToLongBits(stored)) ^ field.flip);
     return this;
   }
 

@@ -1,6 +1,6 @@
 package org.deskfarm.api;
 
-/** A record of an input file. One object is reused: it is valid until the next record. */
+/** A record of an input file. */
 public interface InputRecord {
   /** The path of the file that the record is in. */
   String file();

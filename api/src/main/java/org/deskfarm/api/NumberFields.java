@@ -17,7 +17,7 @@ public sealed class NumberFields permits Fields {
   }
 
   public DoubleField doubleField() {
-    return schema.add(role, new DoubleField(schema.size(), descending));
+    return schema.add(role, new DoubleField(schema.size(), descending, role != Schema.Role.VALUE));
   }
 
   public DateField dateField() {

@@ -20,6 +20,7 @@ public abstract class Output {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_DIGITS = 20;
   private static final long WORD_LIMIT = 100_000_000;
+  private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long ZEROS = 0x3030303030303030L;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -36,6 +37,15 @@ public abstract class Output {
   /** Takes bytes that have been built. */
   protected abstract void deliver(byte[] bytes, int offset, int length);
 
+  /** Called before anything is added. */
+  protected void beforeWriting() {}
+
+  /** Called when a line has been ended. */
+  protected void afterLine() {}
+
+  /** Called when a text is about to be refused. */
+  protected void refused(BadRecordException cause) {}
+
   /** Delivers everything that has been built so far. */
   protected final void flush() {
     deliver(buffer, 0, size);
@@ -47,8 +57,28 @@ public abstract class Output {
     return lines;
   }
 
+  /**
+   * For a record's value that may have line breaks, use {@link #appendCsv} or {@link #write}.
+   *
+   * @throws BadRecordException if it has one, since a record would become several lines
+   */
   public final Output append(Text text) {
-    return write(text.bytes(), text.offset(), text.length());
+    return text.isValue
+        ? appendField(text, true)
+        : write(text.bytes(), text.offset(), text.length());
+  }
+
+  final Output appendField(Text text, boolean mayHaveTabs) {
+    if (mayHaveControls(text)) {
+      for (int i = 0; i < text.length(); i++) {
+        byte character = text.byteAt(i);
+        if (character == '\n' || character == '\r' || (character == '\t' && !mayHaveTabs)) {
+          throw refuse(text, character == '\t' ? "a tab" : "a line break");
+        }
+      }
+    }
+    copy(text.bytes(), text.offset(), text.length());
+    return this;
   }
 
   public final Output append(String text) {
@@ -57,7 +87,9 @@ public abstract class Output {
   }
 
   public final Output append(char character) {
-    return character < 0x80 ? put(character) : append(String.valueOf(character));
+    return character < 0x80 && character != '\n'
+        ? put(character)
+        : append(String.valueOf(character));
   }
 
   public final Output append(long number) {
@@ -96,7 +128,8 @@ public abstract class Output {
   /** As a CSV field: in quotes if it holds a comma, a quote or a line break. */
   public final Output appendCsv(Text text) {
     if (!needsQuotes(text)) {
-      return append(text);
+      copy(text.bytes(), text.offset(), text.length());
+      return this;
     }
     put('"');
     for (int i = 0; i < text.length(); i++) {
@@ -123,23 +156,33 @@ public abstract class Output {
   public final void endLine() {
     put('\n');
     lines++;
+    afterLine();
   }
 
   /** Bytes as they are. Line ends among them are not counted in {@link #lines}. */
   public final Output write(byte[] bytes, int offset, int length) {
+    copy(bytes, offset, length);
+    if (length > 0 && bytes[offset + length - 1] == '\n') {
+      afterLine();
+    }
+    return this;
+  }
+
+  private void copy(byte[] bytes, int offset, int length) {
+    beforeWriting();
     if (length > BUFFER_BYTES - size) {
       flush();
       if (length > BUFFER_BYTES) {
         deliver(bytes, offset, length);
-        return this;
+        return;
       }
     }
     System.arraycopy(bytes, offset, buffer, size, length);
     size += length;
-    return this;
   }
 
   private Output put(int character) {
+    beforeWriting();
     if (size == BUFFER_BYTES) {
       flush();
     }
@@ -159,6 +202,7 @@ public abstract class Output {
   }
 
   private Output word(int number, int atLeast) {
+    beforeWriting();
     if (size > BUFFER_BYTES - Long.BYTES) {
       flush();
     }
@@ -167,6 +211,35 @@ public abstract class Output {
     WORDS.set(buffer, size, (digits | ZEROS) << (Long.SIZE - Byte.SIZE * count));
     size += count;
     return this;
+  }
+
+  private BadRecordException refuse(Text text, String character) {
+    String shown = new String(text.bytes(), text.offset(), Math.min(text.length(), 1000), UTF_8);
+    var refusal =
+        new BadRecordException(
+            BadRecordException.quote(shown)
+                + " has "
+                + character
+                + ", which would split its record in the output. Write it with appendCsv, or"
+                + " replace that character.");
+    refused(refusal);
+    return refusal;
+  }
+
+  /** Looks at eight bytes at a time for one that is no more than a carriage return. */
+  private static boolean mayHaveControls(Text text) {
+    byte[] bytes = text.bytes();
+    int end = text.offset() + text.length();
+    int at = text.offset();
+    long found = 0;
+    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      found |= (word - EACH_BYTE * ('\r' + 1)) & ~word;
+    }
+    for (; at < end; at++) {
+      found |= (bytes[at] - ('\r' + 1)) & ~bytes[at];
+    }
+    return (found & (EACH_BYTE << 7)) != 0;
   }
 
   private static boolean needsQuotes(Text text) {

@@ -4,11 +4,11 @@ import java.time.LocalDate;
 import java.util.List;
 
 /**
- * A row of a CSV file that has a header.
+ * A row of a CSV file that has a header. It can be read only until {@code map} returns.
  *
  * <p>The accessors are strict: a missing column, or a value that is empty or not of the type asked
- * for, throws {@link BadRecordException}. Those that return a primitive or a {@link Text} allocate
- * nothing for plainly written values.
+ * for, throws {@link BadRecordException}. Those that return a primitive allocate nothing for
+ * plainly written values.
  */
 public interface Row extends InputRecord {
   /** The names in this file's header, in order. */
@@ -19,14 +19,19 @@ public interface Row extends InputRecord {
 
   /** Whether the value is empty. */
   default boolean isEmpty(Column column) {
-    return getText(column).isEmpty();
+    return peekText(column).isEmpty();
   }
 
-  /** The value without its quotes. Each column has its own view, valid until the next row. */
-  Text getText(Column column);
+  /** The value without its quotes. */
+  default Text getText(Column column) {
+    return peekText(column).copy(true);
+  }
+
+  /** As {@link #getText} without the copy: a view that the next row changes, so never keep it. */
+  Text peekText(Column column);
 
   default String getString(Column column) {
-    return getText(column).toString();
+    return peekText(column).toString();
   }
 
   /** A whole number that fits in 64 bits. */
@@ -34,7 +39,7 @@ public interface Row extends InputRecord {
 
   /** The number in an id, which must have the serial's prefix and just its number of digits. */
   default long getLong(Serial serial) {
-    return serial.parse(getText(serial.column()));
+    return serial.parse(peekText(serial.column()));
   }
 
   /** A finite decimal number. */

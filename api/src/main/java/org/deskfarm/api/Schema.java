@@ -18,6 +18,7 @@ public final class Schema {
   private final List<Field> fields = new ArrayList<>();
   private final List<Role> roles = new ArrayList<>();
   private boolean closed;
+  boolean readsLines;
 
   Schema() {}
 
@@ -84,7 +85,9 @@ public final class Schema {
       } else if (field instanceof DateField date) {
         out.append(record.get(date));
       } else {
-        out.append(record.get((TextField) field));
+        // A job may pass on a whole line, or the rest of one, with the tabs that it came with.
+        boolean mayHaveTabs = index == fields.size() - 1 && (readsLines || index == 0);
+        out.appendField(record.text(index), mayHaveTabs);
       }
     }
     out.endLine();

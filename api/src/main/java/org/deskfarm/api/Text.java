@@ -11,10 +11,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable view of UTF-8 bytes, ordered as unsigned bytes.
- *
- * <p>A text that the engine hands over is valid until the next record. To keep one, as in a map or
- * a field, keep its {@link #copy()} or its {@link #toString()}.
+ * A view of UTF-8 bytes, ordered as unsigned bytes. One that the engine hands to a job has bytes of
+ * its own, and may be kept.
  */
 public final class Text implements Comparable<Text> {
   private static final byte[] EMPTY = {};
@@ -24,8 +22,17 @@ public final class Text implements Comparable<Text> {
   private int offset;
   private int length;
 
+  /** It is a value of a record, and not something that the job has composed. */
+  boolean isValue;
+
   /** An empty text. */
   public Text() {}
+
+  private Text(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.length = length;
+  }
 
   public static Text of(String string) {
     return new Text().set(string);
@@ -37,6 +44,7 @@ public final class Text implements Comparable<Text> {
     this.bytes = bytes;
     this.offset = offset;
     this.length = length;
+    isValue = false;
     return this;
   }
 
@@ -52,7 +60,13 @@ public final class Text implements Comparable<Text> {
 
   /** A text with bytes of its own. */
   public Text copy() {
-    return new Text().wrap(toByteArray(), 0, length);
+    return copy(isValue);
+  }
+
+  Text copy(boolean asValue) {
+    Text copy = new Text(toByteArray(), 0, length);
+    copy.isValue = asValue;
+    return copy;
   }
 
   public byte[] toByteArray() {
@@ -81,7 +95,7 @@ public final class Text implements Comparable<Text> {
     return bytes[offset + Objects.checkIndex(index, length)];
   }
 
-  /** The runs between ASCII white space. One view is reused for all of them. */
+  /** The runs between ASCII white space. They are views of this text's bytes. */
   public Iterable<Text> words() {
     return () -> new Words(bytes, offset, offset + length);
   }
@@ -133,7 +147,6 @@ public final class Text implements Comparable<Text> {
   }
 
   private static final class Words implements Iterator<Text> {
-    private final Text word = new Text();
     private final byte[] bytes;
     private final int end;
     private int position;
@@ -163,7 +176,7 @@ public final class Text implements Comparable<Text> {
         stop++;
       }
       position = stop;
-      return word.wrap(bytes, start, stop - start);
+      return new Text(bytes, start, stop - start);
     }
 
     private static boolean isSpace(byte b) {

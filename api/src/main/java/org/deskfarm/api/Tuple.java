@@ -8,6 +8,7 @@ public abstract class Tuple {
 
   protected abstract long number(int field);
 
+  /** May be a view that is reused. */
   protected abstract Text text(int field);
 
   public final long get(LongField field) {
@@ -22,9 +23,8 @@ public abstract class Tuple {
     return LocalDate.ofEpochDay(epochDay(field));
   }
 
-  /** A view that is valid until the next record. Call {@code toString()} to keep it. */
   public final Text get(TextField field) {
-    return text(field.index);
+    return text(field.index).copy(true);
   }
 
   /** The date as days since 1970-01-01, with no object made. */

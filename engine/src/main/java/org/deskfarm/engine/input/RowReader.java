@@ -138,7 +138,7 @@ public final class RowReader extends RecordReader implements Row {
   }
 
   @Override
-  public Text getText(Column column) {
+  public Text peekText(Column column) {
     return field(places.of(column));
   }
 
@@ -156,7 +156,7 @@ public final class RowReader extends RecordReader implements Row {
 
   @Override
   public double getDouble(Column column) {
-    return numbers.toDouble(column, getText(column));
+    return numbers.toDouble(column, peekText(column));
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class TableRows implements Row {
   }
 
   @Override
-  public Text getText(Column column) {
+  public Text peekText(Column column) {
     int place = places.of(column);
     Cells cells = textColumns[place] != null ? textColumns[place] : findText(place);
     Text value =
@@ -117,7 +117,7 @@ public final class TableRows implements Row {
 
   @Override
   public double getDouble(Column column) {
-    return numbers.toDouble(column, getText(column));
+    return numbers.toDouble(column, peekText(column));
   }
 
   @Override
@@ -154,7 +154,7 @@ public final class TableRows implements Row {
       numberColumns[place] = decoded;
       return decoded[row];
     }
-    return numbers.toLong(column, getText(column));
+    return numbers.toLong(column, peekText(column));
   }
 
   private long date(Column column) {
@@ -171,9 +171,9 @@ public final class TableRows implements Row {
       dateColumns[place] = decoded;
       date = dates.inCalendar(decoded[row]);
     } else {
-      Text text = getText(column);
+      Text text = peekText(column);
       date = dates.plain(text.bytes(), text.offset(), text.offset() + text.length());
     }
-    return date != Digits.NOT_PLAIN ? date : dates.parse(column, getText(column));
+    return date != Digits.NOT_PLAIN ? date : dates.parse(column, peekText(column));
   }
 }

@@ -67,9 +67,18 @@ final class CursorGroup extends Group {
       }
     } else if (place == Place.BEFORE_FIRST) {
       place = Place.ON_RECORD;
+    } else {
+      throw new IllegalStateException(
+          "A group can be read only once, and next() was called again after it returned false."
+              + " Keep what a second pass needs, or ask ended() before reading on.");
     }
     context.alive();
     return place == Place.ON_RECORD;
+  }
+
+  @Override
+  public boolean ended() {
+    return place == Place.AFTER_LAST || place == Place.AFTER_ALL;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.deskfarm.engine.job;
 
 import java.util.Arrays;
-import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Schema;
 import org.deskfarm.api.Text;
@@ -9,7 +8,7 @@ import org.deskfarm.api.Tuple;
 import org.deskfarm.engine.TaskContext;
 
 /** Writes a map's records as lines of the job's output, in a run with no reducers. */
-final class LineEmitter extends Emitter {
+final class LineEmitter extends RecordEmitter {
   private final Schema schema;
   private final Output out;
   private final TaskContext context;
@@ -29,23 +28,24 @@ final class LineEmitter extends Emitter {
         }
       };
 
-  LineEmitter(Schema schema, Output out, TaskContext context) {
+  LineEmitter(Schema schema, Output out, TaskContext context, boolean threads) {
+    super(schema.size(), threads);
     this.schema = schema;
     this.out = out;
     this.context = context;
     numbers = new long[schema.size()];
     texts = new Text[schema.size()];
     Arrays.setAll(texts, _ -> new Text());
-    startRecord();
+    unsetFields();
   }
 
   @Override
-  protected void setNumber(int field, long value) {
+  void putNumber(int field, long value) {
     numbers[field] = value;
   }
 
   @Override
-  protected void setText(int field, Text value) {
+  void putText(int field, Text value) {
     byte[] bytes = texts[field].bytes();
     if (bytes.length < value.length()) {
       bytes = new byte[value.length()];
@@ -55,9 +55,9 @@ final class LineEmitter extends Emitter {
   }
 
   @Override
-  public void emit() {
+  void send() {
     schema.write(record, out);
-    startRecord();
+    unsetFields();
     context.alive();
   }
 
@@ -66,7 +66,8 @@ final class LineEmitter extends Emitter {
     return out;
   }
 
-  private void startRecord() {
+  @Override
+  void unsetFields() {
     for (int field = 0; field < numbers.length; field++) {
       numbers[field] = schema.unset(field);
       texts[field].wrap(texts[field].bytes(), 0, 0);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import org.deskfarm.api.Combiner;
 import org.deskfarm.api.CsvJob;
-import org.deskfarm.api.Emitter;
 import org.deskfarm.api.GeneratorJob;
 import org.deskfarm.api.LineJob;
 import org.deskfarm.api.Row;
@@ -21,6 +20,7 @@ import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds a map's input to a job, and sends what it emits to the shuffle or to the job's output. */
 final class MapRun {
@@ -31,6 +31,11 @@ final class MapRun {
   private final TaskContext context;
   private final TextOptions options;
   private final List<SampleShare> shares;
+  private final boolean threads;
+
+  /** Null if the job has nowhere to keep a row. */
+  private final @Nullable KeptRecords keptRows;
+
   private long inputRecords;
   private Runnable betweenSplits = () -> {};
   private int sourcesDone;
@@ -40,6 +45,8 @@ final class MapRun {
     this.workload = workload;
     this.context = context;
     options = workload.getTask().getProgram().getText();
+    threads = PartOutput.mayHaveThreads(workload);
+    keptRows = KeptRecords.mayKeepRows(loaded.job) ? new KeptRecords() : null;
     shares = SampleShare.of(workload.getTask().getMap(), Source.ofSplits(workload));
   }
 
@@ -49,8 +56,8 @@ final class MapRun {
   }
 
   private TaskOutput.Builder toOutput() {
-    PartOutput out = new PartOutput(workload, context);
-    mapAll(new LineEmitter(loaded.schema, out, context));
+    PartOutput out = PartOutput.of(workload, context);
+    mapAll(new LineEmitter(loaded.schema, out, context, threads));
     return out.finish();
   }
 
@@ -65,7 +72,7 @@ final class MapRun {
             : ShuffleWriter.plain(loaded.layout(), workload, context);
     betweenSplits = shuffle.sink()::nextSplit;
     try {
-      mapAll(new ShuffleEmitter(loaded.schema, shuffle.sink(), context));
+      mapAll(new ShuffleEmitter(loaded.schema, shuffle.sink(), context, threads));
     } catch (TaskException e) {
       if (!shuffle.hasSampledEnough()) {
         throw e;
@@ -74,7 +81,7 @@ final class MapRun {
     return shuffle.finish(SampleShare.bytesRead(shares));
   }
 
-  private void mapAll(Emitter out) {
+  private void mapAll(RecordEmitter out) {
     MapTask task = workload.getTask().getMap();
     context.start();
     switch (loaded.job) {
@@ -84,6 +91,7 @@ final class MapRun {
           Thrown.guard("generate", () -> job.generate(task.getIndex(), task.getGenerators(), out));
     }
     Thrown.guard("finishMap", () -> loaded.job.finishMap(out));
+    out.close();
   }
 
   private interface SourceMapper {
@@ -118,13 +126,14 @@ final class MapRun {
     context.progress((sourcesDone + reader.progress()) / shares.size());
   }
 
-  private void mapLines(LineJob job, SampleShare share, Emitter out) throws IOException {
+  private void mapLines(LineJob job, SampleShare share, RecordEmitter out) throws IOException {
     try (LineReader line = new LineReader(share.source(), options)) {
       while (share.wantsMore() && line.next()) {
         share.addRecord(line);
         count(line);
         try {
-          job.map(line, out);
+          job.map(KeptRecords.copy(line), out);
+          out.endOfInputRecord();
         } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
           throw Thrown.failure(line.location(), "map", e);
         }
@@ -132,7 +141,7 @@ final class MapRun {
     }
   }
 
-  private void mapRows(CsvJob job, SampleShare share, Emitter out) throws IOException {
+  private void mapRows(CsvJob job, SampleShare share, RecordEmitter out) throws IOException {
     try (RowReader reader = new RowReader(share.source(), options)) {
       while (share.wantsMore()) {
         TableRows table = reader.nextTable();
@@ -151,7 +160,7 @@ final class MapRun {
     }
   }
 
-  private void mapTable(CsvJob job, TableRows rows, Emitter out) {
+  private void mapTable(CsvJob job, TableRows rows, RecordEmitter out) {
     while (rows.next()) {
       inputRecords++;
       context.alive();
@@ -159,9 +168,15 @@ final class MapRun {
     }
   }
 
-  private static void mapRow(CsvJob job, Row row, Emitter out) {
+  private void mapRow(CsvJob job, Row row, RecordEmitter out) {
     try {
-      job.map(row, out);
+      if (keptRows == null) {
+        job.map(row, out);
+      } else {
+        job.map(keptRows.lend(row), out);
+        keptRows.expire();
+      }
+      out.endOfInputRecord();
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw Thrown.failure(RecordReader.location(row), "map", e);
     }

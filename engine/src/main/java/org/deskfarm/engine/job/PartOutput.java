@@ -1,16 +1,18 @@
 package org.deskfarm.engine.job;
 
 import java.io.IOException;
+import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Output;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.PartWriter;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
 /** A task's part of the job's output. */
-final class PartOutput extends Output {
+sealed class PartOutput extends Output permits SharedOutput {
   private final PartWriter part;
   private final TaskContext context;
 
@@ -20,6 +22,22 @@ final class PartOutput extends Output {
   PartOutput(Workload workload, TaskContext context) {
     part = new PartWriter(workload);
     this.context = context;
+  }
+
+  static PartOutput of(Workload workload, TaskContext context) {
+    return mayHaveThreads(workload)
+        ? new SharedOutput(workload, context)
+        : new PartOutput(workload, context);
+  }
+
+  static boolean mayHaveThreads(Workload workload) {
+    return !workload.getTask().getProgram().getJava().getSelfContained();
+  }
+
+  /** A line has been begun that will never be ended. */
+  @Override
+  protected void refused(BadRecordException cause) {
+    failure = new TaskException(Blame.INPUT, "The job's output: " + cause.getMessage(), cause);
   }
 
   @Override

@@ -10,7 +10,7 @@ final class ReduceRun {
   private ReduceRun() {}
 
   static TaskOutput.Builder run(LoadedJob loaded, Workload workload, TaskContext context) {
-    PartOutput out = new PartOutput(workload, context);
+    PartOutput out = PartOutput.of(workload, context);
     try (ShuffleReader shuffle = new ShuffleReader(loaded.layout(), workload, context)) {
       CursorGroup group = new CursorGroup(loaded, shuffle.open(), context);
       context.start();

@@ -1,7 +1,6 @@
 package org.deskfarm.engine.job;
 
 import java.util.stream.IntStream;
-import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Schema;
 import org.deskfarm.api.Text;
@@ -11,7 +10,7 @@ import org.deskfarm.engine.shuffle.RecordSink;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** Sends a map's records to the reducers. */
-final class ShuffleEmitter extends Emitter {
+final class ShuffleEmitter extends RecordEmitter {
   private final Schema schema;
   private final RecordSink sink;
   private final TaskContext context;
@@ -19,7 +18,8 @@ final class ShuffleEmitter extends Emitter {
   /** Descending fields, whose zero is not stored as zero. */
   private final int[] presetFields;
 
-  ShuffleEmitter(Schema schema, RecordSink sink, TaskContext context) {
+  ShuffleEmitter(Schema schema, RecordSink sink, TaskContext context, boolean threads) {
+    super(schema.size(), threads);
     this.schema = schema;
     this.sink = sink;
     this.context = context;
@@ -28,20 +28,26 @@ final class ShuffleEmitter extends Emitter {
   }
 
   @Override
-  protected void setNumber(int field, long value) {
+  void putNumber(int field, long value) {
     sink.setNumber(field, value);
   }
 
   @Override
-  protected void setText(int field, Text value) {
+  void putText(int field, Text value) {
     sink.setText(field, value.bytes(), value.offset(), value.length());
   }
 
   @Override
-  public void emit() {
+  void send() {
     sink.emit();
     preset();
     context.alive();
+  }
+
+  @Override
+  void unsetFields() {
+    sink.discard();
+    preset();
   }
 
   @Override

@@ -1,0 +1,247 @@
+package org.deskfarm.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Counter;
+import org.deskfarm.api.CsvJob;
+import org.deskfarm.api.DoubleField;
+import org.deskfarm.api.Emitter;
+import org.deskfarm.api.GeneratorJob;
+import org.deskfarm.api.Group;
+import org.deskfarm.api.Line;
+import org.deskfarm.api.LineJob;
+import org.deskfarm.api.LongField;
+import org.deskfarm.api.Output;
+import org.deskfarm.api.Row;
+import org.deskfarm.api.Text;
+import org.deskfarm.api.TextField;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each easy mistake in a job gets the right answer, or a failure that names it. */
+class MistakesTest {
+  private static final Column A = Column.named("a");
+  private static final Column B = Column.named("b");
+
+  public static final class Threads extends GeneratorJob {
+    private final LongField thread = groupBy().longField();
+    private final LongField same = value().longField();
+
+    @Override
+    public void generate(int task, int tasks, Emitter out) {
+      Counter steps = counter("steps");
+      boolean lines = parameter("lines", "no").equals("yes");
+      try (var pool = Executors.newFixedThreadPool(4)) {
+        for (int each = 0; each < 4; each++) {
+          int own = each;
+          pool.execute(
+              () -> {
+                for (int step = 0; step < 20_000; step++) {
+                  steps.increment();
+                  if (lines) {
+                    out.output().append(own).tab().append(own).endLine();
+                  } else {
+                    out.set(thread, own).set(same, own).emit();
+                  }
+                }
+              });
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shuffled", "emitted", "lines"})
+  void threadsLoseAndMixNothing(String how) throws Exception {
+    LocalJob.Result result =
+        LocalJob.of(Threads.class)
+            .reducers(how.equals("shuffled") ? 2 : 0)
+            .parameter("lines", how.equals("lines") ? "yes" : "no")
+            .run();
+
+    assertThat(result.lines()).hasSize(80_000).containsOnly("0\t0", "1\t1", "2\t2", "3\t3");
+    assertThat(result.counters()).containsEntry("steps", 80_000L);
+  }
+
+  public static final class Skips extends CsvJob {
+    private final LongField key = groupBy().longField();
+    private final LongField positive = value().longField();
+    private final LongField negative = value().longField();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      try {
+        long amount = row.getLong(B);
+        out.set(amount > 0 ? positive : negative, amount).set(key, row.getLong(A)).emit();
+      } catch (BadRecordException e) {
+        if (parameter("discard", "no").equals("yes")) {
+          out.discard();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSkippedRowLeavesNoTrace(int reducers) throws Exception {
+    LocalJob job = LocalJob.of(Skips.class).reducers(reducers);
+
+    assertThat(job.input("in.csv", "a,b\nx,7\n2,5\n").run().lines()).containsExactly("2\t5\t0");
+    job.input("in.csv", "a,b\nx,-7\n2,5\n");
+    assertThatThrownBy(job::run).hasMessageContaining("field 3").hasMessageContaining("discard()");
+    assertThat(job.parameter("discard", "yes").run().lines()).containsExactly("2\t5\t0");
+  }
+
+  public static final class Keeps extends CsvJob {
+    private final TextField key = groupBy().textField();
+    private final TextField item = sortBy().textField();
+    private final List<Text> mapped = new ArrayList<>();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      mapped.add(row.getText(B));
+    }
+
+    @Override
+    public void finishMap(Emitter out) {
+      mapped.forEach(text -> out.set(key, "all").set(item, text).emit());
+    }
+
+    @Override
+    public void reduce(Group group, Output out) {
+      List<Text> items = new ArrayList<>();
+      for (int pass = 0; pass < longParameter("passes", 1); pass++) {
+        while (group.next()) {
+          items.add(group.get(item));
+        }
+      }
+      out.append(items + " " + group.ended()).endLine();
+    }
+  }
+
+  @Test
+  void keptTextsStayAsTheyWereAndASecondPassFails() throws Exception {
+    LocalJob job = LocalJob.of(Keeps.class).input("in.csv", "a,b\n1,hail\n2,fire\n3,flood\n");
+
+    assertThat(job.run().lines()).containsExactly("[fire, flood, hail] true");
+    assertThatThrownBy(job.parameter("passes", "2")::run).hasMessageContaining("only once");
+  }
+
+  public static final class KeepsLines extends LineJob {
+    private final List<Line> lines = new ArrayList<>();
+    private final List<Text> words = new ArrayList<>();
+
+    @Override
+    public void map(Line line, Emitter out) {
+      lines.add(line);
+      line.text().words().forEach(words::add);
+    }
+
+    @Override
+    public void finishMap(Emitter out) {
+      lines.forEach(line -> out.output().append(line.lineNumber()).append(line.text()).endLine());
+      out.output().append(words.toString()).endLine();
+    }
+  }
+
+  public static final class KeepsRows extends CsvJob {
+    private final List<Row> rows = new ArrayList<>();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      rows.add(row);
+      out.output().append(rows.getFirst().getLong(A)).endLine();
+    }
+  }
+
+  @Test
+  void keptLinesStayAsTheyWereAndAKeptRowFails() throws Exception {
+    assertThat(LocalJob.of(KeepsLines.class).input("in", "a b\nc\n").run().lines())
+        .containsExactly("1a b", "2c", "[a, b, c]");
+    assertThat(LocalJob.of(KeepsRows.class).input("in.csv", "a,b\n1,2\n").run().lines())
+        .containsExactly("1");
+    assertThatThrownBy(LocalJob.of(KeepsRows.class).input("in.csv", "a,b\n1,2\n3,4\n")::run)
+        .hasMessageContaining("line 3")
+        .hasMessageContaining("A Row is reused");
+  }
+
+  public static final class Bands extends CsvJob {
+    private final DoubleField band = groupBy().doubleField();
+    private final DoubleField rounded = value().doubleField();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      double value = Math.rint(row.getDouble(A));
+      out.set(band, value).set(rounded, value).emit();
+    }
+  }
+
+  @Test
+  void theTwoZerosAreOneKeyAndTwoValues() throws Exception {
+    assertThat(LocalJob.of(Bands.class).input("in.csv", "a,b\n-0.3,\n0.3,\n").run().lines())
+        .containsExactlyInAnyOrder("0.0\t-0.0", "0.0\t0.0");
+  }
+
+  public static final class Notes extends CsvJob {
+    private final LongField claim = groupBy().longField();
+    private final TextField note = value().textField();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      try {
+        out.set(claim, row.getLong(A)).set(note, row.getText(B)).emit();
+      } catch (RuntimeException e) {
+        counter("swallowed").increment();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\nb", "a\rb", "a\tb", "a long café note\nin two lines"})
+  void aTextThatWouldSplitItsRecordFailsEvenIfTheJobHidesIt(String note) {
+    LocalJob job = LocalJob.of(Notes.class).input("in.csv", "a,b\n1,\"" + note + "\"\n");
+    String cause = note.contains("\t") ? "a tab" : "a line break";
+
+    assertThatThrownBy(job::run).hasMessageContaining(cause);
+    assertThatThrownBy(job.reducers(0)::run).hasMessageContaining(cause);
+  }
+
+  public static final class Writes extends CsvJob {
+    @Override
+    public void map(Row row, Emitter out) {
+      out.output().append(Text.of("heading\n")).append(row.getText(B)).endLine();
+    }
+  }
+
+  @Test
+  void aJobMayWriteLineBreaksOfItsOwnButNotAValuesByAccident() throws Exception {
+    assertThat(LocalJob.of(Writes.class).input("in.csv", "a,b\n1,x\n").run().lines())
+        .containsExactly("heading", "x");
+    assertThatThrownBy(LocalJob.of(Writes.class).input("in.csv", "a,b\n1,\"x\ny\"\n")::run)
+        .hasMessageContaining("line 2")
+        .hasMessageContaining("a line break");
+  }
+
+  public static final class Numbered extends LineJob {
+    private final LongField number = groupBy().longField();
+    private final TextField text = value().textField();
+
+    @Override
+    public void map(Line line, Emitter out) {
+      out.set(number, line.lineNumber()).set(text, line.text()).emit();
+    }
+  }
+
+  @Test
+  void aLinePassesThroughWithItsTabs() throws Exception {
+    assertThat(LocalJob.of(Numbered.class).input("in", "é\tb\n").run().lines())
+        .containsExactly("1\té\tb");
+  }
+}
