@@ -74,10 +74,6 @@ public final class ShuffleReader implements AutoCloseable {
     return output.mergeFrom(read);
   }
 
-  public long piecesDigest() {
-    return report(TaskOutput.newBuilder()).getPiecesDigest();
-  }
-
   @Override
   public void close() {
     try {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its own failures are {@link TaskException}s.
  */
-public final class ShuffleWriter implements AutoCloseable {
+public final class ShuffleWriter {
   /** A combiner that needs its records sorted, as an external program does. */
   public interface SortedCombiner {
     /**
@@ -124,14 +124,6 @@ public final class ShuffleWriter implements AutoCloseable {
     }
     return output;
   }
-
-  /** For a map with no bands. */
-  public org.deskfarm.format.wire.MapOutput finish() {
-    return finish(0).getMap();
-  }
-
-  @Override
-  public void close() {}
 
   private void pass(Rows rows, long[] sections) {
     faults.guard(() -> result.add(rows, sections, back.sums));

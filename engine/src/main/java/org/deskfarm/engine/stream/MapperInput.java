@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
@@ -15,9 +16,11 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RecordReader;
 import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.SampleShare;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Task;
 
 /** Feeds a map's records to its mapper: as a rule, a fresh process for each file. */
 final class MapperInput {
@@ -36,6 +39,7 @@ final class MapperInput {
   private final Readers readers;
   private final boolean keepsPortionsApart;
   private final MapperFormat format;
+  private final Map<Source, SampleShare> shares = new HashMap<>();
   private final List<Portion> portions;
   private final TaskContext context;
   private final long totalBytes;
@@ -43,7 +47,7 @@ final class MapperInput {
   private long offset;
 
   MapperInput(
-      Program program,
+      Task task,
       StreamingSettings settings,
       List<Portion> portions,
       Readers readers,
@@ -51,7 +55,7 @@ final class MapperInput {
       TaskContext context)
       throws IOException {
     this.readers = readers;
-    this.program = program;
+    this.program = task.getProgram();
     this.command = settings.mapper;
     this.combinesFiles = settings.combinesFiles;
     this.csv =
@@ -62,7 +66,9 @@ final class MapperInput {
                 && HeaderVariable.isNamedIn(command, shipped));
     this.keepsPortionsApart = settings.linesPerMap > 0;
     this.format = settings.mapInput;
-    this.portions = portions;
+    List<Source> sources = portions.stream().map(Portion::source).distinct().toList();
+    SampleShare.of(task.getMap(), sources).forEach(share -> shares.put(share.source(), share));
+    this.portions = portions.stream().filter(part -> share(part).wantsMore()).toList();
     this.context = context;
     totalBytes = Math.max(1, portions.stream().mapToLong(Portion::length).sum());
   }
@@ -81,6 +87,35 @@ final class MapperInput {
       records += run(process.getValue(), process.getKey(), scripts, output);
     }
     return records;
+  }
+
+  /**
+   * As {@link #map}, with a process for each split. A script's lines can be told apart by split in
+   * no other way.
+   */
+  long mapEachSplit(Scripts scripts, LineSplitter.Receiver output, Runnable betweenSplits)
+      throws IOException {
+    if (portions.isEmpty()) {
+      return map(scripts, output);
+    }
+    long records = 0;
+    for (int i = 0; i < portions.size(); i++) {
+      if (i > 0 && !portions.get(i).source().equals(portions.get(i - 1).source())) {
+        betweenSplits.run();
+      }
+      List<Portion> part = portions.subList(i, i + 1);
+      records += run(part, variables(part), scripts, output);
+    }
+    return records;
+  }
+
+  /** {@code KeySample.input_bytes}. */
+  long sampledBytes() {
+    return SampleShare.bytesRead(List.copyOf(shares.values()));
+  }
+
+  private SampleShare share(Portion part) {
+    return Objects.requireNonNull(shares.get(part.source()));
   }
 
   private Collection<List<Portion>> byFile() {
@@ -137,6 +172,7 @@ final class MapperInput {
 
   private void copy(Portion part, LineWriter input) throws IOException {
     Source source = part.source();
+    SampleShare share = share(part);
     try (RecordReader reader =
         program.getRecords() == RecordKind.CSV_ROWS
             ? csv.open(readers, source)
@@ -145,7 +181,10 @@ final class MapperInput {
         context.alive();
       }
       offset = part.start();
-      for (long records = 0; records < part.records() && reader.next(); records++) {
+      for (long records = 0;
+          records < part.records() && share.wantsMore() && reader.next();
+          records++) {
+        share.addRecord(reader);
         copyRecord(reader, input);
         if (records % RECORDS_PER_REPORT == 0) {
           double taken = Math.max(0, reader.progress() * part.length() - BUFFERED_BYTES);

@@ -68,22 +68,32 @@ public final class StreamingTasks {
   }
 
   TaskOutput.Builder mapIntoShuffle(List<Portion> input) throws IOException {
-    try (ShuffleWriter writer =
+    ShuffleWriter writer =
         settings.combiner.isEmpty()
             ? ShuffleWriter.plain(shuffled.layout(), workload, context)
-            : ShuffleWriter.combining(shuffled.layout(), workload, context, this::combine)) {
-      long records = map(input, shuffled.fromMapper(writer.sink()));
-      return TaskOutput.newBuilder()
-          .setInputRecords(records)
-          .setInputTraits(readers.traits())
-          .setOutputRecords(writer.sink().records())
-          .setMap(writer.finish());
+            : ShuffleWriter.combining(shuffled.layout(), workload, context, this::combine);
+    MapperInput mapper = mapper(input);
+    LineSplitter.Receiver output = shuffled.fromMapper(writer.sink());
+    long records = 0;
+    try {
+      records =
+          writer.dropsRanges()
+              ? mapper.mapEachSplit(scripts, output, writer.sink()::nextSplit)
+              : mapper.map(scripts, output);
+    } catch (TaskException e) {
+      if (!writer.hasSampledEnough()) {
+        throw e;
+      }
     }
+    return writer
+        .finish(mapper.sampledBytes())
+        .setInputRecords(records)
+        .setInputTraits(readers.traits());
   }
 
   TaskOutput.Builder mapOnly(List<Portion> input, OutputStream out) throws IOException {
     LineWriter lines = new LineWriter(out, context);
-    long records = map(input, asOutput(settings.mapOutput, lines));
+    long records = mapper(input).map(scripts, asOutput(settings.mapOutput, lines));
     lines.flush();
     return TaskOutput.newBuilder()
         .setInputRecords(records)
@@ -115,10 +125,7 @@ public final class StreamingTasks {
             asOutput(settings.reduceOutput, lines));
       }
       lines.flush();
-      return TaskOutput.newBuilder()
-          .setInputRecords(reader.records())
-          .setOutputRecords(lines.lines())
-          .setPiecesDigest(reader.piecesDigest());
+      return reader.report(TaskOutput.newBuilder().setOutputRecords(lines.lines()));
     }
   }
 
@@ -126,9 +133,8 @@ public final class StreamingTasks {
     return Portion.ofMap(workload, settings.linesPerMap, context);
   }
 
-  private long map(List<Portion> input, LineSplitter.Receiver output) throws IOException {
-    return new MapperInput(task.getProgram(), settings, input, readers, shipped, context)
-        .map(scripts, output);
+  private MapperInput mapper(List<Portion> input) throws IOException {
+    return new MapperInput(task, settings, input, readers, shipped, context);
   }
 
   /** One process for all partitions. */
