@@ -8,6 +8,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [What we take from Hadoop, volunteer computing and DHT stores](prior-art.md), and what we don't
 - [The first run](first-run.md), which later versions are measured against
 - [Measuring fairly](measuring.md) beside Spark and Hadoop
+- [A bed that can time two builds in turn](desks-bed.md)
 - [Generating claims](claims-generator.md) one file at a time
 
 ## A right answer
@@ -34,6 +35,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Parity](parity.md): how wide, how much, and on top of how many copies
 - [Computing parity](parity-sums.md) where the terms lie
 - [Habits](habits.md): what an office's store should and shouldn't copy
+- [Two copies on each floor](two-copies-a-floor.md), and when repair yields to a job
+- [Optional bytes give way](headroom.md) on full disks
 - [Keeping the catalogue true to the disks](reconciling.md)
 - [Putting and getting](put-and-get.md) in bounded memory, and packing small files
 - [Does the office model predict a real run?](predicting-the-beds.md)

@@ -1,0 +1,21 @@
+# Optional bytes give way
+
+On eight disks of 60 MB, a put that took 56% of them was accepted. Its parity and extra copies then filled the rest, and a 3 MB job
+waited for ever with no word of why. A put that was refused for room kept what it had written for a day, under no name.
+
+| Design | Verdict |
+|---|---|
+| Reserve room for each job at submit | The size of a shuffle isn't known until its maps have run. Not built |
+| Evict when a write is refused | Writers are refused only once all but two disks are full, so every copy would go to the last few. Kept only to size the headroom for a large object |
+| **Two watermarks on each disk** | No state beyond the disks' reports, so a new leader carries on. Writers find room at once, and eviction keeps ahead of them |
+
+Optional writes stop at 15% free, and eviction starts at 10% and ends at 12.5%. The gap keeps a disk from building and dropping the same
+parity in turn; a test checks that a full store gives no order at rest. The shares were chosen, not tuned. In the case above the disks
+now stop at 87%, and the job commits in 1.7 s.
+
+Extra copies go before parity: one is made again by a single read, and a parity object by reading its whole group. A copy may
+be evicted while one of the three that stay is away. Otherwise, with 45% of the PCs away, only one chunk in eleven could give any room
+to the night's job.
+
+A put that is refused for room is aborted, since resuming it would fail in the same way. One whose client has died can still be resumed
+for a day, unless most disks are short of room: then it is aborted after 30 s of silence.
