@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.deskfarm.client.Cluster;
-import org.deskfarm.core.jobs.Feed;
+import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.ListedRun;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.format.wire.WinningMap;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Profile;
 import org.junit.jupiter.api.Test;
@@ -292,7 +292,11 @@ final class JobFaultsIT {
     var list = JobRequest.newBuilder().setMapOutputs(ListMapOutputs.newBuilder().setJob(job.id()));
     try (Cluster cluster = Cluster.connect(asPeer, Duration.ofSeconds(60))) {
       var reply = cluster.requests().ask(Request.newBuilder().setJob(list));
-      return Feed.read(reply).getMapsList().stream().map(WinningMap::getObject).toList();
+      return FetchPlanner.editions(reply.getJob().getMapOutputs()).stream()
+          .flatMap(edition -> edition.getRunsList().stream())
+          .map(ListedRun::getObject)
+          .distinct()
+          .toList();
     }
   }
 

@@ -9,6 +9,7 @@ import org.deskfarm.api.Group;
 import org.deskfarm.api.IndependentKeys;
 import org.deskfarm.api.LongField;
 import org.deskfarm.api.Output;
+import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Serial;
 
@@ -22,7 +23,7 @@ import org.deskfarm.api.Serial;
  * <p>A claim's reserve is that of its latest transaction, by date and then by id. Its incurred
  * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
  */
-public final class RiskJob extends CsvJob implements IndependentKeys {
+public final class RiskJob extends CsvJob implements IndependentKeys, PureMap {
   private static final long RETENTION_CENTS = 5_000_000;
   private static final long LAYER_CENTS = 95_000_000;
   private static final int POLICY_DIGITS = 10;

@@ -8,13 +8,14 @@ import org.deskfarm.api.Line;
 import org.deskfarm.api.LineJob;
 import org.deskfarm.api.LongField;
 import org.deskfarm.api.Output;
+import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
 import org.deskfarm.api.Total;
 import org.deskfarm.api.Tuple;
 
 /** Writes each word, a tab, and how often it occurs. */
-public final class WordCount extends LineJob implements Combiner, IndependentKeys {
+public final class WordCount extends LineJob implements Combiner, IndependentKeys, PureMap {
   private final TextField word = groupBy().textField();
   private final LongField count = value().longField();
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Boundary;
 
 /**
@@ -46,6 +47,14 @@ public final class KeyRanges {
       previous = boundary;
     }
     return boundaries.isEmpty() || previous.getPartition() < partitions;
+  }
+
+  /** Those of the ranges that lie in the band. */
+  public static List<Integer> within(Band band, List<Integer> ranges) {
+    int first = band.getFirstRange();
+    return ranges.stream()
+        .filter(range -> range >= first && range < first + band.getRanges())
+        .toList();
   }
 
   public List<Boundary> boundaries() {

@@ -1,6 +1,7 @@
 package org.deskfarm.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -31,22 +32,31 @@ import org.jspecify.annotations.Nullable;
  * frozen or unreachable PC, never a slow disk or a slow link.
  */
 final class BulkConnection extends ChannelInboundHandlerAdapter {
+  /** The count is 1 if the two ends are on different floors. */
   static final byte OPEN = 0;
+
   static final byte DATA = 1;
 
   /** The reader has taken {@code count} bytes, so the writer may send as many more. */
   static final byte CREDIT = 2;
 
   static final byte CLOSE = 3;
+
+  /** The count is a clock reading, which the PONG gives back. */
   static final byte PING = 4;
+
+  static final byte PONG = 5;
+
   static final int HEADER_BYTES = 9;
   static final int MAX_STREAMS = 1024;
 
   private static final int PING_MILLIS = 500;
+  private static final int CLOCK_MASK = BulkStream.WINDOW_BYTES - 1;
   private static final int IDLE_MILLIS = 10 * 60_000;
 
   private final Identity remote;
   private final Patience patience;
+  private final TrunkPacer pacer;
   private final @Nullable Consumer<BulkStream> server;
   private final Consumer<BulkConnection> onFailure;
   private final AtomicLong reads = new AtomicLong();
@@ -60,6 +70,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private int nextStream;
   private boolean used;
   private boolean pinging;
+  private boolean crossesFloors;
 
   // The connection's thread alone uses these.
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
@@ -71,10 +82,12 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   BulkConnection(
       Identity remote,
       Patience patience,
+      TrunkPacer pacer,
       @Nullable Consumer<BulkStream> server,
       Consumer<BulkConnection> onFailure) {
     this.remote = remote;
     this.patience = patience;
+    this.pacer = pacer;
     this.server = server;
     this.onFailure = onFailure;
   }
@@ -110,16 +123,15 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     return failure == null;
   }
 
-  BulkStream open(Duration patience) throws IOException {
+  BulkStream open(Duration patience, boolean far) throws IOException {
     BulkStream stream;
     synchronized (this) {
       if (streams.size() >= MAX_STREAMS) {
         throw new IOException(MAX_STREAMS + " streams to " + remote.name() + " are already open");
       }
-      stream = register(nextStream++, patience);
+      stream = register(nextStream++, patience, far);
       if (channel != null) {
-        signal(OPEN, stream.id(), 0);
-        stream.connected();
+        announce(stream);
       }
       if (failure != null) {
         stream.end(failure);
@@ -201,10 +213,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     heard();
-    for (BulkStream stream : streams.values()) {
-      signal(OPEN, stream.id(), 0);
-      stream.connected();
-    }
+    streams.values().forEach(this::announce);
     startPinging();
     // The end that opens streams gives up first, so that it never opens one on a closing line.
     long period = server == null ? IDLE_MILLIS / 2 : IDLE_MILLIS * 2;
@@ -273,7 +282,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
           throw new CorruptedFrameException(remote.name() + " may not open stream " + id);
         }
         if (failure == null) {
-          BulkStream opened = register(id, patience.usual());
+          BulkStream opened = register(id, patience.usual(), count == 1);
           opened.connected();
           server.accept(opened);
         }
@@ -293,13 +302,24 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
           stream.end("it closed the stream");
         }
       }
-      case PING -> {}
+      case PING -> signal(PONG, 0, count);
+      case PONG -> pacer.roundTrip(crossesFloors, (clock() - count) & CLOCK_MASK);
       default -> throw new CorruptedFrameException(remote.name() + " sent a frame of kind " + kind);
     }
   }
 
-  private synchronized BulkStream register(int id, Duration patience) {
-    var stream = new BulkStream(this, id, patience);
+  private void announce(BulkStream stream) {
+    signal(OPEN, stream.id(), stream.crossesFloors() ? 1 : 0);
+    stream.connected();
+  }
+
+  private static int clock() {
+    return (int) (NANOSECONDS.toMillis(System.nanoTime()) & CLOCK_MASK);
+  }
+
+  private synchronized BulkStream register(int id, Duration patience, boolean far) {
+    var stream = new BulkStream(this, id, patience, far ? pacer : null);
+    crossesFloors = far;
     streams.put(id, stream);
     used = true;
     startPinging();
@@ -317,7 +337,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     pinging = false;
     if (failure == null && (owesPing || !streams.isEmpty())) {
       owesPing = false;
-      signal(PING, 0, 0);
+      signal(PING, 0, clock());
       startPinging();
     }
   }

@@ -48,7 +48,7 @@ public final class BulkStream implements Closeable {
   static final int WINDOW_BYTES = 1024 * 1024;
 
   /** With its header, a frame fills eight TLS records. */
-  private static final int BODY_BYTES = 128 * 1024 - BulkConnection.HEADER_BYTES;
+  public static final int BODY_BYTES = 128 * 1024 - BulkConnection.HEADER_BYTES;
 
   private static final int TICK_MILLIS = 250;
   private static final int STUCK_TICKS = 300_000 / TICK_MILLIS;
@@ -56,6 +56,10 @@ public final class BulkStream implements Closeable {
   private final BulkConnection connection;
   private final int id;
   private final Duration patience;
+
+  /** Null unless the stream crosses between floors. */
+  private final @Nullable TrunkPacer pacer;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
 
@@ -70,7 +74,8 @@ public final class BulkStream implements Closeable {
   // The receiving thread alone uses this.
   private int uncredited;
 
-  BulkStream(BulkConnection connection, int id, Duration patience) {
+  BulkStream(BulkConnection connection, int id, Duration patience, @Nullable TrunkPacer pacer) {
+    this.pacer = pacer;
     this.connection = connection;
     this.id = id;
     this.patience = patience;
@@ -184,6 +189,10 @@ public final class BulkStream implements Closeable {
     return id;
   }
 
+  boolean crossesFloors() {
+    return pacer != null;
+  }
+
   void connected() {
     change(() -> connected = true);
   }
@@ -193,6 +202,9 @@ public final class BulkStream implements Closeable {
   }
 
   void arrived(ByteBuf piece) {
+    if (pacer != null) {
+      pacer.received(piece.readableBytes());
+    }
     change(
         () -> {
           mayArrive -= piece.readableBytes();
@@ -215,13 +227,15 @@ public final class BulkStream implements Closeable {
 
   /** Waits for leave to send some of {@code wanted} bytes, and returns how many. */
   private int reserve(long wanted) throws IOException {
-    int size = (int) Math.min(wanted, BODY_BYTES);
-    return await(
-        () -> ended == null && maySend >= size,
-        () -> {
-          maySend -= size;
-          return size;
-        });
+    int most = (int) Math.min(wanted, BODY_BYTES);
+    await(() -> ended == null && maySend >= most, () -> true);
+    try {
+      int size = pacer == null ? most : pacer.admit(most);
+      change(() -> maySend -= size);
+      return size;
+    } catch (InterruptedException _) {
+      throw interrupted();
+    }
   }
 
   private ByteBuf take(long most) throws IOException {
@@ -241,6 +255,11 @@ public final class BulkStream implements Closeable {
       change(() -> mayArrive += credit);
       connection.signal(BulkConnection.CREDIT, id, credit);
     }
+  }
+
+  private InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for " + remote().name());
   }
 
   private void change(Runnable action) {
@@ -277,8 +296,7 @@ public final class BulkStream implements Closeable {
         lock.unlock();
       }
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for " + remote().name());
+      throw interrupted();
     }
     end("it is silent");
     connection.wasSilent(patience);

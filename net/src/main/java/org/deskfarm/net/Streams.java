@@ -30,6 +30,8 @@ public final class Streams {
   private final Set<BulkConnection> all = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Handler handler;
   private final Patience patience = new Patience(System::nanoTime);
+  private final TrunkPacer pacer = new TrunkPacer();
+  private volatile String floor = "";
 
   Streams(Connector connector) {
     this.connector = connector;
@@ -38,6 +40,15 @@ public final class Streams {
   /** Names who serves streams. Those that arrive before this call are closed. */
   public void serveWith(Handler handler) {
     this.handler = handler;
+  }
+
+  /** Says where this process is, so that streams to other floors are paced at both ends. */
+  public void sitOn(String floor) {
+    this.floor = floor;
+  }
+
+  public TrunkPacer pacer() {
+    return pacer;
   }
 
   /** Waits for a connection if there is none yet, and fails if the peer is gone or silent. */
@@ -50,7 +61,8 @@ public final class Streams {
    * which should span at least two of the half-second pings. The connection's other streams go on.
    */
   public BulkStream open(Contact peer, Duration patience) throws IOException {
-    return connectionTo(address(peer)).open(patience);
+    boolean far = !floor.isEmpty() && !floor.equals(peer.getFloor());
+    return connectionTo(address(peer)).open(patience, far);
   }
 
   /** From now on, new streams in either direction bear this many times the usual silence. */
@@ -87,7 +99,7 @@ public final class Streams {
   }
 
   BulkConnection accept(Identity remote) {
-    var connection = new BulkConnection(remote, patience, this::serve, all::remove);
+    var connection = new BulkConnection(remote, patience, pacer, this::serve, all::remove);
     all.add(connection);
     return connection;
   }
@@ -96,7 +108,8 @@ public final class Streams {
     BulkConnection connection = outgoing.get(address);
     if (connection == null || !connection.reserve()) {
       var remote = new Identity(Identity.Role.PEER, address.getName());
-      connection = new BulkConnection(remote, patience, null, ended -> forget(address, ended));
+      connection =
+          new BulkConnection(remote, patience, pacer, null, ended -> forget(address, ended));
       outgoing.put(address, connection);
       all.add(connection);
       connector.connect(address, Protocol.BULK, connection, connection::fail);

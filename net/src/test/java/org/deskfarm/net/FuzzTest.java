@@ -103,7 +103,10 @@ class FuzzTest {
     fuzz(
         frames.array(),
         DecoderException.class,
-        input -> feed(new BulkConnection(ANN, new Patience(() -> 0), _ -> {}, _ -> {}), input));
+        input ->
+            feed(
+                new BulkConnection(ANN, new Patience(() -> 0), new TrunkPacer(), _ -> {}, _ -> {}),
+                input));
   }
 
   /** In two pieces, as TCP might. */

@@ -60,6 +60,28 @@ class StreamsTest {
     serve(stream -> stream.sendMessage(stream.receiveMessage()));
   }
 
+  @Test
+  void bothEndsPaceAndCountAStreamBetweenFloorsAndNoOther() throws Exception {
+    serve(stream -> stream.send(ByteBuffer.allocate(300_000)));
+    TrunkPacer sender = bob.transport.streams().pacer();
+    sender.limit(1_000_000);
+    ann.transport.streams().sitOn(cable.contact.getFloor());
+    try (BulkStream near = open()) {
+      near.receive(ByteBuffer.allocate(300_000));
+    }
+    assertThat(sender.takeUse().getSentBytes()).isZero();
+
+    ann.transport.streams().sitOn("cellar");
+    long start = System.nanoTime();
+    try (BulkStream far = open()) {
+      far.receive(ByteBuffer.allocate(300_000));
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(250));
+    assertThat(sender.takeUse().getSentBytes()).isEqualTo(300_000);
+    assertThat(ann.transport.streams().pacer().takeUse().getReceivedBytes()).isEqualTo(300_000);
+  }
+
   private void serve(Streams.Handler handler) {
     bob.transport.streams().serveWith(handler);
   }
@@ -257,6 +279,7 @@ class StreamsTest {
             new BulkConnection(
                 new Identity(Identity.Role.USER, "u"),
                 new Patience(() -> 0),
+                new TrunkPacer(),
                 opened::add,
                 _ -> {}));
     var bytes =

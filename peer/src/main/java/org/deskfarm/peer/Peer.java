@@ -75,6 +75,7 @@ public final class Peer implements Closeable {
     var requests = new BlockingRequests(loop, caller, directory, REQUEST_PATIENCE);
     var tools =
         new Tools(
+            config.contact(),
             loop,
             requests,
             storage.transfers(requests),

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,14 +21,10 @@ import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.ReadObject;
-import org.deskfarm.format.wire.ReadObjects;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Request;
-import org.deskfarm.format.wire.SectionRange;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.Term;
-import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.net.BulkStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,29 +35,18 @@ final class Fetch<T> {
 
   private static final int MOST_STREAMS = 8;
 
-  /** More would only crowd a full trunk, until some stood still for seconds on lost packets. */
-  private static final int MOST_FAR_STREAMS = 4;
-
-  /** A crowd's reads are small and from many holders, so most of their time goes in waiting. */
-  private static final int CROWD_WIDTH = 2;
-
   private static final int MOST_REBUILDS = 2;
   private static final int MOST_PER_LOCATE = 10_000;
-
-  /** A request is one message, so it names only about this many pieces. */
-  private static final int MOST_PER_READ = 20_000;
 
   private record Lacked(long object, String peer) {}
 
   private final Holders holders;
   private final Requests requests;
-  private final boolean mayAsk;
-  private final long startedAt = System.nanoTime();
+
   private final Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
   private final Destination<T> destination;
   private final LongConsumer progress;
-  private final Semaphore nearStreams;
-  private final Semaphore farStreams;
+  private final Semaphore streams = new Semaphore(MOST_STREAMS);
   private final Semaphore rebuilds = new Semaphore(MOST_REBUILDS);
   private final Map<Long, Map<Piece, T>> found = new ConcurrentHashMap<>();
 
@@ -77,23 +61,15 @@ final class Fetch<T> {
   /** Peers to tell the coordinator about, so that it offers recipes that do without them. */
   private final Set<String> failed = ConcurrentHashMap.newKeySet();
 
-  /**
-   * Unless it {@code mayAsk} the coordinator, it tries only the holders that are known, and each
-   * only once.
-   */
   Fetch(
       Holders holders,
       Requests requests,
-      boolean mayAsk,
       Collection<Piece> pieces,
       Destination<T> destination,
       LongConsumer progress) {
     this.holders = holders;
     this.requests = requests;
-    this.mayAsk = mayAsk;
-    int width = holders.crowded() ? CROWD_WIDTH : 1;
-    nearStreams = new Semaphore(width * MOST_STREAMS);
-    farStreams = new Semaphore(width * MOST_FAR_STREAMS);
+
     for (Piece piece : pieces) {
       wanted.computeIfAbsent(piece.object(), _ -> new ArrayList<>()).add(piece);
     }
@@ -116,7 +92,7 @@ final class Fetch<T> {
     // The first question avoids nobody, since a failure so far may be due to an old address.
     failed.clear();
     Set<String> avoided = null;
-    while (mayAsk && !pending.isEmpty() && !failed.equals(avoided)) {
+    while (!pending.isEmpty() && !failed.equals(avoided)) {
       avoided = Set.copyOf(failed);
       Locations fresh = locate(requests, pending, avoided);
       use(fresh, pending, Set.of());
@@ -172,13 +148,12 @@ final class Fetch<T> {
     for (long id : objects) {
       List<Contact> untried =
           present.getOrDefault(id, List.of()).stream()
-              .filter(this::worthTrying)
+              .filter(peer -> !unreachable.contains(peer))
               .filter(peer -> !lacked.contains(new Lacked(id, peer.getName())))
               .toList();
       List<Contact> trusted =
           untried.stream()
               .filter(peer -> !suspects.contains(peer.getName()) && !doubted.contains(peer))
-              .filter(peer -> mayAsk || !holders.suspects().ever(peer.getName()))
               .toList();
       choices.put(id, trusted.isEmpty() ? untried : trusted);
       if (trusted.isEmpty() || untried.size() == 1) {
@@ -190,17 +165,16 @@ final class Fetch<T> {
         share -> {
           Contact holder = share.getKey();
           boolean hasty = !lastChance.containsAll(share.getValue());
-          boolean far = holders.isFar(holder);
-          Semaphore streams = far ? farStreams : nearStreams;
+
           streams.acquire();
-          holders.meter().reads(far, 1);
+
           try {
             // Another share may have found it silent while this one waited its turn.
-            if (worthTrying(holder) && !(hasty && doubted.contains(holder))) {
+            if (!unreachable.contains(holder) && !(hasty && doubted.contains(holder))) {
               readFrom(holder, share.getValue(), hasty);
             }
           } finally {
-            holders.meter().reads(far, -1);
+
             streams.release();
           }
           List<Long> rest = share.getValue().stream().filter(id -> !found.containsKey(id)).toList();
@@ -210,27 +184,15 @@ final class Fetch<T> {
         });
   }
 
-  /** One who can't ask does better to end soon, and hear from the feed where else to look. */
-  private boolean worthTrying(Contact peer) {
-    return !unreachable.contains(peer)
-        && (mayAsk || !holders.suspects().since(peer.getName(), startedAt));
-  }
-
   private void readFrom(Contact holder, List<Long> objects, boolean hasty) throws IOException {
-    LongConsumer counter =
-        holders.isFar(holder) ? progress.andThen(holders.meter()::crossed) : progress;
+
+    Map<Long, List<Piece>> pieces = new LinkedHashMap<>();
+    objects.forEach(id -> pieces.put(id, piecesOf(id)));
     try {
-      for (Iterator<Long> rest = objects.iterator(); rest.hasNext(); ) {
-        ReadObjects.Builder read = nextRequest(rest);
-        try (BulkStream stream =
-            holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
-          for (ReadObject object : read.getObjectsList()) {
-            if (!receive(object.getObject(), stream, counter)) {
-              lacked.add(new Lacked(object.getObject(), holder.getName()));
-            }
-          }
-        }
-      }
+      new HolderRead<>(holders, holder, destination, progress).run(pieces, hasty, found::put);
+      objects.stream()
+          .filter(id -> !found.containsKey(id))
+          .forEach(id -> lacked.add(new Lacked(id, holder.getName())));
     } catch (BulkStream.Broken e) {
       log.debug("A read falls over: {}", e.getMessage());
       (hasty ? doubted : unreachable).add(holder);
@@ -239,34 +201,6 @@ final class Fetch<T> {
       lacked.add(new Lacked(e.object(), holder.getName()));
       holders.reportDamage(holder, e);
     }
-  }
-
-  private ReadObjects.Builder nextRequest(Iterator<Long> objects) {
-    var read = ReadObjects.newBuilder();
-    for (int pieces = 0; pieces < MOST_PER_READ && objects.hasNext(); ) {
-      ReadObject.Builder object = ReadObject.newBuilder().setObject(objects.next());
-      for (Piece piece : piecesOf(object.getObject())) {
-        object.addRanges(SectionRange.newBuilder().setFirst(piece.first()).setCount(piece.count()));
-      }
-      read.addObjects(object);
-      pieces += object.getRangesCount();
-    }
-    return read;
-  }
-
-  private boolean receive(long id, BulkStream stream, LongConsumer counter) throws IOException {
-    Map<Piece, T> received = new HashMap<>();
-    for (Piece piece : piecesOf(id)) {
-      long length = Holders.receiveLength(stream);
-      if (length < 0) {
-        return false;
-      }
-      var verifier = ObjectVerifier.ofSections(id, piece.first(), piece.count());
-      Bytes bytes = Bytes.of(stream, length).checkedBy(verifier).countedBy(counter);
-      received.put(piece, destination.receive(piece, length, bytes));
-    }
-    found.put(id, received);
-    return true;
   }
 
   private List<Piece> piecesOf(long id) {

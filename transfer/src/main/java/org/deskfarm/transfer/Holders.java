@@ -22,11 +22,11 @@ import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.ReadObject;
 import org.deskfarm.format.wire.ReadObjects;
-import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.net.BulkStream;
 import org.deskfarm.net.Streams;
+import org.deskfarm.net.TrunkPacer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,7 @@ public final class Holders {
   private final String floor;
   private final @Nullable LocalStore local;
   private final Suspects suspects = new Suspects();
-  private final ReadMeter meter = new ReadMeter();
+
   private volatile boolean crowded;
 
   /** {@code local} is null in a client. */
@@ -55,6 +55,7 @@ public final class Holders {
     this.streams = streams;
     this.floor = floor;
     this.local = local;
+    streams.sitOn(floor);
   }
 
   /** Copies a whole object from the first source that has a good copy. */
@@ -139,18 +140,8 @@ public final class Holders {
     streams.abort(peer);
   }
 
-  /** How fetches have gone since the last call. */
-  public Reading takeReading() {
-    return meter.take();
-  }
-
-  ReadMeter meter() {
-    return meter;
-  }
-
-  /** Whether the peer is known to be on another floor. */
-  boolean isFar(Contact peer) {
-    return !floor.isEmpty() && !floor.equals(peer.getFloor());
+  public TrunkPacer pacer() {
+    return streams.pacer();
   }
 
   Suspects suspects() {

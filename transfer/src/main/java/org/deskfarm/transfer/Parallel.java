@@ -11,8 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs blocking work side by side, and leaves none of it running. */
-final class Parallel {
-  interface Action<T> {
+public final class Parallel {
+  public interface Action<T> {
     void run(T item) throws IOException, InterruptedException;
   }
 
@@ -27,7 +27,7 @@ final class Parallel {
   }
 
   /** Throws the first item's failure, once all have ended. An interrupt reaches them all. */
-  static <T> void forEach(Collection<T> items, Action<T> action)
+  public static <T> void forEach(Collection<T> items, Action<T> action)
       throws IOException, InterruptedException {
     if (items.size() == 1) {
       action.run(items.iterator().next());

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
@@ -21,6 +23,8 @@ import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.WriteOutcome;
+import org.deskfarm.net.BulkStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gets an object onto three disks, replacing the targets that fail. */
 final class Replicator {
@@ -28,6 +32,9 @@ final class Replicator {
   private static final int MOST_FAILURES = 16;
 
   private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** A whole number of a stream's frames. */
+  private static final long PROGRESS_BYTES = 4L * BulkStream.BODY_BYTES;
 
   private record Sending(List<Contact> targets, long since) {}
 
@@ -42,20 +49,20 @@ final class Replicator {
 
   StoredObject store(ObjectRef object, ByteBuffer bytes, Place wish)
       throws IOException, InterruptedException {
-    var write = new Write(object, wish, stream -> stream.send(bytes.duplicate()));
+    var write = new Write(object, wish, null, stream -> stream.send(bytes.duplicate()));
     write.tryFirst(Set.of());
     return write.complete();
   }
 
-  StoredObject store(ObjectRef object, Path file, Place wish)
+  StoredObject store(ObjectRef object, Path file, Place wish, LongConsumer progress)
       throws IOException, InterruptedException {
     try (FileChannel channel = FileChannel.open(file)) {
       if (channel.size() != object.getSize()) {
         throw new DamagedObjectException(object.getId(), "its file has the wrong size");
       }
-      var write = new Write(object, wish, stream -> stream.send(channel, 0, object.getSize()));
       LocalStore local = holders.local();
-      if (local != null) {
+      var write = new Write(object, wish, file, stream -> send(channel, stream, progress));
+      if (local != null && (!wish.hasFloor() || wish.getFloor().equals(holders.floor()))) {
         // This peer syncs its own copy while the others receive theirs.
         Set<String> self = Set.of(local.identity().getPeer());
         Parallel.both(() -> write.record(adopt(local, object, file)), () -> write.tryFirst(self));
@@ -63,6 +70,16 @@ final class Replicator {
         write.tryFirst(Set.of());
       }
       return write.complete();
+    }
+  }
+
+  private static void send(FileChannel file, BulkStream stream, LongConsumer progress)
+      throws IOException {
+    long size = file.size();
+    for (long sent = 0; sent < size; sent += PROGRESS_BYTES) {
+      long length = Math.min(PROGRESS_BYTES, size - sent);
+      stream.send(file, sent, length);
+      progress.accept(length);
     }
   }
 
@@ -92,11 +109,13 @@ final class Replicator {
   private final class Write {
     private final ObjectRef object;
     private final Place wish;
+    private final @Nullable Path file;
     private final Chain.Content content;
     private final Map<String, Copy> copies = new LinkedHashMap<>();
     private final Map<String, String> failures = new LinkedHashMap<>();
 
-    Write(ObjectRef object, Place wish, Chain.Content content) {
+    Write(ObjectRef object, Place wish, @Nullable Path file, Chain.Content content) {
+      this.file = file;
       this.object = object;
       this.wish = wish;
       this.content = content;
@@ -131,7 +150,12 @@ final class Replicator {
     private WriteOutcome send(Set<String> have, Set<String> failed, boolean hasty)
         throws IOException, InterruptedException {
       Place wary = hasty ? wish.toBuilder().addAllAvoid(laggards()).build() : wish;
-      List<Contact> targets = placer.targets(wary, object.getSize(), have, failed);
+      List<Contact> targets = new ArrayList<>(placer.targets(wary, object.getSize(), have, failed));
+      LocalStore local = holders.local();
+      // The floor that was asked for may have too few peers, and then this one is as good as any.
+      if (file != null && local != null && targets.removeIf(holders::isSelf)) {
+        record(adopt(local, object, file));
+      }
       underway.put(this, new Sending(targets, System.nanoTime()));
       try (var chain = new Chain(holders, object, targets, hasty)) {
         chain.send(content);

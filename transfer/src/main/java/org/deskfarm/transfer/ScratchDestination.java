@@ -92,6 +92,14 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     return extents(object.getId(), whole, pieces);
   }
 
+  synchronized void delete(Path file) throws IOException {
+    Tail tail = tails.remove(file);
+    if (tail != null) {
+      tail.channel.close();
+    }
+    Files.deleteIfExists(file);
+  }
+
   void keep() {
     kept = true;
   }

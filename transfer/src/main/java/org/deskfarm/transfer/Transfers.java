@@ -60,11 +60,13 @@ public final class Transfers {
    * The same for an object in a file, which stays where it is but must not be changed afterwards.
    * After a failure the call may be repeated.
    *
-   * @param wish the purpose, and perhaps the floor, that the coordinator is to place it by
+   * @param wish the purpose, and perhaps the floor, that the coordinator is to place it by. This
+   *     peer keeps a copy unless that is another floor
+   * @param progress hears each number of bytes that is sent
    */
-  public StoredObject store(ObjectRef object, Path file, Place wish)
+  public StoredObject store(ObjectRef object, Path file, Place wish, LongConsumer progress)
       throws IOException, InterruptedException {
-    return interruptibly(() -> replicator.store(object, file, wish));
+    return interruptibly(() -> replicator.store(object, file, wish, progress));
   }
 
   /**
@@ -81,31 +83,8 @@ public final class Transfers {
       Function<Piece, Path> fileOf,
       LongConsumer progress)
       throws IOException, InterruptedException {
-    return fetchToFiles(pieces, known, true, fileOf, progress);
-  }
-
-  /**
-   * The same for the shuffle. In a crowd it never asks the coordinator, since hundreds would ask at
-   * once after the same thousands of objects: the job's feed tells them all together.
-   */
-  public Fetched<Extent> gather(
-      Collection<Piece> pieces,
-      Locations known,
-      Function<Piece, Path> fileOf,
-      LongConsumer progress)
-      throws IOException, InterruptedException {
-    return fetchToFiles(pieces, known, !holders.crowded(), fileOf, progress);
-  }
-
-  private Fetched<Extent> fetchToFiles(
-      Collection<Piece> pieces,
-      Locations known,
-      boolean mayAsk,
-      Function<Piece, Path> fileOf,
-      LongConsumer progress)
-      throws IOException, InterruptedException {
     try (var files = new ScratchDestination(fileOf, holders.local())) {
-      Fetched<Extent> fetched = fetch(pieces, known, mayAsk, files, progress);
+      Fetched<Extent> fetched = fetch(pieces, known, files, progress);
       files.keep();
       return fetched;
     }
@@ -115,7 +94,12 @@ public final class Transfers {
   public Fetched<ByteBuffer> fetchToMemory(
       Collection<Piece> pieces, Locations known, LongConsumer progress)
       throws IOException, InterruptedException {
-    return fetch(pieces, known, true, new MemoryDestination(), progress);
+    return fetch(pieces, known, new MemoryDestination(), progress);
+  }
+
+  /** For the shuffle. {@code fileOf} gives the scratch file to append a piece to. */
+  public RunReader runReader(Function<Piece, Path> fileOf) {
+    return new RunReader(holders, fileOf);
   }
 
   /** Adds one answer about locations to others. */
@@ -149,13 +133,9 @@ public final class Transfers {
   }
 
   private <T> Fetched<T> fetch(
-      Collection<Piece> pieces,
-      Locations known,
-      boolean mayAsk,
-      Destination<T> destination,
-      LongConsumer progress)
+      Collection<Piece> pieces, Locations known, Destination<T> destination, LongConsumer progress)
       throws IOException, InterruptedException {
-    var fetch = new Fetch<>(holders, requests, mayAsk, pieces, destination, progress);
+    var fetch = new Fetch<>(holders, requests, pieces, destination, progress);
     return interruptibly(() -> fetch.run(known));
   }
 

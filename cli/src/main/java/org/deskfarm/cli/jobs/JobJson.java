@@ -38,6 +38,7 @@ public final class JobJson {
     json.addProperty("output_bytes", figures.getOutputBytes());
     json.addProperty("output_records", figures.getOutputRecords());
     json.addProperty("shuffle_bytes", figures.getShuffleBytes());
+    json.addProperty("local_input_bytes", figures.getLocalInputBytes());
     json.addProperty("largest_range_bytes", figures.getLargestRangeBytes());
     json.addProperty("attempts", figures.getAttempts());
     json.addProperty("running_attempts", job.getRunningAttempts());

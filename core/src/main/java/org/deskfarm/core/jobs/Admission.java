@@ -81,9 +81,11 @@ final class Admission {
         new Sizing(
             job.getInputsCount() > 0, input.files().bytes(), job.getMaps(), Math.max(1, slots));
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
-    boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1;
+    boolean even = job.getEvenPartitions() && reducers >= sizing.ranges();
+    boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
     return submission.setAdmitted(
         admitted
+            .setBanded(true)
             .setReducers(reducers)
             .setSliceBytes(sizing.sliceBytes())
             .setWantedRanges(splittable ? sizing.ranges() : 0));

@@ -24,10 +24,19 @@ final class Attempt {
   /** Its result is on the way into the log, and no longer depends on its host. */
   boolean reported;
 
+  /** What it has yet to send to other floors: an estimate, until it has computed. */
+  long crossingBytes;
+
+  /** Of its input, what its peer held. */
+  long localBytes;
+
+  /** Its floor lacked its input. */
+  boolean foreign;
+
   /** Why it ended, if it did so without a result. */
   Span.Outcome setback = Span.Outcome.DROPPED;
 
-  private long fetchedBytes;
+  private long movedBytes;
 
   Attempt(long id, long job, TaskName task, Hand hand, long replaces, long now) {
     this.id = id;
@@ -46,12 +55,13 @@ final class Attempt {
     }
     if (progress.getStage() != stage
         || progress.getFraction() != fraction
-        || progress.getFetchedBytes() != fetchedBytes) {
+        || progress.getMovedBytes() != movedBytes) {
       advancedAt = now;
     }
     stage = progress.getStage();
     fraction = progress.getFraction();
-    fetchedBytes = progress.getFetchedBytes();
+    movedBytes = progress.getMovedBytes();
+    crossingBytes = stage == Stage.STORING ? progress.getCrossingBytes() : crossingBytes;
   }
 
   /** How much of its computing is done, from 0 to 1. */
@@ -61,11 +71,5 @@ final class Attempt {
       case STORING -> 1;
       case FETCHING, QUEUED, UNRECOGNIZED -> 0;
     };
-  }
-
-  boolean overlaps(TaskName other) {
-    return (task.hasRange() || other.hasRange())
-        ? task.equals(other)
-        : task.getSplitsList().stream().anyMatch(other.getSplitsList()::contains);
   }
 }

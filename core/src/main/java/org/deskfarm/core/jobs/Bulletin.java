@@ -33,12 +33,17 @@ final class Bulletin {
 
   private static double progress(Run run) {
     Job job = run.job;
-    double splits = job.winners.splitsWon();
+    double splits = job.winners.mapped() * job.splits.count();
     double ranges = job.winners.reduces().size();
     for (Attempt attempt : run.attempts()) {
       double part = run.planner.contested(attempt.task) ? 0.5 : 1;
-      double done = attempt.replaces == 0 ? part * attempt.computed() : 0;
-      splits += done * attempt.task.getSplitsCount();
+      double done =
+          attempt.replaces == 0 && !attempt.task.getSample() ? part * attempt.computed() : 0;
+      splits +=
+          done
+              * attempt.task.getSplitsCount()
+              * Integer.bitCount(job.shuffle.bandsOf(attempt.task))
+              / job.shuffle.bands().size();
       ranges += attempt.task.hasRange() ? done : 0;
     }
     double mapped = job.splits.count() == 0 ? 1 : splits / job.splits.count();

@@ -1,131 +1,155 @@
 package org.deskfarm.core.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.ListedRun;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapOutputs;
-import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Winner;
-import org.deskfarm.format.wire.WinningMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the gathering peers of a job's winning maps, in editions. The larger the office, the rarer
- * they are: all readers then share one answer, and each fetches many pieces from a holder at once.
+ * Tells the peers that gather one band where its runs are, and which of their holders have left.
+ * The news comes in editions, each encoded once for all readers, and a reader only keeps a cursor.
+ * The more readers there are, the rarer the editions, so that each fetches many pieces from a
+ * holder at once. A new leader starts a new feed.
  */
-public final class Feed {
-  private static final long EDITION_MILLIS_PER_PEER = 2;
+final class Feed {
+  private static final long EDITION_MILLIS_PER_READER = 2;
 
-  /** In a crowd an edition waits for this much, which makes each read from a depot about 100 kB. */
-  private static final long EDITION_BYTES_PER_PEER = 4_000_000;
+  /** An edition waits for this much, which makes each read from a holder 100 kB or more. */
+  private static final long EDITION_BYTES_PER_READER = 4_000_000;
 
-  /** How stale a crowd's shared answers may be. */
-  static final long CROWD_ANSWER_MILLIS = 500;
+  /** Once reduces wait for it, news is never held back for longer. */
+  private static final long URGENT_MILLIS = 200;
 
-  /** A reader that wants more than this part of the maps is told where all that are wanted lie. */
-  private static final double FEW_WANTED = 0.2;
+  private static final long LONGEST_HOLD_MILLIS = 1_000;
+  private static final int MOST_RUNS_PER_EDITION = 10_000;
+  private static final int MOST_ANSWER_BYTES = 1 << 20;
 
-  /** Where the reader had got to, and which list of wanted maps it is to hear of, if any. */
-  private record Question(int from, @Nullable Wants wants) {}
+  /** A run, and the holders that were last named for it. */
+  private record Listing(Winner map, MapOutput run, Set<String> holders) {}
+
+  private record Reader(ListMapOutputs request, long deadline, Consumer<MapOutputs> answer) {}
 
   private final Job job;
   private final Office office;
-  private final Wants fewWants = new Wants();
-  private final Wants allWants = new Wants();
-
-  private final Map<Question, ByteString> answers = new HashMap<>();
-
-  private int published;
-  private int previous;
+  private final int band;
+  private final List<ByteString> editions = new ArrayList<>();
+  private final Map<Long, Listing> listings = new HashMap<>();
+  private final Set<Long> unpublished = new LinkedHashSet<>();
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final Set<String> away = new LinkedHashSet<>();
+  private final Edition.Builder draft = Edition.newBuilder();
+  private final List<Reader> waiting = new ArrayList<>();
   private boolean complete;
-  private long publishedBytes;
-  private long answeredAt = Long.MIN_VALUE / 2;
-  private long reviewedAt = Long.MIN_VALUE / 2;
+  private boolean corrections;
+  private long newBytes;
+  private long allBytes;
+  private long publishedAt = Long.MIN_VALUE / 2;
 
-  Feed(Job job, Office office) {
+  Feed(Job job, Office office, int band) {
     this.job = job;
     this.office = office;
+    this.band = band;
+    job.winners.maps().forEach(this::entered);
   }
 
-  /** The reader's end. */
-  public static MapOutputs read(Reply reply) {
-    try {
-      return MapOutputs.parseFrom(reply.getJob().getMapOutputs());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException("the leader's news of map outputs can't be read", e);
+  void entered(Winner map) {
+    for (MapOutput run : runs(map)) {
+      listings.put(run.getDigest(), new Listing(map, run, new HashSet<>()));
+      unpublished.add(run.getDigest());
+      newBytes += run.getObject().getSize();
+      allBytes += run.getObject().getSize();
     }
   }
 
-  boolean hasNews(ListMapOutputs request) {
-    publishIfDue();
-    return published > request.getFrom() || complete != request.getComplete();
+  void ousted(Winner map) {
+    for (MapOutput run : runs(map)) {
+      listings.remove(run.getDigest());
+      unpublished.remove(run.getDigest());
+      draft.addRevoked(run.getDigest());
+      corrections = true;
+    }
   }
 
-  /** Takes in the maps that a reader could not fetch, and returns those that are news. */
+  void left(String peer) {
+    Integer number = numbers.get(peer);
+    if (number != null && away.add(peer)) {
+      draft.addDeparted(number);
+      corrections = true;
+    }
+  }
+
+  /** Takes in the runs that a reader could not fetch, and returns their maps. */
   List<Winner> noteWanted(ListMapOutputs request) {
-    List<Integer> maps = request.getWantedList();
-    if (crowded() && wants(request).equals(fewWants)) {
-      var _ = fewWants.note(maps, office.now());
+    List<Winner> maps = new ArrayList<>();
+    for (long digest : request.getWantedList()) {
+      Listing listing = listings.get(digest);
+      if (listing != null) {
+        maps.add(listing.map);
+        if (office.store.presentHolders(listing.run.getObject().getId()).stream()
+            .anyMatch(holder -> !listing.holders.contains(holder.name()))) {
+          unpublished.add(digest);
+          corrections = true;
+        }
+      }
     }
-    return winners(crowded() ? allWants.note(maps, office.now()) : maps);
+    return maps;
   }
 
-  /** After an exodus, a leader that told each of a crowd its own news would do nothing else. */
-  boolean crowded() {
-    return office.roster.crowded();
-  }
-
-  /** The maps that the reader wants are located again. */
-  ByteString answer(ListMapOutputs request) {
+  /** Answers when there is news. A reader that may lack something soon asks again sooner. */
+  void ask(ListMapOutputs request, boolean anyLost, Consumer<MapOutputs> answer) {
+    boolean anxious = anyLost || request.getWantedCount() > 0;
+    long hold =
+        Math.clamp(anxious ? gapMillis() : Long.MAX_VALUE, URGENT_MILLIS, LONGEST_HOLD_MILLIS);
+    var reader = new Reader(request, office.now() + hold, answer);
     publishIfDue();
-    int from = Math.clamp(request.getFrom(), 0, published);
-    // Or a slow leader, whose readers are spread over many editions, would get slower still.
-    if (request.getWantedCount() == 0 || (crowded() && from < previous)) {
-      return answers.computeIfAbsent(new Question(from, null), _ -> news(from, List.of()));
+    if (!answered(reader)) {
+      waiting.add(reader);
     }
-    if (!crowded()) {
-      return news(from, request.getWantedList());
-    }
-    if (office.now() - answeredAt >= CROWD_ANSWER_MILLIS) {
-      answeredAt = office.now();
-      answers.keySet().removeIf(question -> question.wants != null);
-    }
-    Wants wants = wants(request);
-    return answers.computeIfAbsent(
-        new Question(from, wants), _ -> news(from, wants.recent(office.now())));
   }
 
-  private Wants wants(ListMapOutputs request) {
-    return request.getWantedCount() <= FEW_WANTED * published ? fewWants : allWants;
-  }
-
-  private List<Winner> winners(List<Integer> maps) {
-    return maps.stream().flatMap(map -> Stream.ofNullable(job.winners.map(map))).toList();
+  void tick() {
+    for (String name : List.copyOf(away)) {
+      Session back = office.roster.session(name);
+      if (back != null && office.store.reconciled(back)) {
+        number(back);
+        corrections = true;
+      }
+    }
+    publishIfDue();
+    waiting.removeIf(this::answered);
   }
 
   /** The last edition is never held back, since every reduce waits for it. */
-  private void publishIfDue() {
-    int won = job.shuffle.feed().size();
-    boolean tiled = job.winners.mapsComplete();
-    boolean rerunsDue = !crowded() || office.now() - reviewedAt >= CROWD_ANSWER_MILLIS;
-    boolean urgent = tiled != complete || (tiled && won > published && rerunsDue);
-    if (urgent || office.now() - reviewedAt >= EDITION_MILLIS_PER_PEER * office.hands().size()) {
-      reviewedAt = office.now();
-      answers.clear();
-      long bytes = job.shuffle.bytes();
-      double mapped = (double) job.winners.splitsWon() / Math.max(1, job.splits.count());
-      int peers = office.hands().size();
-      if (urgent || !crowded() || worthAnEdition(bytes - publishedBytes, bytes, mapped, peers)) {
-        previous = published;
-        published = won;
-        publishedBytes = bytes;
-        complete = tiled;
-      }
+  void publishIfDue() {
+    boolean tiled = job.winners.mapsComplete(band);
+    long gap = tiled ? Math.min(gapMillis(), URGENT_MILLIS) : gapMillis();
+    boolean runsDue =
+        !unpublished.isEmpty()
+            && (tiled || worthAnEdition(newBytes, allBytes, job.winners.mapped(band), readers()));
+    if (tiled != complete || (office.now() - publishedAt >= gap && (runsDue || corrections))) {
+      do {
+        publish();
+      } while (!unpublished.isEmpty());
+      complete = tiled;
+      corrections = false;
+      newBytes = 0;
+      publishedAt = office.now();
+      waiting.removeIf(this::answered);
     }
   }
 
@@ -134,26 +158,71 @@ public final class Feed {
    *
    * @param mapped the part of the input that {@code allBytes} came from
    */
-  static boolean worthAnEdition(long newBytes, long allBytes, double mapped, int peers) {
-    return newBytes >= EDITION_BYTES_PER_PEER * peers
+  static boolean worthAnEdition(long newBytes, long allBytes, double mapped, int readers) {
+    return newBytes >= EDITION_BYTES_PER_READER * readers
         || newBytes * mapped >= allBytes * (1 - mapped);
   }
 
-  private ByteString news(int from, List<Integer> wanted) {
-    List<WinningMap> maps = job.shuffle.feed().subList(from, published);
-    List<Long> objects = new ArrayList<>();
-    winners(wanted).forEach(winner -> objects.addAll(Tasks.objects(winner.getOutput())));
-    objects.removeIf(object -> !office.store.readable(object));
-    maps.forEach(map -> objects.add(map.getObject()));
-    // An output that has lost its depots is about to be copied to another. Until reduces wait for
-    // it, that is better than every reader connecting to its mapper.
-    boolean depotsOnly = crowded() && !complete;
-    return MapOutputs.newBuilder()
-        .addAllMaps(maps)
-        .setComplete(complete)
-        .setLocations(
-            depotsOnly ? office.store.locateInDepots(objects) : office.store.locate(objects, ""))
-        .build()
-        .toByteString();
+  private void publish() {
+    Iterator<Long> digests = unpublished.iterator();
+    while (digests.hasNext() && draft.getRunsCount() < MOST_RUNS_PER_EDITION) {
+      Listing listing = requireNonNull(listings.get(digests.next()));
+      digests.remove();
+      long object = listing.run.getObject().getId();
+      // Readers keep to depots, which spares connections, unless they have tried those in vain.
+      List<Session> holders =
+          listing.holders.isEmpty()
+              ? office.store.depotHolders(object)
+              : office.store.presentHolders(object);
+      listing.holders.clear();
+      holders.forEach(holder -> listing.holders.add(holder.name()));
+      draft.addRuns(
+          ListedRun.newBuilder()
+              .setDigest(listing.run.getDigest())
+              .setObject(object)
+              .setMap(listing.map.getTask().getSplits(0))
+              .addAllHolders(holders.stream().map(this::number).toList()));
+    }
+    editions.add(draft.build().toByteString());
+    draft.clear();
+  }
+
+  /** A peer is announced when it is first named, and when it is back, perhaps at a new address. */
+  private int number(Session peer) {
+    boolean known = numbers.containsKey(peer.name());
+    int number = numbers.computeIfAbsent(peer.name(), _ -> numbers.size());
+    if (away.remove(peer.name()) || !known) {
+      draft.addPeersBuilder().setNumber(number).setContact(peer.info().getContact());
+    }
+    return number;
+  }
+
+  private boolean answered(Reader reader) {
+    ListMapOutputs request = reader.request;
+    int next =
+        request.getFeed() == office.mark ? Math.clamp(request.getFrom(), 0, editions.size()) : 0;
+    if (next == editions.size() && office.now() < reader.deadline) {
+      return false;
+    }
+    var answer = MapOutputs.newBuilder().setFeed(office.mark);
+    for (long bytes = 0; next < editions.size() && bytes < MOST_ANSWER_BYTES; next++) {
+      answer.addEditions(editions.get(next));
+      bytes += editions.get(next).size();
+    }
+    reader.answer.accept(answer.setComplete(complete && next == editions.size()).build());
+    return true;
+  }
+
+  private List<MapOutput> runs(Winner map) {
+    return map.getOutput().getRunsList().stream().filter(run -> run.getBand() == band).toList();
+  }
+
+  private int readers() {
+    int homes = office.hands().size() / job.shuffle.bands().size();
+    return Math.min(homes, job.shuffle.bands().get(band).getRanges());
+  }
+
+  private long gapMillis() {
+    return EDITION_MILLIS_PER_READER * readers();
   }
 }

@@ -5,6 +5,7 @@ import static org.deskfarm.format.Replication.COPIES;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
@@ -14,9 +15,11 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Setback;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure;
@@ -44,8 +47,10 @@ final class Job {
     spec = image.getSpec();
     splits = new JobInput(storage.input(story.id()), spec, image.getSliceBytes());
     shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
-    winners = new Winners(splits.count(), shuffle::ranges);
-    image.getWinnersList().forEach(winners::add);
+    winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashesList());
+    for (Winner winner : image.getWinnersList()) {
+      winners.add(winner.toBuilder().setOutput(LegacyRanges.withRuns(winner.getOutput())).build());
+    }
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
     strikes = new Strikes(image.getStrikesList());
@@ -60,7 +65,7 @@ final class Job {
         .setLeaseHolder(leaseHolder)
         .addAllWinners(winners.maps())
         .addAllWinners(winners.reduces())
-        .setShuffle(shuffle.image())
+        .setShuffle(shuffle.image().addAllSplitHashes(winners.splitHashes()))
         .addAllStrikes(strikes.image());
   }
 
@@ -95,7 +100,7 @@ final class Job {
       task.setReduce(shuffle.reduce(name.getRange()));
     } else {
       task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
-      shuffle.instruct(task.getMapBuilder());
+      shuffle.instruct(task.getMapBuilder(), name);
       if (splits.generators() == 0) {
         name.getSplitsList()
             .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
@@ -112,26 +117,39 @@ final class Job {
   /** Names the attempt its task's winner, unless it is late, stale or short of copies. */
   void win(Victory victory, long time) {
     AttemptDone done = victory.getAttempt();
-    TaskOutput output = done.getResult().getOutput();
-    Winner winner = asWinner(done);
-    if (!stored(done) || !winners.admits(winner, victory.getReplaces())) {
+    Winner winner = asWinner(victory);
+    if (!stored(winner, done) || !winners.admits(winner, victory.getReplaces())) {
       story.discarded(done.getTimes().getRunMillis());
       return;
     }
-    Purpose purpose = output.hasMap() ? Purpose.MAP_OUTPUT : Purpose.FILE;
+    Purpose purpose = winner.getOutput().getRunsCount() > 0 ? Purpose.MAP_OUTPUT : Purpose.FILE;
     done.getStoredList().forEach(object -> storage.add(object, purpose));
-    boolean first = winners.of(done.getTask()) == null;
-    for (Winner ousted : winners.add(winner)) {
-      Tasks.objects(ousted.getOutput()).forEach(storage::release);
-      story.ousted(ousted, !ousted.getTask().equals(done.getTask()));
+    oust(winners.add(winner), done.getTask());
+    if (done.getResult().getOutput().hasMap()) {
+      shuffle.legacyMapWon(done.getResult().getOutput().getMap(), winners.mapped());
     }
-    if (output.hasMap()) {
-      double mapped = (double) winners.splitsWon() / splits.count();
-      shuffle.won(Tasks.key(done.getTask()), output.getMap(), first, mapped);
-      story.largestRange(shuffle.largestRange());
+    story.count(winner, mappedBytes(winner), share(winner), 1);
+    story.won(done, victory.getPeer(), input(done.getTask()), winners, time);
+  }
+
+  void layOut(ShuffleLayout layout) {
+    shuffle.layOut(layout);
+    story.tasksChanged(winners);
+  }
+
+  void revoke(Ousting ousting) {
+    if (ousting.getMapOnce()) {
+      shuffle.mapOnce();
     }
-    long bytes = first ? done.getTask().getSplitsList().stream().mapToLong(splits::bytes).sum() : 0;
-    story.won(done, victory.getPeer(), input(done.getTask()), bytes, winners, time);
+    revoke(
+        winner ->
+            ousting.getAttemptsList().contains(winner.getAttempt())
+                || (shuffle.mapsOnce() && winner.getTask().getBands() != 0));
+  }
+
+  /** Has all that a PC won done again. */
+  void discardWorkOf(String peer) {
+    revoke(winner -> winner.getPeer().equals(peer));
   }
 
   void fail(Setback setback, long time) {
@@ -156,7 +174,7 @@ final class Job {
   /** Publishes the whole output in this one step. */
   void commit(long time) {
     if (!winners.audit()) {
-      end(JobState.FAILED, "the winning tasks don't cover the input exactly once", time);
+      end(JobState.FAILED, "the winning tasks don't account for each record exactly once", time);
       return;
     }
     List<NamedFile> files = new ArrayList<>();
@@ -175,34 +193,53 @@ final class Job {
     }
     storage.releaseInput(id());
     code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
-    Stream.concat(winners.maps().stream(), winners.reduces().stream())
-        .forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
+    winners.all().forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);
     story.ended(state, failure, time);
   }
 
   /** Whether the output has its task's shape, and lies in three copies under this job's leases. */
-  private boolean stored(AttemptDone done) {
-    TaskOutput output = done.getResult().getOutput();
-    boolean shuffles = spec.getReducers() > 0 && !done.getTask().hasRange();
+  private boolean stored(Winner winner, AttemptDone done) {
+    TaskOutput output = winner.getOutput();
     List<Long> ids = done.getStoredList().stream().map(each -> each.getObject().getId()).toList();
-    return (shuffles ? shuffle.fits(output.getMap()) : !output.hasMap())
+    return shuffle.fits(winner.getTask(), output)
         && ids.equals(Tasks.objects(output))
         && ids.stream().allMatch(id -> leases.contains(ObjectIds.lease(id)))
         && done.getStoredList().stream().allMatch(storage::acceptable);
   }
 
-  private static Winner asWinner(AttemptDone done) {
-    TaskOutput.Builder output = done.getResult().getOutput().toBuilder();
-    if (output.hasMap()) {
-      output.getMapBuilder().clearSectionBytes().clearBoundaries();
-    }
+  private static Winner asWinner(Victory victory) {
+    AttemptDone done = victory.getAttempt();
     return Winner.newBuilder()
         .setAttempt(done.getAttempt())
         .setTask(done.getTask())
-        .setOutput(output)
+        .setOutput(LegacyRanges.withRuns(done.getResult().getOutput()))
         .setMillis(done.getTimes().getRunMillis())
+        .setPeer(victory.getPeer())
+        .setLocalInputBytes(victory.getLocalInputBytes())
         .build();
+  }
+
+  private void revoke(Predicate<Winner> doubted) {
+    oust(winners.revoke(doubted), TaskName.getDefaultInstance());
+    story.tasksChanged(winners);
+  }
+
+  private void oust(List<Winner> ousted, TaskName replaced) {
+    for (Winner winner : ousted) {
+      Tasks.objects(winner.getOutput()).forEach(storage::release);
+      story.count(winner, mappedBytes(winner), share(winner), -1);
+      story.ousted(winner, !winner.getTask().equals(replaced));
+    }
+  }
+
+  private long mappedBytes(Winner winner) {
+    return winner.getTask().getSplitsList().stream().mapToLong(splits::bytes).sum();
+  }
+
+  /** The part of its splits' bands that a map covers. */
+  private double share(Winner winner) {
+    return (double) Integer.bitCount(shuffle.bandsOf(winner.getTask())) / shuffle.bands().size();
   }
 
   private NamedFile file(String name, List<Winner> writers) {

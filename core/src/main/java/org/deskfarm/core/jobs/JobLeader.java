@@ -32,9 +32,6 @@ import org.deskfarm.format.wire.WatchJob;
 public final class JobLeader implements Roster.Listener {
   private static final long LONGEST_HOLD_MILLIS = 1_000;
 
-  /** A peer that lacks a map output, or soon may, asks again this often. */
-  private static final long WANTING_HOLD_MILLIS = 200;
-
   /** A request that is answered when there is news, or at its deadline. */
   private record Held(long deadline, BooleanSupplier news, Runnable answer) {}
 
@@ -86,7 +83,7 @@ public final class JobLeader implements Roster.Listener {
   }
 
   public void tick() {
-    office.trunk.tick(office.now(), office.roster.present().size());
+    office.paceTrunk();
     scheduler.tick();
     answerHeld();
   }
@@ -106,17 +103,21 @@ public final class JobLeader implements Roster.Listener {
 
   @Override
   public void joined(Session peer) {
+    office.trunk.joined(peer.info());
     office.join(peer);
   }
 
   @Override
   public void reported(Session peer, Report report) {
-    office.trunk.reported(peer.name(), peer.floor(), report.getReading());
+    if (report.hasTrunk()) {
+      office.trunk.reported(peer.info(), report.getTrunk());
+    }
     scheduler.reported(peer, report);
   }
 
   @Override
   public void left(Session peer) {
+    office.trunk.left(peer.info());
     scheduler.left(peer);
   }
 
@@ -154,13 +155,7 @@ public final class JobLeader implements Roster.Listener {
     if (run == null) {
       throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
     }
-    run.feed.noteWanted(request).forEach(winner -> run.losses.needed(winner, office.now()));
-    long crowdHold = request.getComplete() ? Feed.CROWD_ANSWER_MILLIS : LONGEST_HOLD_MILLIS;
-    long wantingHold = run.feed.crowded() ? crowdHold : WANTING_HOLD_MILLIS;
-    hold(
-        request.getWantedCount() > 0 || run.losses.any() ? wantingHold : LONGEST_HOLD_MILLIS,
-        () -> run.feed.hasNews(request),
-        () -> call.answer(reply(JobReply.newBuilder().setMapOutputs(run.feed.answer(request)))));
+    run.follow(request, news -> call.answer(reply(JobReply.newBuilder().setMapOutputs(news))));
   }
 
   private void hold(long millis, BooleanSupplier news, Runnable answer) {

@@ -78,6 +78,11 @@ public final class JobTable {
     return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(story.status()));
   }
 
+  /** Has all that a PC won for unfinished jobs done again. */
+  public void discardWorkOf(String peer) {
+    running.values().forEach(job -> job.discardWorkOf(peer));
+  }
+
   JobStorage storage() {
     return storage;
   }
@@ -121,6 +126,10 @@ public final class JobTable {
       }
       case WON -> job.win(record.getWon(), time);
       case FAILED -> job.fail(record.getFailed(), time);
+      case LAYOUT -> job.layOut(record.getLayout());
+      case MOVE -> job.shuffle.move(record.getMove());
+      case REVOKE -> job.revoke(record.getRevoke());
+      case ABANDON -> job.end(JobState.FAILED, record.getAbandon(), time);
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case SUBMIT, KIND_NOT_SET -> {}
     }
@@ -206,7 +215,10 @@ public final class JobTable {
             .setFingerprint(admitted.getFingerprint())
             .setSpec(spec.setReducers(admitted.getReducers()))
             .setSliceBytes(admitted.getSliceBytes())
-            .setShuffle(ShuffleImage.newBuilder().setWantedRanges(admitted.getWantedRanges()))
+            .setShuffle(
+                ShuffleImage.newBuilder()
+                    .setWantedRanges(admitted.getWantedRanges())
+                    .setBanded(admitted.getBanded()))
             .build());
     Job job = running.lastEntry().getValue();
     job.code().forEach(chunk -> storage.pin(chunk.getObject().getId()));

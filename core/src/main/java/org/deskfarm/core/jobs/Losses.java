@@ -9,10 +9,14 @@ import org.deskfarm.format.wire.Winner;
 
 /**
  * Decides when a finished task runs again: only if its output is needed, and no copy has been in
- * reach for a grace period. Waiting as long as the task took costs at most twice the best choice.
+ * reach for a grace period. Waiting as long as doing its work again would take costs at most twice
+ * the best choice.
  */
 final class Losses {
   static final long LEAST_GRACE_MILLIS = 1_000;
+
+  /** Most absences that end soon are over by then, so nothing waits longer in hope. */
+  static final long NAP_MILLIS = 120_000;
 
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
@@ -79,19 +83,40 @@ final class Losses {
       surveyDue = false;
       nextSurveyAt = now + job.winners.maps().size() / MAPS_SURVEYED_PER_MILLI;
       job.winners.maps().stream()
-          .filter(map -> map.getOutput().hasMap() && !readable(map))
+          .filter(map -> map.getOutput().getRunsCount() > 0 && !readable(map))
           .forEach(map -> lose(map, now));
     }
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
   }
 
-  /** The tasks whose output is needed now, and whose grace had ended by {@code asOf}. */
-  List<TaskName> due(long now, long asOf) {
+  /**
+   * The tasks whose output is needed now, and whose grace had ended by {@code asOf}.
+   *
+   * @param slackMillis how long the job's other maps have yet to run
+   * @param reducedMillis the work of its reduces so far
+   */
+  List<TaskName> due(long now, long asOf, long slackMillis, long reducedMillis) {
     return losses.values().stream()
         .filter(loss -> isNeeded(loss, now))
-        .filter(loss -> asOf - loss.since >= Math.max(LEAST_GRACE_MILLIS, loss.winner.getMillis()))
+        .filter(loss -> asOf - loss.since >= grace(loss.winner, slackMillis, reducedMillis))
         .map(loss -> loss.winner.getTask())
         .toList();
+  }
+
+  /**
+   * While a holder may be back, waiting is free until the other maps end. A map that isn't known to
+   * be pure may cost the reduces too.
+   */
+  private long grace(Winner winner, long slackMillis, long reducedMillis) {
+    long grace = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
+    if (winner.getTask().hasRange()
+        || Tasks.objects(winner.getOutput()).stream()
+            .anyMatch(id -> !store.readable(id) && store.awayHolders(id).isEmpty())) {
+      return grace;
+    }
+    long affordable =
+        slackMillis > 2 * grace ? NAP_MILLIS : job.spec.getPureMap() ? 0 : reducedMillis;
+    return Math.max(grace, Math.min(affordable, NAP_MILLIS));
   }
 
   private boolean isNeeded(Loss loss, long now) {

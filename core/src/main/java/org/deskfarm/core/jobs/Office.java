@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class Office {
   /** Long enough for a restarted peer to be back. */
   private static final long RETURN_MILLIS = 10_000;
 
+  /** Sets of floors are bit masks. Floors past this many share the last bit. */
+  static final int FLOOR_BITS = 14;
+
   final Loop loop;
   final Roster roster;
   final Whereabouts store;
@@ -30,12 +34,13 @@ final class Office {
   /** Tells this leader's leases from those of the leaders before it. */
   final long mark;
 
-  /** The floor that a job last kept to. Its workers are warm, and it has the chunks it rebuilt. */
-  String lastHomeFloor = "";
+  /** How many more splits the jobs may look up in this review. */
+  int surveyBudget;
 
   private final Replica.Log log;
   private final Map<Session, Hand> hands = new LinkedHashMap<>();
   private final Set<Hand> working = new LinkedHashSet<>();
+  private final Map<String, Integer> floorBits = new HashMap<>();
   private int slots;
   private long changedAt;
 
@@ -56,6 +61,16 @@ final class Office {
 
   int slots() {
     return slots;
+  }
+
+  int floorBit(String floor) {
+    return floorBits.computeIfAbsent(floor, _ -> 1 << Math.min(floorBits.size(), FLOOR_BITS - 1));
+  }
+
+  /** Shares the trunk out afresh. */
+  void paceTrunk() {
+    trunk.tick(now());
+    trunk.floors().forEach(floor -> roster.allowTrunk(floor, trunk.allowance(floor)));
   }
 
   /** Those that may be given work. */

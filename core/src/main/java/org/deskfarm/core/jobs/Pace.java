@@ -46,6 +46,10 @@ final class Pace {
     return Math.max(FEW_ATTEMPTS / 2, running / TASKS_PER_BACKUP);
   }
 
+  long totalMillis() {
+    return millis;
+  }
+
   long meanMillis() {
     return millis / Math.max(1, tasks);
   }

@@ -6,7 +6,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.KeySample;
+import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
@@ -26,56 +30,141 @@ final class Planner {
   }
 
   /** Bounds the attempts that wait for input or for their copies on one peer. */
-  private static final int ATTEMPTS_PER_SLOT = 5;
+  private static final int ATTEMPTS_PER_SLOT = 3;
 
-  /** For tasks this slow, moving their input costs little beside waiting for a slot near it. */
+  private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
+
+  /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
   private static final long SLOW_TASK_MILLIS = 3_000;
 
   private static final long SMALL_INPUT_BYTES = 16_000_000;
 
-  final Backlog backlog;
+  /** Splits that are looked up when a job begins; and in each review, however busy. */
+  private static final int FIRST_SURVEY = 20_000;
+
+  private static final int LEAST_SURVEY = 500;
+
+  /** An output that would take the trunk longer gets its copy on another floor after the commit. */
+  private static final double PROMPT_CROSSING_SECONDS = 0.5;
+
   final Homes homes;
+  final Sampler sampler;
+  final RangeSizes sizes;
 
   private final Job job;
   private final Office office;
-  private final HomeFloor floor;
-  private final Ferry ferry;
+  private final SplitIndex index;
+  private final Bands bands;
+  private final MapSizer sizer;
+  private final Crossings crossings;
+  private final MapPlanner maps;
   private final Suspects suspects = new Suspects();
   private final Veterans veterans = new Veterans();
   private final Stopwatch stopwatch;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final List<Attempt> stragglers = new ArrayList<>();
-  private final boolean smallInput;
+  private final long startedAt;
+  private Backlog backlog;
   private long progressedAt;
+
+  /** What reduces are fetching from other floors. */
+  private long importingBytes;
 
   Planner(Job job, Office office) {
     this.job = job;
     this.office = office;
-    backlog = new Backlog(job, office.store);
-    stopwatch = new Stopwatch(job, backlog);
-    homes = new Homes(job);
-    floor = new HomeFloor(job, office, backlog, homes);
-    ferry = new Ferry(floor, stopwatch.maps);
-    backlog.keepTo(floor.floor());
-    smallInput = job.story.status().getInputBytes() < SMALL_INPUT_BYTES;
-    progressedAt = office.now();
+    backlog = new Backlog(job);
+    index = new SplitIndex(job, office);
+    index.survey(backlog, FIRST_SURVEY);
+    bands = new Bands(job, office);
+    bands.review(office.hands());
+    sizer = new MapSizer(job, office);
+    sizes = new RangeSizes(job);
+    sampler = new Sampler(job, office, index);
+    crossings = new Crossings(office);
+    maps = new MapPlanner(job, office, index, bands, sizer, crossings);
+    homes = new Homes(job, office, bands, sizes);
+    stopwatch = new Stopwatch(job, sizer, this::bytes);
+    startedAt = office.now();
+    progressedAt = startedAt;
+  }
+
+  /** The layout to log, once any sample is in and the peers that will work are known. */
+  @Nullable ShuffleLayout dueLayout() {
+    if (job.shuffle.laidOut() || office.hands().isEmpty() || !sampler.finished()) {
+      return null;
+    }
+    sampler.expansion().ifPresent(sizer::sampled);
+    index.invalidate();
+    index.survey(backlog, LEAST_SURVEY);
+    double shuffleBytes = sizer.expansion() * job.story.inputBytes();
+    return LayoutPlanner.plan(job, office, index, sampler.boundaries(), shuffleBytes);
+  }
+
+  void laidOut() {
+    backlog = new Backlog(job);
+    bands.review(office.hands());
+    homes.review(false);
+  }
+
+  @Nullable BandMove dueMove() {
+    return bands.dueMove(office.now() - startedAt);
+  }
+
+  /** The ledger has taken this task in, or put it out. */
+  void changed(TaskName task) {
+    if (!task.hasRange()) {
+      backlog.refresh(task);
+      index.returned(task, backlog);
+    }
+  }
+
+  /** Returns whether the peer was gathering an unfinished range. */
+  boolean left(Hand hand) {
+    return homes.left(hand, slackMillis());
+  }
+
+  void peersChanged() {
+    index.invalidate();
+  }
+
+  /** How long the pending maps will take at least. */
+  long slackMillis() {
+    return (long) (1000 * maps.secondsLeft(backlog));
+  }
+
+  long reducedMillis() {
+    return stopwatch.reduces.totalMillis();
+  }
+
+  /** Whether the job's output should get all its first copies on its writers' floors. */
+  boolean outputStays() {
+    long bytes = job.spec.getReducers() > 0 ? job.story.shuffleBytes() : job.story.inputBytes();
+    return crossings.seconds((double) bytes / Replication.COPIES) > PROMPT_CROSSING_SECONDS;
   }
 
   /** False if {@link #next} is sure to find nothing, for any peer. */
   boolean hasWork() {
-    return !backlog.isEmpty()
-        || !retries.isEmpty()
-        || !reruns.isEmpty()
-        || !stragglers.isEmpty()
-        || (job.winners.mapsComplete() && !job.winners.complete());
+    return job.shuffle.laidOut()
+        ? !backlog.isEmpty()
+            || !retries.isEmpty()
+            || !reruns.isEmpty()
+            || !stragglers.isEmpty()
+            || (reducing() && !job.winners.complete())
+        : sampler.hasWork();
+  }
+
+  /** A band's reduces may start before the other bands' last maps have ended. */
+  private boolean reducing() {
+    return backlog.isEmpty()
+        && Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete);
   }
 
   @Nullable TaskName next(Hand hand, Search search) {
     long now = office.now();
-    boolean abroad = !floor.includes(hand) && !stuck();
-    if (abroad && (search != Search.LOCAL || !ferry.hasRoom())) {
-      return null;
+    if (!job.shuffle.laidOut()) {
+      return search == Search.AHEAD ? null : sampler.next(hand, backlog, search == Search.LOCAL);
     }
     if (search == Search.LOCAL) {
       TaskName urgent = urgent(hand, now);
@@ -83,32 +172,47 @@ final class Planner {
         return urgent;
       }
     }
-    if (hand.attemptsOf(job.id()) >= (long) ATTEMPTS_PER_SLOT * hand.slots()
-        || !trusted(hand, now)) {
+    int perSlot =
+        stopwatch.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
+    if (hand.attemptsOf(job.id()) >= (long) perSlot * hand.slots() || !trusted(hand, now)) {
       return null;
     }
-    if (abroad) {
-      // A map's output is usually smaller than its input.
-      return backlog.lackedAtHome(hand.session, office.slots());
-    }
-    TaskName task = job.winners.mapsComplete() ? reduce(hand, search) : map(hand, search, now);
+    TaskName task = reducing() ? reduce(hand, search) : map(hand, search, now);
     return task == null && search == Search.ANYWHERE ? backup(hand) : task;
   }
 
-  /** Null while the job uses every floor. */
-  @Nullable String homeFloor() {
-    return floor.floor();
+  void started(Attempt attempt) {
+    TaskName task = attempt.task;
+    Hand hand = attempt.hand;
+    if (task.getSample()) {
+      sampler.started(task);
+      return;
+    }
+    claim(task);
+    if (task.hasRange()) {
+      importingBytes += importedBytes(attempt);
+      return;
+    }
+    attempt.crossingBytes = maps.crossingBytes(task, backlog.weight(task), hand);
+    attempt.foreign = !near(hand, task);
+    attempt.localBytes =
+        task.getSplitsList().stream()
+            .filter(split -> index.holders(split).contains(hand.session))
+            .mapToLong(job.splits::bytes)
+            .sum();
+    crossings.started(attempt);
   }
 
-  void started(Attempt attempt) {
-    claim(attempt.task);
-    ferry.started(attempt);
+  /** Whether the attempt should rebuild its input on its own floor, where that can be done. */
+  boolean rebuilds(Attempt attempt) {
+    return attempt.foreign && Double.isFinite(office.trunk.bytesPerSecond());
   }
 
   private void claim(TaskName task) {
-    backlog.claim(task);
     if (task.hasRange()) {
       homes.claim(task.getRange());
+    } else {
+      backlog.claim(task);
     }
     reruns.remove(task);
     if (retries.remove(task)) {
@@ -117,33 +221,49 @@ final class Planner {
   }
 
   private void release(TaskName task) {
-    backlog.release(task);
     if (task.hasRange()) {
       homes.release(task.getRange());
+    } else {
+      backlog.release(task);
+      index.returned(task, backlog);
+      maps.review();
     }
   }
 
   boolean contested(TaskName task) {
-    return task.hasRange() ? homes.contested(task.getRange()) : backlog.contested(task);
+    return task.hasRange()
+        ? homes.contested(task.getRange())
+        : !task.getSample() && backlog.contested(task);
   }
 
   void ended(Attempt attempt) {
-    release(attempt.task);
-    stragglers.remove(attempt);
-    ferry.ended(attempt);
+    if (attempt.task.getSample()) {
+      sampler.ended();
+    } else {
+      release(attempt.task);
+      stragglers.remove(attempt);
+    }
   }
 
   void succeeded(Attempt attempt, AttemptDone done) {
-    long runMillis = done.getTimes().getRunMillis();
     TaskOutput output = done.getResult().getOutput();
-    if (output.hasMap() && backlog.warm(attempt.hand.session)) {
-      floor.warmMapFinished(output.getMap().getObject().getSize(), runMillis);
+    if (!attempt.task.hasRange()) {
+      long weight = backlog.weight(attempt.task);
+      sizer.mapFinished(weight, output, done.getTimes().getRunMillis());
+      output.getRunsList().forEach(sizes::add);
+      if (maps.crossingBytes(attempt.task, weight, attempt.hand) > 0) {
+        crossings.finished(attempt, done.getTimes());
+      }
     }
     suspects.succeeded(attempt.hand.name());
-    backlog.warmedUp(attempt.hand.session);
+    sizer.finishedOn(attempt.hand.session);
     veterans.finished(attempt.hand, attempt.task);
     stopwatch.finished(attempt.task, done.getTimes());
     progressedAt = office.now();
+  }
+
+  void sampled(Attempt attempt, KeySample sample) {
+    sampler.reported(sample, backlog.weight(attempt.task));
   }
 
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
@@ -171,14 +291,18 @@ final class Planner {
   /** Looks again at where the input is, which outputs must be made again, and who is late. */
   void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
     long now = office.now();
-    homes.review();
-    floor.review(homes);
-    backlog.keepTo(floor.floor());
-    backlog.survey();
-    boolean begun = job.winners.splitsWon() > 0 || job.winners.mapsComplete();
-    if (begun && !job.shuffle.sampling() && !floor.onTrial()) {
-      Set<Hand> fit = new LinkedHashSet<>(office.hands());
-      fit.removeIf(hand -> !trusted(hand, now) || !floor.includes(hand));
+    Set<Hand> fit = new LinkedHashSet<>(office.hands());
+    fit.removeIf(hand -> !trusted(hand, now));
+    bands.review(fit);
+    office.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, office.surveyBudget));
+    if (!job.shuffle.laidOut()) {
+      return;
+    }
+    maps.review();
+    crossings.review(attempts);
+    importingBytes = attempts.stream().mapToLong(this::importedBytes).sum();
+    homes.review(!backlog.isEmpty());
+    if (job.winners.mapped() > 0) {
       homes.settle(fit);
     }
     for (TaskName retry : List.copyOf(retries)) {
@@ -202,6 +326,7 @@ final class Planner {
           awaitingOutputs && attempt.task.hasRange() && attempt.stage == Stage.FETCHING;
       boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
       if (wanted
+          && !attempt.task.getSample()
           && !attempt.reported
           && !contested(attempt.task)
           && stopwatch.late(attempt, onOnePeer, excused, now)) {
@@ -216,10 +341,10 @@ final class Planner {
 
   /** The splits that the job needs and can't read. */
   List<Integer> stranded() {
-    List<Integer> stranded = new ArrayList<>(backlog.stranded());
+    List<Integer> stranded = new ArrayList<>(index.stranded());
     for (Collection<TaskName> tasks : List.of(retries, reruns)) {
       for (TaskName task : tasks) {
-        task.getSplitsList().stream().filter(s -> !backlog.readable(s)).forEach(stranded::add);
+        task.getSplitsList().stream().filter(s -> !index.readable(s)).forEach(stranded::add);
       }
     }
     return stranded;
@@ -239,7 +364,7 @@ final class Planner {
   }
 
   private boolean runnable(TaskName task) {
-    return task.getSplitsList().stream().allMatch(backlog::readable);
+    return task.getSplitsList().stream().allMatch(index::readable);
   }
 
   /** Whether no present peer has a better record for the task, or an equal one and its floor. */
@@ -249,17 +374,28 @@ final class Planner {
   }
 
   private int doubt(Hand hand, TaskName task, long now) {
-    boolean belongsAtHome = task.hasRange() || backlog.onFloor(task.getSplits(0), floor.floor());
     return 4 * suspects.doubt(Tasks.key(task), hand.name(), now)
         + (near(hand, task) ? 0 : 2)
-        + (belongsAtHome && !floor.includes(hand) ? 1 : 0);
+        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(hand)) != 0 ? 0 : 1);
   }
 
   /** Whether the peer can have the task's input without the trunk. */
   private boolean near(Hand hand, TaskName task) {
     return task.hasRange()
-        || backlog.onFloor(task.getSplits(0), hand.session.floor())
-        || (floor.includes(hand) && backlog.rebuildableOn(task.getSplits(0), floor.floor()));
+        ? bands.reads(hand, task.getRange())
+        : index.onFloor(task.getSplits(0), hand.session.floor());
+  }
+
+  private long bytes(TaskName task) {
+    return task.hasRange() ? sizes.bytes(task.getRange()) : backlog.weight(task);
+  }
+
+  private long importedBytes(Attempt attempt) {
+    boolean imports =
+        attempt.task.hasRange()
+            && attempt.stage == Stage.FETCHING
+            && !near(attempt.hand, attempt.task);
+    return imports ? bytes(attempt.task) : 0;
   }
 
   /** When every peer is banned, the fault is not theirs. */
@@ -268,43 +404,15 @@ final class Planner {
         || office.hands().stream().allMatch(any -> suspects.banned(any.name(), now));
   }
 
-  /** Whether every peer on the job's floor is banned, so that the others have to step in. */
-  private boolean stuck() {
-    return office.hands().stream()
-        .noneMatch(hand -> floor.includes(hand) && trusted(hand, office.now()));
-  }
-
   private @Nullable TaskName map(Hand hand, Search search, long now) {
-    int slots = office.slots();
-    boolean crossFloors =
-        floor.floor() == null
-            && (smallInput
-                || Math.max(stopwatch.maps.meanMillis(), now - progressedAt) > SLOW_TASK_MILLIS);
     return switch (search) {
-      case LOCAL -> orphanOrLocal(hand);
-      case ANYWHERE -> {
-        TaskName remote = backlog.remote(hand.session, slots, crossFloors);
-        yield remote != null ? remote : orphan(hand, 0);
-      }
+      case LOCAL -> maps.local(hand, backlog);
+      case ANYWHERE ->
+          maps.remote(
+              hand, backlog, Math.max(stopwatch.maps.meanMillis(), now - progressedAt) / 1000.0);
       case AHEAD ->
-          stopwatch.mapsAreShort() && backlog.plentiful(slots) ? orphanOrLocal(hand) : null;
+          stopwatch.mapsAreShort() && maps.plentiful(backlog) ? maps.local(hand, backlog) : null;
     };
-  }
-
-  private @Nullable TaskName orphanOrLocal(Hand hand) {
-    TaskName orphan = orphan(hand, ferry.share());
-    return orphan != null ? orphan : backlog.local(hand.session, office.slots(), _ -> true);
-  }
-
-  /** One at a time for each slot: a rebuild whose source leaves may fall back on the trunk. */
-  private @Nullable TaskName orphan(Hand hand, double spared) {
-    long rebuilding =
-        hand.attempts.stream()
-            .filter(each -> each.job == job.id() && each.stage == Stage.FETCHING)
-            .filter(each -> !each.task.hasRange())
-            .filter(each -> !backlog.onFloor(each.task.getSplits(0), hand.session.floor()))
-            .count();
-    return office.roster.settled() && rebuilding < hand.slots() ? backlog.orphan(spared) : null;
   }
 
   private @Nullable TaskName reduce(Hand hand, Search search) {
@@ -313,10 +421,23 @@ final class Planner {
     Integer range =
         switch (search) {
           case LOCAL -> homes.own(hand);
-          case ANYWHERE -> homes.spare(slow, !office.roster.crowded(), office.now());
+          case ANYWHERE -> homes.spare(hand, slow, !office.roster.crowded(), this::worthImporting);
           case AHEAD -> null;
         };
     return range == null ? null : Tasks.reduce(range);
+  }
+
+  private boolean worthImporting(long bytes, double waves) {
+    return 1000 * crossings.seconds((double) (importingBytes + bytes))
+        <= waves * stopwatch.reduces.meanMillis();
+  }
+
+  /** Whether a backup here would use the trunk no more than the late attempt does. */
+  private boolean suits(Hand hand, Attempt late) {
+    String floor = hand.session.floor();
+    return floor.equals(late.hand.session.floor())
+        || Double.isInfinite(office.trunk.bytesPerSecond())
+        || (near(hand, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
   }
 
   private @Nullable TaskName backup(Hand hand) {
@@ -326,7 +447,7 @@ final class Planner {
           && veterans.mayHave(hand, late.task, office.now())
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
-          && (smallInput || near(hand, late.task))) {
+          && (job.story.inputBytes() < SMALL_INPUT_BYTES || suits(hand, late))) {
         return late.task;
       }
     }

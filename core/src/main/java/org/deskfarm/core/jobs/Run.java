@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -7,19 +8,31 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Setback;
+import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Tally;
+import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Victory;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +41,29 @@ import org.jspecify.annotations.Nullable;
  * One job under one leader: its attempts, from their start until the log has their result. Nothing
  * here is needed for a right answer, which {@link Job} guards alone.
  */
-final class Run {
+final class Run implements Winners.Listener {
   private static final long TALLY_MILLIS = 5_000;
 
   final Job job;
   final Planner planner;
   final Losses losses;
-  final Feed feed;
 
   private final Office office;
   private final Runnable changed;
+  private final Runnable roomMade;
+  private final Disputes disputes;
+  private final List<Feed> feeds = new ArrayList<>();
+
+  /** The peers that have been sent the boundaries of the ranges. */
+  private final Set<Hand> informed = new HashSet<>();
+
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Set<Attempt> pastComputing = new HashSet<>();
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Tally.Builder tally = Tally.newBuilder();
   private long nextAttempt;
   private boolean awaitingLog;
+  private boolean layingOut;
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
   private long loggedAt;
@@ -53,18 +73,69 @@ final class Run {
 
   private String taskStatus = "";
 
-  /** {@code changed} is called whenever one of the job's records has been applied. */
-  Run(Job job, Office office, Runnable changed) {
+  /**
+   * {@code changed} is called whenever one of the job's records has been applied, and {@code
+   * roomMade} when there may be work for any peer.
+   */
+  Run(Job job, Office office, Runnable changed, Runnable roomMade) {
+    this.roomMade = roomMade;
     this.job = job;
     this.office = office;
     this.changed = changed;
     planner = new Planner(job, office);
     losses = new Losses(job, office.store);
-    feed = new Feed(job, office);
+    disputes = new Disputes(job);
+    openFeeds();
+    job.winners.watch(this);
     tickedAt = office.now();
     loggedAt = tickedAt;
     appliedAsOf = tickedAt;
     nextAttempt = ObjectIds.first(job.leaseOf(office.mark));
+  }
+
+  @Override
+  public void entered(Winner winner) {
+    planner.changed(winner.getTask());
+    feeds.forEach(feed -> feed.entered(winner));
+  }
+
+  @Override
+  public void ousted(Winner winner) {
+    planner.changed(winner.getTask());
+    feeds.forEach(feed -> feed.ousted(winner));
+  }
+
+  /** Answers a gathering peer, now or when there is news. */
+  void follow(ListMapOutputs request, Consumer<MapOutputs> answer) {
+    if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
+      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
+    }
+    Feed feed = feeds.get(request.getBand());
+    feed.noteWanted(request).forEach(winner -> losses.needed(winner, office.now()));
+    if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
+      losses.allNeeded(office.now());
+    }
+    feed.ask(request, losses.any(), answer);
+  }
+
+  void publish() {
+    feeds.forEach(Feed::tick);
+  }
+
+  /** Logs the job's layout as soon as it can be decided, since no map starts before that. */
+  void layOutIfDue() {
+    ShuffleLayout layout = layingOut ? null : planner.dueLayout();
+    if (layout != null) {
+      layingOut = true;
+      List.copyOf(attempts.values()).forEach(this::remove);
+      append(
+          JobRecord.newBuilder().setLayout(layout),
+          () -> {
+            planner.laidOut();
+            openFeeds();
+            roomMade.run();
+          });
+    }
   }
 
   Collection<Attempt> attempts() {
@@ -88,12 +159,16 @@ final class Run {
   /** Whether this leader has a lease with room to number another attempt. */
   boolean leased() {
     int lease = job.leaseOf(office.mark);
-    return lease != 0 && ObjectIds.lease(nextAttempt) == lease;
+    return lease != 0 && ObjectIds.lease(nextAttempt) == lease && !job.shuffle.legacy();
+  }
+
+  boolean hasWork() {
+    return leased() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
   }
 
   void start(TaskName task, Hand hand) {
     servedAt = office.now();
-    Winner old = job.winners.of(task);
+    Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt = enter(nextAttempt, task, hand, old == null ? 0 : old.getAttempt());
     nextAttempt += ObjectIds.PER_ATTEMPT;
     if (planner.contested(task)) {
@@ -107,22 +182,37 @@ final class Run {
       }
       append(JobRecord.newBuilder(), () -> {});
     }
+    hand.order(JobOrder.newBuilder().setStart(order(attempt)));
+  }
+
+  private StartAttempt.Builder order(Attempt attempt) {
+    TaskName task = attempt.task;
+    String floor = attempt.hand.session.floor();
     var start =
         StartAttempt.newBuilder()
             .setTask(job.task(attempt.id, task))
             .setName(task)
-            .setPriority(job.spec.getPriority());
-    String homeFloor = planner.homeFloor();
-    if (homeFloor != null) {
-      start.setHomeFloor(homeFloor);
-      List<Chunk> chunks =
-          task.getSplitsList().stream()
-              .flatMap(s -> job.splits.chunks(s).stream())
-              .distinct()
-              .toList();
-      start.setRecipes(office.store.recipesOn(Tasks.objects(chunks), hand.session.floor()));
+            .setPriority(job.spec.getPriority())
+            .setOutputStays(planner.outputStays());
+    if (task.hasRange()) {
+      return start.setBand(job.shuffle.bandOf(task.getRange()));
     }
-    hand.order(JobOrder.newBuilder().setStart(start));
+    if (task.getSample()) {
+      start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
+    } else if (!informed.add(attempt.hand)) {
+      start.setSameBoundaries(true).getTaskBuilder().getMapBuilder().clearBoundaries();
+    }
+    if (planner.rebuilds(attempt)) {
+      List<Chunk> chunks =
+          task.getSplitsList().stream().flatMap(s -> job.splits.chunks(s).stream()).toList();
+      start.setRecipes(office.store.recipesOn(Tasks.objects(chunks), floor));
+    }
+    return start.addAllBandFloors(job.shuffle.floors());
+  }
+
+  void joined(Hand hand) {
+    planner.peersChanged();
+    planner.homes.joined(hand);
   }
 
   void gathered(Hand hand, Gather gather) {
@@ -145,7 +235,12 @@ final class Run {
     if (attempt == null) {
       return;
     }
-    if (done.getResult().hasOutput()) {
+    if (attempt.task.getSample()) {
+      planner.sampled(attempt, done.getResult().getOutput().getSample());
+      attempt.reported = true;
+      remove(attempt);
+    } else if (done.getResult().hasOutput()
+        && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
       propose(attempt, done);
     } else if (done.getResult().hasFailure()) {
       attempt.setback = Span.Outcome.FAILED;
@@ -159,15 +254,24 @@ final class Run {
               .setAlone(office.hasOneHand())
               .setResult(done.getResult());
       append(JobRecord.newBuilder().setFailed(setback), () -> {});
+      oustIfWrittenWrong(done.getResult().getFailure());
     } else {
       planner.gaveUp(attempt);
       discard(attempt);
     }
   }
 
+  /** Of any peer, whether or not it has slots. */
+  void peerLeft(String name) {
+    losses.peerLeft();
+    planner.peersChanged();
+    feeds.forEach(feed -> feed.left(name));
+  }
+
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(Hand hand) {
-    if (planner.homes.evict(hand) && feed.crowded()) {
+    informed.remove(hand);
+    if (planner.left(hand) && office.roster.crowded()) {
       losses.allNeeded(office.now());
     }
     for (Attempt attempt : List.copyOf(hand.attempts)) {
@@ -184,12 +288,21 @@ final class Run {
     if (job.winners.complete()) {
       job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> losses.needed(p, now));
     }
-    if (feed.crowded() ? !office.roster.settled() : now - tickedAt >= Losses.LEAST_GRACE_MILLIS) {
+    if (office.roster.crowded()
+        ? !office.roster.settled()
+        : now - tickedAt >= Losses.LEAST_GRACE_MILLIS) {
       losses.restart(now);
     }
     losses.review(now);
-    List<TaskName> due = losses.due(now, appliedAsOf);
-    boolean lossAwaitsLog = losses.due(now, now).size() > due.size();
+    long slack = planner.slackMillis();
+    long reduced =
+        planner.reducedMillis()
+            + attempts.values().stream()
+                .filter(each -> each.task.hasRange() && each.stage == Stage.COMPUTING)
+                .mapToLong(each -> now - each.stageSince)
+                .sum();
+    List<TaskName> due = losses.due(now, appliedAsOf, slack, reduced);
+    boolean lossAwaitsLog = losses.due(now, now, slack, reduced).size() > due.size();
     // Holders may still be on their way to a leader that is new.
     List<TaskName> lost = office.roster.settled() ? due : List.of();
     planner.review(attempts.values(), lost, losses.anyNeeded(now));
@@ -200,7 +313,22 @@ final class Run {
     if (awaitingLog) {
       return;
     }
-    if (!leased()) {
+    BandMove move = planner.dueMove();
+    if (job.shuffle.legacy()) {
+      awaitingLog = true;
+      append(
+          JobRecord.newBuilder()
+              .setAbandon("the cluster was upgraded while the job ran; submit it again"),
+          () -> {});
+    } else if (move != null) {
+      awaitingLog = true;
+      append(
+          JobRecord.newBuilder().setMove(move),
+          () -> {
+            awaitingLog = false;
+            planner.homes.moved();
+          });
+    } else if (!leased()) {
       awaitingLog = true;
       append(
           JobRecord.newBuilder().setOpenLease(office.mark),
@@ -218,8 +346,15 @@ final class Run {
 
   /** The job is over. */
   void close() {
+    job.winners.watch(null);
     List.copyOf(attempts.values()).forEach(this::remove);
     office.everyHand().forEach(hand -> hand.order(JobOrder.newBuilder().setForget(job.id())));
+  }
+
+  private void openFeeds() {
+    if (job.shuffle.laidOut() && job.spec.getReducers() > 0) {
+      job.shuffle.bands().forEach(band -> feeds.add(new Feed(job, office, band.getNumber())));
+    }
   }
 
   /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
@@ -230,7 +365,7 @@ final class Run {
       attempt.hand = hand;
       return attempt.reported ? null : attempt;
     }
-    if (joining && job.winners.open(task)) {
+    if (joining && !job.shuffle.legacy() && job.winners.open(task)) {
       return enter(id, task, hand, 0);
     }
     hand.retire(id);
@@ -253,21 +388,85 @@ final class Run {
     planner.succeeded(attempt, done);
     if (planner.contested(attempt.task)) {
       attempts.values().stream()
-          .filter(rival -> !rival.reported && rival.overlaps(attempt.task))
+          .filter(rival -> !rival.reported && Tasks.overlap(rival.task, attempt.task))
           .toList()
           .forEach(this::discard);
     }
+    if (attempt.task.hasRange()) {
+      tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
+    }
+    String peer = attempt.hand.name();
     var victory =
         Victory.newBuilder()
-            .setAttempt(done)
-            .setPeer(attempt.hand.name())
-            .setReplaces(attempt.replaces);
-    append(JobRecord.newBuilder().setWon(victory), () -> remove(attempt));
+            .setAttempt(forLedger(done))
+            .setPeer(peer)
+            .setReplaces(attempt.replaces)
+            .setLocalInputBytes(attempt.localBytes);
+    append(
+        JobRecord.newBuilder().setWon(victory),
+        () -> {
+          settleDispute(done, peer);
+          remove(attempt);
+          feeds.forEach(Feed::publishIfDue);
+        });
+  }
+
+  /**
+   * Leaves out what the log has no use for. A run's digest comes to stand for all that is known of
+   * it, so that it differs between any two runs that a reduce couldn't use alike.
+   */
+  private static AttemptDone.Builder forLedger(AttemptDone done) {
+    AttemptDone.Builder logged = done.toBuilder();
+    TaskOutput.Builder output = logged.getResultBuilder().getOutputBuilder();
+    long place = ObjectIds.hash(Tasks.key(done.getTask()));
+    for (MapOutput.Builder run : output.getRunsBuilderList()) {
+      long content = ObjectIds.hash(run.getRecords() + ObjectIds.hash(run.getRecordsHash()));
+      run.setDigest(ObjectIds.hash(++place + ObjectIds.hash(run.getDigest() + content)))
+          .clearSectionBytes();
+    }
+    if (done.getTask().getBands() == 0) {
+      output.clearSplitHashes();
+    }
+    return logged;
+  }
+
+  /** A run that fails its own check was sealed so, and all its copies are alike. */
+  private void oustIfWrittenWrong(TaskFailure failure) {
+    if (failure.getBlame() == TaskFailure.Blame.CORRUPTION && failure.getDamagedObject() != 0) {
+      job.winners.maps().stream()
+          .filter(map -> Tasks.objects(map.getOutput()).contains(failure.getDamagedObject()))
+          .findAny()
+          .ifPresent(
+              map ->
+                  append(
+                      JobRecord.newBuilder()
+                          .setRevoke(Ousting.newBuilder().addAttempts(map.getAttempt())),
+                      () -> {}));
+    }
+  }
+
+  private void settleDispute(AttemptDone done, String peer) {
+    Ousting ousting =
+        done.getTask().getBands() == 0 || job.shuffle.mapsOnce()
+            ? null
+            : disputes.settle(done, peer);
+    if (ousting != null) {
+      append(
+          JobRecord.newBuilder().setRevoke(ousting),
+          () ->
+              attempts.values().stream()
+                  .filter(
+                      each -> job.shuffle.mapsOnce() && !each.reported && each.task.getBands() != 0)
+                  .toList()
+                  .forEach(this::discard));
+    }
   }
 
   private void discard(Attempt attempt) {
-    tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
-    waste(attempt);
+    if (!attempt.task.getSample()) {
+      tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
+      waste(attempt);
+    }
     remove(attempt);
   }
 

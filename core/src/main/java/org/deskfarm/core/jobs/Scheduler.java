@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.Planner.Search;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.Timing;
@@ -38,6 +39,11 @@ final class Scheduler {
   private static final int PEERS_PER_REVIEW_MILLI = 10;
 
   private static final long LONGEST_REVIEW_GAP_MILLIS = 300;
+
+  /** How many splits all jobs together may look up in one review. */
+  private static final int SURVEY_BUDGET = 40_000;
+
+  private static final double LARGE_JOB_SHARE = 0.25;
 
   private static final Comparator<Run> FAIR =
       Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
@@ -84,20 +90,31 @@ final class Scheduler {
     }
     for (Job job : jobs.running()) {
       if (!runs.containsKey(job.id())) {
-        runs.put(job.id(), new Run(job, office, changed));
+        runs.put(job.id(), new Run(job, office, changed, this::stirAll));
         Gazette.announce(job.story.status());
         stirAll();
       }
     }
-    office.store.shuffling(runs.values().stream().anyMatch(run -> run.job.spec.getReducers() > 0));
+    office.store.shuffling(runs.values().stream().anyMatch(this::large));
   }
 
   void reported(Session session, Report report) {
     Hand hand = office.hand(session);
     if (hand == null) {
+      // It has no slots now, whatever it had in an earlier session.
+      report
+          .getGatheringList()
+          .forEach(each -> session.order(JobOrder.newBuilder().setForget(each.getJob()).build()));
+      Stream.concat(
+              report.getProgressList().stream().map(AttemptProgress::getAttempt),
+              report.getDoneList().stream().map(AttemptDone::getAttempt))
+          .forEach(id -> session.order(JobOrder.newBuilder().setRetire(id).build()));
       return;
     }
     boolean joining = report.getNumber() == 0;
+    if (joining) {
+      runs.values().forEach(run -> run.joined(hand));
+    }
     for (Gather gather : report.getGatheringList()) {
       Run run = runs.get(gather.getJob());
       if (run == null) {
@@ -122,7 +139,7 @@ final class Scheduler {
   }
 
   void left(Session session) {
-    runs.values().forEach(run -> run.losses.peerLeft());
+    runs.values().forEach(run -> run.peerLeft(session.name()));
     Hand hand = office.leave(session);
     if (hand != null) {
       stirred.remove(hand);
@@ -135,13 +152,16 @@ final class Scheduler {
     long gap = Math.min(office.hands().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
     if (!runs.isEmpty() && adopted() && office.now() - reviewedAt >= gap) {
       reviewedAt = office.now();
-      runs.values().forEach(Run::tick);
+      office.surveyBudget = SURVEY_BUDGET;
+      runs.values().stream().sorted(FAIR).forEach(Run::tick);
       stirAll();
     }
+    runs.values().forEach(Run::publish);
   }
 
   /** This leader is deposed. */
   void close() {
+    runs.values().forEach(run -> run.job.winners.watch(null));
     runs.clear();
   }
 
@@ -151,6 +171,12 @@ final class Scheduler {
       hand.retire(attempt);
     }
     return run;
+  }
+
+  /** Whether the job has work for a good part of the office, so that repair should yield to it. */
+  private boolean large(Run run) {
+    return LARGE_JOB_SHARE * office.slots()
+        <= Math.max(run.job.splits.count(), run.job.winners.reduceTasks());
   }
 
   private boolean crowded() {
@@ -187,8 +213,12 @@ final class Scheduler {
     stirred.stream().findFirst().ifPresent(this::stir);
     hands.retainAll(office.hands());
     List<Run> hungry = new ArrayList<>(runs.values());
-    hungry.removeIf(run -> !run.leased() || !run.planner.hasWork());
-    if (hungry.isEmpty() || !adopted()) {
+    if (!adopted()) {
+      return;
+    }
+    hungry.stream().filter(Run::leased).forEach(Run::layOutIfDue);
+    hungry.removeIf(run -> !run.hasWork());
+    if (hungry.isEmpty()) {
       return;
     }
     hands.removeIf(hand -> hand.session.quiet(now) || !office.store.reconciled(hand.session));

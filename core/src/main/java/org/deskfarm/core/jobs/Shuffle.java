@@ -1,89 +1,125 @@
 package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.format.KeyRanges;
-import org.deskfarm.format.wire.EarlyMap;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.ShuffleImage;
-import org.deskfarm.format.wire.WinningMap;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
 
 /**
- * What the log knows of a job's shuffle: the key ranges that it is reduced in, and which sections
- * of each winning map's output hold them.
+ * What the log knows of a job's shuffle: the key ranges that it is reduced in, the bands that these
+ * are grouped into, and the floor of each band. Ranges and bands are logged once, before any map
+ * starts. A band may move to another floor.
  *
- * <p>A job whose partitions may be split starts without ranges. Its early maps cut their outputs at
- * boundaries of their own, and those are the sample from which the ranges are chosen, once and for
- * all. Later maps write one section for each range.
+ * <p>A set of bands is a bit mask. A job without reducers has one band, with no ranges.
  */
 final class Shuffle {
-  /** The sample is this many maps, or half of the input if that is less. */
-  private static final int SAMPLED_MAPS = 16;
+  static final int MOST_BANDS = 8;
 
   private final int partitions;
-  private final List<EarlyMap> early;
-  private final List<WinningMap> feed;
-  private int wantedRanges;
+  private final ShuffleImage.Builder image;
   private KeyRanges ranges;
-  private long[] bytes;
+  private List<Band> bands;
 
-  Shuffle(int partitions, ShuffleImage image) {
+  Shuffle(int partitions, ShuffleImage saved) {
     this.partitions = partitions;
-    early = new ArrayList<>(image.getEarlyList());
-    feed = new ArrayList<>(image.getFeedList());
-    wantedRanges = image.getWantedRanges();
-    ranges = new KeyRanges(partitions, image.getBoundariesList());
-    long[] saved = image.getRangeBytesList().stream().mapToLong(Long::longValue).toArray();
-    bytes = Arrays.copyOf(saved, ranges.count());
+    image = saved.toBuilder().clearSplitHashes();
+    ranges = new KeyRanges(partitions, saved.getBoundariesList());
+    bands = cut(ranges, saved.getBandRangesList());
   }
 
   ShuffleImage.Builder image() {
-    return ShuffleImage.newBuilder()
-        .setWantedRanges(wantedRanges)
-        .addAllEarly(early)
-        .addAllBoundaries(ranges.boundaries())
-        .addAllFeed(feed)
-        .addAllRangeBytes(Arrays.stream(bytes).boxed().toList());
+    return image.clone();
   }
 
-  /** About how many ranges are still to be chosen; 0 once the job has its ranges. */
+  /** Whether release 0.1.0 began the job. Its records are replayed, but it can't be carried on. */
+  boolean legacy() {
+    return !image.getBanded();
+  }
+
+  boolean laidOut() {
+    return partitions == 0 || legacy() || image.getBandRangesCount() > 0;
+  }
+
+  /** About how many ranges a sample of the keys should give; 0 if the partitions will do. */
   int wantedRanges() {
-    return wantedRanges;
+    return image.getWantedRanges();
   }
 
-  boolean sampling() {
-    return wantedRanges > 0;
-  }
-
-  /** The whole partitions, while the job is sampling. */
+  /** The whole partitions, until the job is laid out. */
   KeyRanges ranges() {
     return ranges;
   }
 
-  /** Every map output that has won, in the order of the log. Empty while the job is sampling. */
-  List<WinningMap> feed() {
-    return feed;
+  List<Band> bands() {
+    return bands;
   }
 
-  /** Roughly what the winning maps hold of a range. */
-  long bytes(int range) {
-    return bytes[range];
+  int allBands() {
+    return (1 << bands.size()) - 1;
   }
 
-  /** Of all ranges. */
-  long bytes() {
-    return Arrays.stream(bytes).sum();
+  /** The bands that a map covers. */
+  int bandsOf(TaskName map) {
+    return map.getBands() == 0 ? allBands() : map.getBands();
   }
 
-  long largestRange() {
-    return Arrays.stream(bytes).max().orElse(0);
+  Band bandOf(int range) {
+    Band found = bands.getFirst();
+    for (Band band : bands) {
+      found = band.getFirstRange() <= range ? band : found;
+    }
+    return found;
   }
 
-  void instruct(MapTask.Builder map) {
-    map.setWantedRanges(wantedRanges).addAllBoundaries(ranges.boundaries());
+  /** Each band's floor. Empty if the job's one band is on all floors. */
+  List<String> floors() {
+    return image.getFloorsList();
+  }
+
+  /** The map has proved not to be pure, so each must cover all bands. */
+  boolean mapsOnce() {
+    return image.getMapsOnce();
+  }
+
+  void mapOnce() {
+    image.setMapsOnce(true);
+  }
+
+  /** Only the first layout counts. */
+  void layOut(ShuffleLayout layout) {
+    if (!laidOut()) {
+      ranges = new KeyRanges(partitions, layout.getBoundariesList());
+      bands = cut(ranges, layout.getBandRangesList());
+      image.addAllBoundaries(layout.getBoundariesList());
+      image.addAllBandRanges(layout.getBandRangesList()).addAllFloors(layout.getFloorsList());
+    }
+  }
+
+  void move(BandMove move) {
+    image.setFloors(move.getBand(), move.getFloor());
+  }
+
+  void legacyMapWon(MapOutput output, double mapped) {
+    if (wantedRanges() > 0) {
+      LegacyRanges.won(image, output, mapped, partitions);
+      ranges = new KeyRanges(partitions, image.getBoundariesList());
+      bands = cut(ranges, List.of());
+    }
+  }
+
+  void instruct(MapTask.Builder map, TaskName name) {
+    if (partitions > 0 && !name.getSample()) {
+      map.addAllBoundaries(ranges.boundaries());
+      Tasks.bands(bandsOf(name)).forEach(band -> map.addBands(bands.get(band)));
+    }
   }
 
   ReduceTask reduce(int range) {
@@ -94,55 +130,23 @@ final class Shuffle {
         .build();
   }
 
-  /** Whether a map's output has a section for each of the job's ranges, or for each of its own. */
-  boolean fits(MapOutput output) {
-    return followsRanges(output)
-        || (KeyRanges.valid(partitions, output.getBoundariesList())
-            && output.getSectionBytesCount() == partitions + output.getBoundariesCount());
+  /** Whether a task has written runs for just the bands that it covers. */
+  boolean fits(TaskName task, TaskOutput output) {
+    int written = 0;
+    for (MapOutput run : output.getRunsList()) {
+      written |= 1 << Math.clamp(run.getBand(), 0, MOST_BANDS);
+    }
+    return laidOut() && written == (partitions == 0 || task.hasRange() ? 0 : bandsOf(task));
   }
 
-  /**
-   * Takes in a winning map's output.
-   *
-   * @param first false if it replaces an earlier output of the same map
-   * @param mapped the part of the input that has been won, from 0 to 1
-   */
-  void won(int index, MapOutput output, boolean first, double mapped) {
-    if (!sampling()) {
-      offer(index, output, first);
-      return;
+  private static List<Band> cut(KeyRanges ranges, List<Integer> counts) {
+    List<Band> bands = new ArrayList<>();
+    int first = 0;
+    for (int count : counts.isEmpty() ? List.of(ranges.count()) : counts) {
+      bands.add(
+          Band.newBuilder().setNumber(bands.size()).setFirstRange(first).setRanges(count).build());
+      first += count;
     }
-    early.add(EarlyMap.newBuilder().setIndex(index).setOutput(output).build());
-    if (early.size() >= SAMPLED_MAPS || mapped >= 0.5) {
-      List<MapOutput> sample = early.stream().map(EarlyMap::getOutput).toList();
-      ranges = new KeyRanges(partitions, Quantiles.of(sample, mapped, partitions, wantedRanges));
-      bytes = new long[ranges.count()];
-      wantedRanges = 0;
-      early.forEach(map -> offer(map.getIndex(), map.getOutput(), true));
-      early.clear();
-    }
-  }
-
-  private boolean followsRanges(MapOutput output) {
-    return output.getBoundariesCount() == 0 && output.getSectionBytesCount() == ranges.count();
-  }
-
-  private void offer(int index, MapOutput output, boolean first) {
-    var map =
-        WinningMap.newBuilder()
-            .setIndex(index)
-            .setObject(output.getObject().getId())
-            .setDigest(output.getDigest());
-    boolean follows = followsRanges(output);
-    KeyRanges sections = follows ? ranges : new KeyRanges(partitions, output.getBoundariesList());
-    for (int range = 0; !follows && range < ranges.count(); range++) {
-      map.addFirstSection(sections.at(ranges.start(range)));
-      map.addLastSection(sections.before(ranges.end(range)));
-    }
-    feed.add(map.build());
-    for (int section = 0; first && section < sections.count(); section++) {
-      int range = follows ? section : ranges.at(sections.start(section));
-      bytes[range] += output.getSectionBytes(section);
-    }
+    return bands;
   }
 }

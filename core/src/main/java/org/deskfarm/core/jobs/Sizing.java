@@ -27,7 +27,7 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   private static final long LEAST_SLICE_BYTES = 4_000_000;
 
   public long mapBytes() {
-    return askedMaps > 0 ? inputBytes / askedMaps : Backlog.usualMapBytes(inputBytes);
+    return askedMaps > 0 ? inputBytes / askedMaps : MapSizer.usualBytes(inputBytes, slots);
   }
 
   /** The key ranges that are wanted, if the job's partitions may be split. */

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import java.util.function.ToLongFunction;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskTimes;
@@ -16,7 +17,8 @@ final class Stopwatch {
   final Pace reduces = new Pace();
 
   private final Job job;
-  private final Backlog backlog;
+  private final MapSizer sizer;
+  private final ToLongFunction<TaskName> bytes;
   private boolean crowded;
 
   /** PCs keep leaving and few tasks are left, so one more loss would set the job's time. */
@@ -25,13 +27,14 @@ final class Stopwatch {
   private long backupsLeft;
   private long stuckLeft;
 
-  Stopwatch(Job job, Backlog backlog) {
+  Stopwatch(Job job, MapSizer sizer, ToLongFunction<TaskName> bytes) {
     this.job = job;
-    this.backlog = backlog;
+    this.sizer = sizer;
+    this.bytes = bytes;
   }
 
   void finished(TaskName task, TaskTimes times) {
-    pace(task).finished(bytes(task), times);
+    pace(task).finished(bytes.applyAsLong(task), times);
   }
 
   boolean mapsAreShort() {
@@ -84,14 +87,14 @@ final class Stopwatch {
 
   private boolean slow(Attempt attempt, long now) {
     return startingCold(attempt, now)
-        || pace(attempt.task).straggles(attempt, bytes(attempt.task), now);
+        || pace(attempt.task).straggles(attempt, bytes.applyAsLong(attempt.task), now);
   }
 
   /** A peer that has just joined spends longer starting its worker than a short task takes. */
   private boolean startingCold(Attempt attempt, long now) {
     Pace pace = pace(attempt.task);
     return attempt.stage == Stage.COMPUTING
-        && !backlog.warm(attempt.hand.session)
+        && !sizer.warm(attempt.hand.session)
         && pace.known()
         && pace.meanMillis() < SHORT_TASK_MILLIS / 2
         && now - attempt.stageSince > pace.meanMillis();
@@ -99,11 +102,5 @@ final class Stopwatch {
 
   private Pace pace(TaskName task) {
     return task.hasRange() ? reduces : maps;
-  }
-
-  private long bytes(TaskName task) {
-    return task.hasRange()
-        ? job.shuffle.bytes(task.getRange())
-        : backlog.weight(task.getSplitsList());
   }
 }

@@ -67,6 +67,14 @@ final class Story {
     return status.build();
   }
 
+  long inputBytes() {
+    return status.getInputBytes();
+  }
+
+  long shuffleBytes() {
+    return status.getFiguresOrBuilder().getShuffleBytes();
+  }
+
   List<AttemptLog> logs() {
     return logs;
   }
@@ -81,7 +89,9 @@ final class Story {
         .setFinishedReducesRerun(
             figures.getFinishedReducesRerun() + tally.getFinishedReducesRerun())
         .setWastedTaskMillis(figures.getWastedTaskMillis() + tally.getWastedTaskMillis())
-        .setStalledMillis(figures.getStalledMillis() + tally.getStalledMillis());
+        .setStalledMillis(figures.getStalledMillis() + tally.getStalledMillis())
+        .setLargestRangeBytes(
+            Math.max(figures.getLargestRangeBytes(), tally.getLargestRangeBytes()));
   }
 
   void discarded(long millis) {
@@ -92,15 +102,19 @@ final class Story {
     status.getFiguresBuilder().setLeaderChanges(status.getFigures().getLeaderChanges() + 1);
   }
 
-  void largestRange(long bytes) {
-    status.getFiguresBuilder().setLargestRangeBytes(bytes);
+  void tasksChanged(Winners winners) {
+    status
+        .setMapsDone(winners.maps().size())
+        .setReducersDone(winners.partitionsDone())
+        .setRanges(winners.reduceTasks())
+        .setRangesDone(winners.reduces().size());
   }
 
-  void won(AttemptDone done, String peer, String input, long bytes, Winners winners, long time) {
+  void won(AttemptDone done, String peer, String input, Winners winners, long time) {
     TaskName task = done.getTask();
     JobFigures.Builder figures = status.getFiguresBuilder();
     figures.setAttempts(figures.getAttempts() + 1);
-    count(task, done.getResult().getOutput(), 1);
+
     TaskTimes.Builder times =
         task.hasRange() ? figures.getReduceTimesBuilder() : figures.getMapTimesBuilder();
     times
@@ -114,25 +128,20 @@ final class Story {
     if (winners.mapsComplete() && figures.getMapsDoneMillis() == 0) {
       figures.setMapsDoneMillis(time - status.getSubmittedMillis());
     }
-    status
-        .setMappedBytes(status.getMappedBytes() + bytes)
-        .setMapsDone(winners.maps().size())
-        .setReducersDone(winners.partitionsDone())
-        .setRanges(winners.reduceTasks())
-        .setRangesDone(winners.reduces().size());
+    tasksChanged(winners);
     String log = done.getResult().getLog();
     if (!log.isEmpty() && logs.stream().filter(Story::ofWinner).count() < LOGS_KEPT) {
       logs.add(entry(task, peer, input, log).build());
     }
   }
 
-  /** Takes a former winner out of the figures, so that they too count each record once. */
   void ousted(Winner winner, boolean mustRunAgain) {
-    count(winner.getTask(), winner.getOutput(), -1);
+    boolean reduce = winner.getTask().hasRange();
     add(
         Tally.newBuilder()
             .setWastedTaskMillis(winner.getMillis())
-            .setFinishedReducesRerun(mustRunAgain ? 1 : 0)
+            .setFinishedReducesRerun(mustRunAgain && reduce ? 1 : 0)
+            .setFinishedMapsRerun(mustRunAgain && !reduce ? 1 : 0)
             .build());
   }
 
@@ -156,15 +165,28 @@ final class Story {
     }
   }
 
-  private void count(TaskName task, TaskOutput output, int sign) {
+  /**
+   * Adds a winner to the figures, or with a {@code sign} of -1 takes it out. A split that is mapped
+   * for each band gives its records and counters once, with the first band.
+   *
+   * @param share the part of the bands that it covers
+   */
+  void count(Winner winner, long inputBytes, double share, int sign) {
+    TaskName task = winner.getTask();
+    TaskOutput output = winner.getOutput();
     JobFigures.Builder figures = status.getFiguresBuilder();
+    status.setMappedBytes(status.getMappedBytes() + sign * (long) (share * inputBytes));
+    figures.setLocalInputBytes(
+        figures.getLocalInputBytes() + sign * (long) (share * winner.getLocalInputBytes()));
+    long runBytes = output.getRunsList().stream().mapToLong(run -> run.getObject().getSize()).sum();
+    figures.setShuffleBytes(figures.getShuffleBytes() + sign * runBytes);
+    if (task.getBands() != 0 && (task.getBands() & 1) == 0) {
+      return;
+    }
     if (!task.hasRange()) {
       figures.setInputRecords(figures.getInputRecords() + sign * output.getInputRecords());
     }
-    if (output.hasMap()) {
-      long size = output.getMap().getObject().getSize();
-      figures.setShuffleBytes(figures.getShuffleBytes() + sign * size);
-    } else {
+    if (output.getRunsCount() == 0) {
       long size = output.getChunksList().stream().mapToLong(Chunk::getLength).sum();
       figures.setOutputBytes(figures.getOutputBytes() + sign * size);
       figures.setOutputRecords(figures.getOutputRecords() + sign * output.getOutputRecords());

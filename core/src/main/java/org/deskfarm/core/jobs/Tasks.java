@@ -1,12 +1,14 @@
 package org.deskfarm.core.jobs;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
 /** Small facts about tasks that both the job's record and its scheduler need. */
-final class Tasks {
+public final class Tasks {
   private Tasks() {}
 
   static TaskName reduce(int range) {
@@ -19,12 +21,34 @@ final class Tasks {
   }
 
   static String label(TaskName task) {
-    return task.hasRange() ? "reduce " + task.getRange() : "map " + task.getSplits(0);
+    if (task.hasRange()) {
+      return "reduce " + task.getRange();
+    }
+    return (task.getSample() ? "sample " : "map ") + task.getSplits(0);
   }
 
-  static List<Long> objects(TaskOutput output) {
-    return output.hasMap()
-        ? List.of(output.getMap().getObject().getId())
+  /** The numbers of the bands in a mask. */
+  static IntStream bands(int mask) {
+    return IntStream.range(0, Shuffle.MOST_BANDS).filter(band -> (mask >> band & 1) != 0);
+  }
+
+  /** Whether at most one of two tasks can win. */
+  public static boolean overlap(TaskName one, TaskName other) {
+    if (one.hasRange() || other.hasRange()) {
+      return one.equals(other);
+    }
+    boolean shareBand =
+        one.getBands() == 0 || other.getBands() == 0 || (one.getBands() & other.getBands()) != 0;
+    return shareBand
+        && one.getSplits(0) <= other.getSplitsList().getLast()
+        && one.getSplitsList().stream()
+            .anyMatch(split -> Collections.binarySearch(other.getSplitsList(), split) >= 0);
+  }
+
+  /** All that a task wrote. */
+  public static List<Long> objects(TaskOutput output) {
+    return output.getRunsCount() > 0
+        ? output.getRunsList().stream().map(run -> run.getObject().getId()).toList()
         : objects(output.getChunksList());
   }
 

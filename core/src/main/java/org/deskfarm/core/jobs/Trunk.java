@@ -1,105 +1,169 @@
 package org.deskfarm.core.jobs;
 
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.deskfarm.core.roster.Timing;
-import org.deskfarm.format.wire.Reading;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.TrunkUse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Measures the link between floors whenever it is full. It is full when a floor's readers spend
- * their time waiting for other floors, and little on their own: busy PCs would slow both alike.
+ * Schedules the link between floors. Each floor is told one rate, the most that any of its peers
+ * may send across, chosen so that together they stay just below the link's speed (max-min fair
+ * sharing). The link then has no queue, and heartbeats get through however much there is to send.
+ *
+ * <p>The speed is the lowest that a peer states. It is lowered to what was delivered whenever round
+ * trips show a queue, and then raised again while senders want more.
  */
 final class Trunk {
   private static final Logger log = LoggerFactory.getLogger(Trunk.class);
 
-  static final long WINDOW_MILLIS = 500;
+  /** The rest is for packet headers, acknowledgements and control traffic. */
+  static final double PAYLOAD_SHARE = 0.92;
 
-  /** A job that keeps to one floor can't see the link recover, so a measure is soon forgotten. */
-  static final long MEMORY_MILLIS = 600_000;
+  static final long WINDOW_MILLIS = 1_000;
 
-  private static final int FEWEST_READERS = 3;
+  /** A round trip across floors is queued if it takes this much longer than four within one. */
+  private static final int QUEUE_MILLIS = 60;
 
-  /** In a large office, a few readers can't fill the link, however long they wait. */
-  private static final int PEERS_PER_READER = 10;
+  private static final int NEAR_DELAYS = 4;
 
-  /** A crowd fetches in bursts, whose far reads end last even if the link has room. */
-  private static final long CROWD_FULL_MILLIS = 10_000;
+  /** With fewer, the delay may be one slow PC's. */
+  private static final int FEWEST_WITNESSES = 3;
 
   /** In a window. With less, the other floor is cut off rather than slow. */
   private static final long FEWEST_BYTES = 250_000;
 
-  /** What one floor has read in this window, and in the full windows that led up to it. */
-  private static final class Inflow {
-    final Set<String> readers = new HashSet<>();
-    long nearMillis;
-    long farMillis;
-    long farBytes;
-    long fullMillis;
-    long fullBytes;
+  /** Each window without a queue raises the speed by this much more than the one before did. */
+  private static final double GROWTH = 0.01;
 
-    void endWindow(long millis, int fewestReaders, long longestNearMillis) {
-      boolean full =
-          readers.size() >= fewestReaders
-              && farBytes >= FEWEST_BYTES
-              && 2 * farMillis >= readers.size() * millis
-              && 4 * longestNearMillis <= farMillis;
-      fullMillis = full ? fullMillis + millis : 0;
-      fullBytes = full ? fullBytes + farBytes : 0;
-      readers.clear();
-      nearMillis = 0;
-      farMillis = 0;
-      farBytes = 0;
-    }
-  }
+  /** A queue lowers the speed no further than to this part of the most that the link delivered. */
+  private static final double LEAST_OF_PEAK = 0.6;
 
-  private final Map<String, Inflow> floors = new TreeMap<>();
+  private static final double PEAK_DECAY = 0.99;
+
+  /** By floor and then peer, the latest use of those that have any. */
+  private final Map<String, Map<PeerInfo, TrunkUse>> uses = new TreeMap<>();
+
+  private final Map<PeerInfo, Long> stated = new LinkedHashMap<>();
+  private final Map<String, Long> inflow = new TreeMap<>();
+  private final Map<PeerInfo, Boolean> sawQueue = new LinkedHashMap<>();
+  private double statedRate = Double.POSITIVE_INFINITY;
+  private double measuredRate = Double.POSITIVE_INFINITY;
+  private double peakRate;
+  private boolean heldBack;
+  private int calmWindows;
   private long windowStart;
-  private long measured;
-  private long measuredUntil = Long.MIN_VALUE;
 
   Trunk(long now) {
     windowStart = now;
   }
 
-  /** Each way. {@link Long#MAX_VALUE} if it has not been seen full lately. */
-  long bytesPerSecond(long now) {
-    return now < measuredUntil ? measured : Long.MAX_VALUE;
+  /** Of payload, each way. Infinite if no speed is stated and the link has never been seen full. */
+  double bytesPerSecond() {
+    return Math.min(statedRate, measuredRate);
   }
 
-  void reported(String peer, String floor, Reading reading) {
-    if (!reading.equals(Reading.getDefaultInstance())) {
-      Inflow inflow = floors.computeIfAbsent(floor, _ -> new Inflow());
-      inflow.readers.add(peer);
-      inflow.nearMillis += reading.getNearMillis();
-      inflow.farMillis += reading.getFarMillis();
-      inflow.farBytes += reading.getFarBytes();
+  Set<String> floors() {
+    return uses.keySet();
+  }
+
+  void joined(PeerInfo peer) {
+    usesOn(peer.getContact().getFloor());
+    long bits = peer.getTrunkBitsPerSecond();
+    if (bits > 0) {
+      stated.put(peer, bits);
+      statedRate = Math.min(statedRate, payload(bits));
     }
   }
 
-  void tick(long now, int peers) {
+  void left(PeerInfo peer) {
+    usesOn(peer.getContact().getFloor()).remove(peer);
+    Long bits = stated.remove(peer);
+    if (bits != null && !stated.containsValue(bits)) {
+      statedRate =
+          stated.values().stream()
+              .mapToDouble(Trunk::payload)
+              .min()
+              .orElse(Double.POSITIVE_INFINITY);
+    }
+  }
+
+  void reported(PeerInfo peer, TrunkUse use) {
+    if (use.getMillis() == 0) {
+      usesOn(peer.getContact().getFloor()).remove(peer);
+      return;
+    }
+    usesOn(peer.getContact().getFloor()).put(peer, use);
+    inflow.merge(peer.getContact().getFloor(), use.getReceivedBytes(), Long::sum);
+    heldBack |= wantsMore(use);
+    if (use.hasFarDelayMillis()) {
+      int usual = QUEUE_MILLIS + NEAR_DELAYS * use.getNearDelayMillis();
+      sawQueue.merge(peer, use.getFarDelayMillis() > usual, Boolean::logicalAnd);
+    }
+  }
+
+  void tick(long now) {
     long millis = now - windowStart;
     if (millis < WINDOW_MILLIS) {
       return;
     }
-    windowStart = now;
-    // Of any floor: if all the data is on busy PCs, only their own floor's readers can show it.
-    long longestNear = floors.values().stream().mapToLong(each -> each.nearMillis).max().orElse(0);
-    for (Inflow inflow : floors.values()) {
-      if (inflow.farBytes * 1000 / millis / 2 > measured) {
-        measuredUntil = Long.MIN_VALUE;
+    long bytes = inflow.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    double delivered = bytes * 1000.0 / millis;
+    peakRate = Math.max(delivered, bytes < FEWEST_BYTES ? peakRate : PEAK_DECAY * peakRate);
+    int witnesses = Collections.frequency(sawQueue.values(), true);
+    if (witnesses >= FEWEST_WITNESSES && 2 * witnesses > sawQueue.size() && bytes >= FEWEST_BYTES) {
+      if (Double.isInfinite(measuredRate)) {
+        log.info("The link between floors is full at about {} Mb/s", (long) delivered / 125_000);
       }
-      inflow.endWindow(millis, Math.max(FEWEST_READERS, peers / PEERS_PER_READER), longestNear);
-      if (inflow.fullMillis > (peers < Timing.CROWD ? millis : CROWD_FULL_MILLIS)) {
-        measured = inflow.fullBytes * 1000 / inflow.fullMillis;
-        if (now >= measuredUntil) {
-          log.info("The link between floors is full at about {} Mb/s", measured / 125_000);
-        }
-        measuredUntil = now + MEMORY_MILLIS;
-      }
+      double lowered = PAYLOAD_SHARE * Math.min(delivered, bytesPerSecond());
+      measuredRate = Math.max(lowered, LEAST_OF_PEAK * peakRate);
+      calmWindows = 0;
+    } else if (heldBack && measuredRate < statedRate) {
+      calmWindows++;
+      measuredRate *= 1 + GROWTH * calmWindows;
     }
+    windowStart = now;
+    heldBack = false;
+    inflow.clear();
+    sawQueue.clear();
+  }
+
+  /** The most that each peer on this floor may send across in a second, or 0 for no limit. */
+  long allowance(String floor) {
+    double left = bytesPerSecond();
+    if (Double.isInfinite(left)) {
+      return 0;
+    }
+    double[] demands =
+        usesOn(floor).values().stream()
+            .mapToDouble(use -> wantsMore(use) ? Double.POSITIVE_INFINITY : rate(use))
+            .sorted()
+            .toArray();
+    int sharers = demands.length;
+    for (int i = 0; sharers > 1 && demands[i] < left / sharers; i++) {
+      left -= demands[i];
+      sharers--;
+    }
+    return (long) Math.ceil(left / Math.max(1, sharers));
+  }
+
+  private Map<PeerInfo, TrunkUse> usesOn(String floor) {
+    return uses.computeIfAbsent(floor, _ -> new LinkedHashMap<>());
+  }
+
+  private static boolean wantsMore(TrunkUse use) {
+    return 2 * use.getHeldMillis() > use.getMillis();
+  }
+
+  private static double rate(TrunkUse use) {
+    return use.getSentBytes() * 1000.0 / use.getMillis();
+  }
+
+  private static double payload(long bitsPerSecond) {
+    return PAYLOAD_SHARE * bitsPerSecond / Byte.SIZE;
   }
 }

@@ -1,36 +1,64 @@
 package org.deskfarm.core.jobs;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exactly-once ledger of one job. No split belongs to two winning maps, and every winning
- * reduce has read just the outputs of the winning maps.
+ * The exactly-once ledger of one job. In each band, no split belongs to two winning maps, and every
+ * winning reduce has read just the runs of the winning maps. Where different maps cover a split's
+ * bands, they agree on all that it emitted.
  */
 final class Winners {
-  private final int splits;
-  private final Supplier<KeyRanges> ranges;
-  private final NavigableMap<Integer, Winner> maps = new TreeMap<>();
-  private final NavigableMap<Integer, Winner> reduces = new TreeMap<>();
-  private final BitSet won = new BitSet();
-  private int wonCount;
-  private long digest;
+  /** How the leader's memory follows the ledger. */
+  interface Listener {
+    void entered(Winner winner);
 
-  /** A job has its final {@code ranges} by the time that its maps are complete. */
-  Winners(int splits, Supplier<KeyRanges> ranges) {
+    void ousted(Winner winner);
+  }
+
+  private final int splits;
+  private final Shuffle shuffle;
+  private final NavigableMap<Long, Winner> maps = new TreeMap<>();
+  private final NavigableMap<Integer, Winner> reduces = new TreeMap<>();
+
+  // By band: the splits that are won, how many they are, and the sum of the runs' digests.
+  private final BitSet[] won = new BitSet[Shuffle.MOST_BANDS];
+  private final int[] wonCount = new int[Shuffle.MOST_BANDS];
+  private final long[] digest = new long[Shuffle.MOST_BANDS];
+
+  /**
+   * What each split emitted, by the last map that covered only some bands. Empty before one has.
+   */
+  private int[] splitHashes;
+
+  private @Nullable Listener listener;
+
+  Winners(int splits, Shuffle shuffle, List<Integer> splitHashes) {
     this.splits = splits;
-    this.ranges = ranges;
+    this.shuffle = shuffle;
+    this.splitHashes = splitHashes.stream().mapToInt(Integer::intValue).toArray();
+    Arrays.setAll(won, _ -> new BitSet());
+  }
+
+  void watch(@Nullable Listener listener) {
+    this.listener = listener;
   }
 
   Collection<Winner> maps() {
@@ -39,6 +67,14 @@ final class Winners {
 
   Collection<Winner> reduces() {
     return reduces.values();
+  }
+
+  Stream<Winner> all() {
+    return Stream.concat(maps().stream(), reduces().stream());
+  }
+
+  List<Integer> splitHashes() {
+    return IntArrayList.wrap(splitHashes);
   }
 
   /** The winners that write the job's part files, in the files' order. */
@@ -55,19 +91,19 @@ final class Winners {
     reduces.forEach(
         (range, winner) ->
             files
-                .computeIfAbsent(ranges.get().partition(range), _ -> new ArrayList<>())
+                .computeIfAbsent(shuffle.ranges().partition(range), _ -> new ArrayList<>())
                 .add(winner));
     return List.copyOf(files.values());
   }
 
   int reduceTasks() {
-    return ranges.get().count();
+    return shuffle.ranges().count();
   }
 
   /** How many partitions have a winner for each of their ranges. */
   int partitionsDone() {
-    KeyRanges all = ranges.get();
-    if (all.boundaries().isEmpty()) {
+    KeyRanges all = shuffle.ranges();
+    if (reduces.isEmpty() || all.boundaries().isEmpty()) {
       return reduces.size();
     }
     IntStream unfinished = IntStream.range(0, all.count()).filter(r -> !reduces.containsKey(r));
@@ -76,29 +112,37 @@ final class Winners {
         - (int) unfinished.map(all::partition).distinct().count();
   }
 
-  @Nullable Winner map(int index) {
-    return maps.get(index);
-  }
-
   /** The winner of exactly this task. */
   @Nullable Winner of(TaskName task) {
-    Winner winner = task.hasRange() ? reduces.get(task.getRange()) : maps.get(task.getSplits(0));
+    Winner winner = task.hasRange() ? reduces.get(task.getRange()) : maps.get(place(task));
     return winner != null && winner.getTask().equals(task) ? winner : null;
   }
 
-  boolean won(int split) {
-    return won.get(split);
+  /** The bands in which a split has been won. */
+  int won(int split) {
+    int mask = 0;
+    for (int band = 0; band < shuffle.bands().size(); band++) {
+      mask |= won[band].get(split) ? 1 << band : 0;
+    }
+    return mask;
   }
 
   /** Whether the task is one of this job's, and no part of it has been won. */
   boolean open(TaskName task) {
-    if (task.hasRange()) {
+    if (task.getSample() || !shuffle.laidOut()) {
+      return false;
+    } else if (task.hasRange()) {
       int range = task.getRange();
       return range >= 0 && range < reduceTasks() && !reduces.containsKey(range);
     }
+    // A map of all bands is named in one way only: with no mask.
+    if (task.getBands() < 0
+        || (task.getBands() > 0 && (task.getBands() >= shuffle.allBands() || shuffle.mapsOnce()))) {
+      return false;
+    }
     int previous = -1;
     for (int split : task.getSplitsList()) {
-      if (split <= previous || split >= splits || won.get(split)) {
+      if (split <= previous || split >= splits || (won(split) & shuffle.bandsOf(task)) != 0) {
         return false;
       }
       previous = split;
@@ -106,12 +150,23 @@ final class Winners {
     return previous >= 0;
   }
 
-  int splitsWon() {
-    return wonCount;
+  /** The part of the input that has been won, from 0 to 1, averaged over the bands. */
+  double mapped() {
+    return splits == 0
+        ? 1
+        : (double) Arrays.stream(wonCount).sum() / splits / shuffle.bands().size();
+  }
+
+  double mapped(int band) {
+    return splits == 0 ? 1 : (double) wonCount[band] / splits;
+  }
+
+  boolean mapsComplete(int band) {
+    return shuffle.laidOut() && wonCount[band] == splits;
   }
 
   boolean mapsComplete() {
-    return wonCount == splits;
+    return Tasks.bands(shuffle.allBands()).allMatch(this::mapsComplete);
   }
 
   boolean complete() {
@@ -120,53 +175,146 @@ final class Winners {
 
   /** Whether this attempt may win, in place of the attempt {@code replaces} if that isn't 0. */
   boolean admits(Winner winner, long replaces) {
-    Winner old = of(winner.getTask());
-    boolean vacant = old == null ? open(winner.getTask()) : old.getAttempt() == replaces;
-    return vacant && (!winner.getTask().hasRange() || readTheWinners(winner));
+    TaskName task = winner.getTask();
+    Winner old = of(task);
+    if (old == null ? !open(task) : old.getAttempt() != replaces) {
+      return false;
+    } else if (task.hasRange()) {
+      return readTheWinners(winner);
+    }
+    return task.getBands() == 0
+        || (winner.getOutput().getSplitHashesCount() == task.getSplitsCount()
+            && disputed(task, winner.getOutput()).isEmpty());
+  }
+
+  /** The splits on which a map disagrees with the winners of their other bands. */
+  List<Integer> disputed(TaskName task, TaskOutput output) {
+    List<Integer> disputed = new ArrayList<>();
+    for (int i = 0; i < Math.min(task.getSplitsCount(), output.getSplitHashesCount()); i++) {
+      int split = task.getSplits(i);
+      if ((won(split) & ~shuffle.bandsOf(task)) != 0
+          && splitHashes[split] != Long.hashCode(output.getSplitHashes(i))) {
+        disputed.add(split);
+      }
+    }
+    return disputed;
   }
 
   /** Enters an admitted winner, and returns the winners that it puts out. */
   List<Winner> add(Winner winner) {
-    List<Winner> ousted = new ArrayList<>();
     TaskName task = winner.getTask();
-    Winner old =
-        task.hasRange()
-            ? reduces.put(task.getRange(), winner)
-            : maps.put(task.getSplits(0), winner);
+    List<Winner> ousted = new ArrayList<>();
+    Winner old = of(task);
     if (old != null) {
+      remove(old);
       ousted.add(old);
-      digest -= old.getOutput().getMap().getDigest();
+    }
+    if (task.hasRange()) {
+      reduces.put(task.getRange(), winner);
     } else {
-      task.getSplitsList().forEach(won::set);
-      wonCount += task.getSplitsCount();
+      winner = withoutHashes(winner);
+      maps.put(place(task), winner);
+      count(winner, 1);
+      // A random map may have run again: what was reduced from its first output is void.
+      ousted.addAll(voidStaleReduces());
     }
-    digest += winner.getOutput().getMap().getDigest();
-    if (!reduces.isEmpty() && !task.hasRange()) {
-      // A random map has run again: what was reduced from its first output is void.
-      reduces.values().stream().filter(reduce -> !readTheWinners(reduce)).forEach(ousted::add);
-      reduces.values().removeIf(reduce -> !readTheWinners(reduce));
+    if (listener != null) {
+      listener.entered(winner);
     }
+    return ousted;
+  }
+
+  /** Takes out winners, whose work must then be done again. Returns them and any that read them. */
+  List<Winner> revoke(Predicate<Winner> doubted) {
+    List<Winner> ousted = new ArrayList<>(all().filter(doubted).toList());
+    ousted.forEach(this::remove);
+    ousted.addAll(voidStaleReduces());
     return ousted;
   }
 
   /** Works the whole ledger out again from the winners alone, as the last check before a commit. */
   boolean audit() {
+    return List.copyOf(reduces.keySet()).equals(IntStream.range(0, reduceTasks()).boxed().toList())
+        && shuffle.bands().stream().allMatch(this::audit);
+  }
+
+  /** The band's maps tile the input, and its reduces got every record of their runs. */
+  private boolean audit(Band band) {
     var covered = new BitSet();
     long claimed = 0;
-    long sum = 0;
+    long digests = 0;
+    long records = 0;
+    long hash = 0;
     for (Winner map : maps()) {
-      map.getTask().getSplitsList().forEach(covered::set);
-      claimed += map.getTask().getSplitsCount();
-      sum += map.getOutput().getMap().getDigest();
+      if ((shuffle.bandsOf(map.getTask()) >> band.getNumber() & 1) != 0) {
+        map.getTask().getSplitsList().forEach(covered::set);
+        claimed += map.getTask().getSplitsCount();
+      }
+      for (MapOutput run : map.getOutput().getRunsList()) {
+        if (run.getBand() == band.getNumber()) {
+          digests += run.getDigest();
+          records += run.getRecords();
+          hash += run.getRecordsHash();
+        }
+      }
     }
-    long expected = sum;
-    return claimed == splits
-        && covered.nextClearBit(0) == splits
-        && List.copyOf(reduces.keySet()).equals(IntStream.range(0, reduceTasks()).boxed().toList())
-        && reduces().stream().allMatch(reduce -> reduce.getOutput().getPiecesDigest() == expected);
+    int first = band.getFirstRange();
+    for (Winner reduce : reduces.subMap(first, first + band.getRanges()).values()) {
+      if (reduce.getOutput().getPiecesDigest() != digests) {
+        return false;
+      }
+      records -= reduce.getOutput().getRecordsRead();
+      hash -= reduce.getOutput().getRecordsHash();
+    }
+    return claimed == splits && covered.nextClearBit(0) == splits && records == 0 && hash == 0;
+  }
+
+  private void remove(Winner winner) {
+    if (winner.getTask().hasRange()) {
+      reduces.remove(winner.getTask().getRange());
+    } else {
+      maps.remove(place(winner.getTask()));
+      count(winner, -1);
+    }
+    if (listener != null) {
+      listener.ousted(winner);
+    }
+  }
+
+  private void count(Winner map, int sign) {
+    TaskName task = map.getTask();
+    for (int band : Tasks.bands(shuffle.bandsOf(task)).toArray()) {
+      task.getSplitsList().forEach(split -> won[band].set(split, sign > 0));
+      wonCount[band] += sign * task.getSplitsCount();
+    }
+    map.getOutput().getRunsList().forEach(run -> digest[run.getBand()] += sign * run.getDigest());
+  }
+
+  /** The hashes are kept once for each split, and not with each of its maps. */
+  private Winner withoutHashes(Winner map) {
+    TaskName task = map.getTask();
+    if (task.getBands() != 0 && splitHashes.length == 0) {
+      splitHashes = new int[splits];
+    }
+    for (int i = 0; task.getBands() != 0 && i < map.getOutput().getSplitHashesCount(); i++) {
+      splitHashes[task.getSplits(i)] = Long.hashCode(map.getOutput().getSplitHashes(i));
+    }
+    return map.toBuilder().setOutput(map.getOutput().toBuilder().clearSplitHashes()).build();
+  }
+
+  private List<Winner> voidStaleReduces() {
+    List<Winner> stale = reduces().stream().filter(reduce -> !readTheWinners(reduce)).toList();
+    stale.forEach(this::remove);
+    return stale;
   }
 
   private boolean readTheWinners(Winner reduce) {
-    return mapsComplete() && reduce.getOutput().getPiecesDigest() == digest;
+    int band = shuffle.bandOf(reduce.getTask().getRange()).getNumber();
+    return mapsComplete(band) && reduce.getOutput().getPiecesDigest() == digest[band];
+  }
+
+  /** Differs between any two maps that can both win, and rises with their first splits. */
+  private static long place(TaskName map) {
+    return (long) map.getSplits(0) << Shuffle.MOST_BANDS | map.getBands();
   }
 }

@@ -1,12 +1,17 @@
 package org.deskfarm.core.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.Report;
@@ -24,6 +29,10 @@ public final class Agenda {
   private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
   private final Map<Long, Gather> jobs = new LinkedHashMap<>();
   private final Set<Ticket> unreported = new LinkedHashSet<>();
+
+  /** By job. The leader sends them with the first map only. */
+  private final Map<Long, List<Boundary>> boundaries = new HashMap<>();
+
   private int freeSlots;
 
   /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
@@ -46,11 +55,12 @@ public final class Agenda {
         work.gather(order.getGather());
       }
       case FORGET -> {
+        boundaries.remove(order.getForget());
         if (jobs.remove(order.getForget()) != null) {
           work.forget(order.getForget());
         }
       }
-      case STAND_BY -> work.standBy();
+
       case KIND_NOT_SET -> {}
     }
   }
@@ -76,6 +86,13 @@ public final class Agenda {
   private void start(StartAttempt order) {
     long job = order.getTask().getJob();
     jobs.putIfAbsent(job, Gather.newBuilder().setJob(job).build());
+    if (order.getSameBoundaries()) {
+      StartAttempt.Builder whole = order.toBuilder();
+      whole.getTaskBuilder().getMapBuilder().addAllBoundaries(requireNonNull(boundaries.get(job)));
+      order = whole.build();
+    } else if (order.getTask().hasMap()) {
+      boundaries.put(job, order.getTask().getMap().getBoundariesList());
+    }
     var ticket = new Ticket(order);
     tickets.put(order.getTask().getAttempt(), ticket);
     work.start(order, ticket);
@@ -123,8 +140,15 @@ public final class Agenda {
               .setTask(order.getName());
     }
 
-    public void fetched(long bytes) {
-      progress.setFetchedBytes(bytes);
+    /** All the input that has arrived, and all the output that has been sent. */
+    public void moved(long bytes) {
+      progress.setMovedBytes(bytes);
+      changed();
+    }
+
+    /** The output that has yet to be sent to other floors. */
+    public void crossing(long bytes) {
+      progress.setCrossingBytes(bytes);
       changed();
     }
 

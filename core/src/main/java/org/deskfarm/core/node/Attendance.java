@@ -44,6 +44,7 @@ public final class Attendance implements Network.Receiver {
   private long openedAt = Long.MIN_VALUE / 2;
   private long heardAt;
   private long sentAt;
+  private long trunkReportedAt;
   private long refusedUntil = Long.MIN_VALUE;
   private String refusal = "";
   private long openAt = Long.MIN_VALUE;
@@ -115,6 +116,7 @@ public final class Attendance implements Network.Receiver {
       nextOrders++;
       heardAt = loop.now();
       boolean wasBusy = agenda.busy();
+      storage.limitTrunk(orders.getTrunkAllowance());
       orders.getSilentList().forEach(storage::avoid);
       orders.getStoreList().forEach(storage::execute);
       orders.getJobsList().forEach(agenda::obey);
@@ -226,13 +228,17 @@ public final class Attendance implements Network.Receiver {
   }
 
   private Report takeReport() {
+    // Reports that follow each other closely would give rates over too short a time.
+    if (loop.now() - trunkReportedAt >= Timing.BUSY_BEAT_MILLIS / 2) {
+      trunkReportedAt = loop.now();
+      report.setTrunk(storage.takeTrunkUse());
+    }
     Report taken =
         report
             .setBoot(boot)
             .setSession(session)
             .setNumber(nextReport++)
             .setDisk(storage.state())
-            .setReading(storage.takeReading())
             .setBusyBeatMillis(agenda.busy() ? (int) busyBeatMillis() : 0)
             .build();
     report = Report.newBuilder();

@@ -1,19 +1,37 @@
 package org.deskfarm.core.node;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskOutput;
 
-/** Where an attempt asks for its output's copies to go. */
-public final class OutputPlace {
-  private OutputPlace() {}
-
-  public static Place of(StartAttempt order, TaskOutput output) {
-    var place = Place.newBuilder().setPurpose(output.hasMap() ? Purpose.MAP_OUTPUT : Purpose.FILE);
-    if (order.hasHomeFloor()) {
-      place.setPurpose(Purpose.MAP_OUTPUT).setFloor(order.getHomeFloor());
+/**
+ * An object that an attempt wrote, and where its copies should go.
+ *
+ * @param crosses whether that is another floor than the writer's, which then keeps no copy
+ */
+public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
+  /** In the order in which the output names them. */
+  public static List<OutputPlace> of(StartAttempt order, TaskOutput output, String ownFloor) {
+    List<OutputPlace> places = new ArrayList<>();
+    for (MapOutput run : output.getRunsList()) {
+      String floor =
+          order.getBandFloorsCount() == 0 ? ownFloor : order.getBandFloors(run.getBand());
+      Place place = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setFloor(floor).build();
+      places.add(new OutputPlace(run.getObject(), place, !floor.equals(ownFloor)));
     }
-    return place.build();
+    Place.Builder part = Place.newBuilder().setPurpose(Purpose.FILE);
+    if (order.getOutputStays()) {
+      part.setFloor(ownFloor);
+    }
+    for (Chunk chunk : output.getChunksList()) {
+      places.add(new OutputPlace(chunk.getObject(), part.build(), false));
+    }
+    return places;
   }
 }

@@ -1,15 +1,20 @@
 package org.deskfarm.core.node;
 
 import org.deskfarm.format.wire.DiskState;
-import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.TrunkUse;
 
 /** The doing side of a peer's stored objects. It is called on the loop, so it must not block. */
 public interface Storage {
   DiskState state();
 
-  /** How reading from other peers has gone since the last call. */
-  Reading takeReading();
+  /** The traffic with other floors since the last call. */
+  default TrunkUse takeTrunkUse() {
+    return TrunkUse.getDefaultInstance();
+  }
+
+  /** Sets the most bytes a second that may be sent to other floors; 0 is no limit. */
+  default void limitTrunk(long bytesPerSecond) {}
 
   /** Orders are carried out in the order given. */
   void execute(StoreOrder order);

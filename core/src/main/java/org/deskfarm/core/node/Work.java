@@ -14,7 +14,4 @@ public interface Work {
   void gather(Gather order);
 
   void forget(long job);
-
-  /** A hint that tasks may come soon. */
-  default void standBy() {}
 }

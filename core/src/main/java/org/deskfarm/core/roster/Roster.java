@@ -66,6 +66,7 @@ public final class Roster {
   private long arrivingUntil = Long.MIN_VALUE;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   long leniency = 1;
+  final Map<String, Long> trunkAllowances = new HashMap<>();
 
   public Roster(Loop loop, Replica.Log log, Listener listener) {
     this.loop = loop;
@@ -198,6 +199,11 @@ public final class Roster {
         flushSoon(session);
       }
     }
+  }
+
+  /** The floor's peers hear with their next orders how much each may send to other floors. */
+  public void allowTrunk(String floor, long bytesPerSecond) {
+    trunkAllowances.put(floor, bytesPerSecond);
   }
 
   /** Tells every peer to look for another leader. */

@@ -92,7 +92,8 @@ public final class Session {
             .setSeen(position)
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
-            .addAllSilent(silentPeers);
+            .addAllSilent(silentPeers)
+            .setTrunkAllowance(roster.trunkAllowances.getOrDefault(floor(), 0L));
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);
       toldSeating = seating;

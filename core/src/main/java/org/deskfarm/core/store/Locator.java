@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
@@ -61,11 +60,9 @@ final class Locator {
     return lacking == 0;
   }
 
-  /** A wide group doesn't count: reading it costs more than a trunk would. */
   boolean rebuildableOn(long id, String floor) {
     Group group = table.contains(id) ? table.group(id) : null;
     return group != null
-        && group.width() <= Layout.MIDDLING
         && group.all().filter(block -> block != id && handyOn(block, floor)).count()
             >= group.width();
   }
@@ -135,11 +132,6 @@ final class Locator {
   }
 
   Locations locate(List<Long> objects, Reader reader) {
-    return locate(objects, reader, _ -> true);
-  }
-
-  /** Other holders than the preferred are named only where there is none of those. */
-  Locations locate(List<Long> objects, Reader reader, Predicate<Member> preferred) {
     var locations = Locations.newBuilder();
     var numbers = new HashMap<String, Integer>();
     ToIntFunction<Contact> number =
@@ -153,11 +145,9 @@ final class Locator {
       var location = Location.newBuilder().setObject(table.ref(id));
       List<Peer> away = table.holders(id);
       List<Member> holders = nearest(id, reader);
-      boolean anyPreferred = holders.stream().anyMatch(preferred);
+
       for (Member holder : holders) {
-        if (!anyPreferred || preferred.test(holder)) {
-          location.addPresent(number.applyAsInt(holder.contact()));
-        }
+        location.addPresent(number.applyAsInt(holder.contact()));
         away.remove(holder.peer);
       }
       away.forEach(peer -> location.addAway(number.applyAsInt(peer.info.getContact())));

@@ -101,14 +101,16 @@ final class Placer {
     Set<String> avoid = Set.copyOf(request.getAvoidList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
-    if (load == Member.Load.MAP_OUTPUT && !holders.isEmpty() && holders.size() < COPIES) {
-      long now = loop.now();
-      Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
-      String floor = request.hasFloor() ? request.getFloor() : holders.getFirst().floor();
-      targets.addAll(
-          depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing)));
-    }
+    boolean depotsTried = load != Member.Load.MAP_OUTPUT;
     while (holders.size() + targets.size() < COPIES) {
+      // A run for another floor has no copy yet. Its first holder then stands in for its writer.
+      if (!depotsTried && holders.size() + targets.size() > 0) {
+        depotsTried = true;
+        targets.addAll(
+            depotsFor(
+                request, holders.isEmpty() ? List.of(targets.getFirst().peer) : holders, avoid));
+        continue;
+      }
       // A file's second copy goes to another floor. Every other copy stays where one is already.
       boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
       Predicate<Member> rightFloor =
@@ -133,6 +135,13 @@ final class Placer {
       targets.add(target);
     }
     return targets;
+  }
+
+  private List<Member> depotsFor(Place request, List<Peer> holders, Set<String> avoid) {
+    long now = loop.now();
+    Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
+    String floor = request.hasFloor() ? request.getFloor() : holders.getFirst().floor();
+    return depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing));
   }
 
   private @Nullable Member best(

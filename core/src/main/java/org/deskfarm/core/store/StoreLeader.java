@@ -6,7 +6,6 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -210,14 +209,13 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   }
 
   @Override
-  public Locations locateInDepots(List<Long> outputs) {
-    Predicate<Member> depot = placer.depots::includes;
-    Predicate<List<Member>> settled =
-        holders -> holders.size() > 1 || holders.stream().anyMatch(depot);
-    return locator.locate(
-        outputs.stream().filter(id -> settled.test(locator.present(id))).toList(),
-        new Locator.Reader("", "", Set.of()),
-        depot);
+  public List<Session> depotHolders(long run) {
+    List<Member> holders = locator.present(run);
+    boolean anyDepot = holders.stream().anyMatch(placer.depots::includes);
+    return holders.stream()
+        .filter(holder -> !anyDepot || placer.depots.includes(holder))
+        .map(holder -> holder.session)
+        .toList();
   }
 
   @Override

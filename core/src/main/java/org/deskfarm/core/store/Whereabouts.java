@@ -18,10 +18,10 @@ public interface Whereabouts {
   /** Recipes are made of what is on the reader's floor, as far as they can be. */
   Locations locate(List<Long> objects, String readerFloor);
 
-  /** Keeps to depots where it can, and leaves out a last copy that is about to be taken to one. */
-  Locations locateInDepots(List<Long> outputs);
+  /** The present holders of a run that are depots, or all of them if none is. */
+  List<Session> depotHolders(long run);
 
-  /** Whether a narrow group of parity can give the object from what is on this floor. */
+  /** Whether parity can give the object from what is on this floor. */
   boolean rebuildableOn(long object, String floor);
 
   /** Recipes alone, for those of the objects that this floor lacks and can rebuild. */

@@ -16,17 +16,6 @@ class FeedTest {
     assertThat(editions.getLast()).isLessThan(10);
   }
 
-  @Test
-  void whatManyReadersWantIsNewsOnceAndIsForgottenWhenNobodyAsks() {
-    var wants = new Wants();
-    assertThat(wants.note(List.of(1, 2), 0)).containsExactly(1, 2);
-    assertThat(wants.note(List.of(2, 3), 100)).containsExactly(3);
-    assertThat(wants.note(List.of(2), 1_000)).containsExactly(2);
-
-    assertThat(wants.recent(1_000)).containsExactlyInAnyOrder(1, 2, 3);
-    assertThat(wants.recent(2_500)).containsExactly(2);
-  }
-
   /** The number of maps in each, if every map writes 3 MB. */
   private static List<Integer> editionsOf(int maps, int peers) {
     List<Integer> editions = new ArrayList<>();

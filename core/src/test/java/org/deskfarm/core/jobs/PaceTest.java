@@ -41,7 +41,7 @@ class PaceTest {
   @Test
   void aSlowTransferThatKeepsMovingIsNotLate() {
     pace.finished(1_000_000, QUICK);
-    fetching.update(AttemptProgress.newBuilder().setFetchedBytes(500_000).build(), 60_000);
+    fetching.update(AttemptProgress.newBuilder().setMovedBytes(500_000).build(), 60_000);
 
     assertThat(pace.straggles(fetching, 1_000_000, 61_000)).isFalse();
   }

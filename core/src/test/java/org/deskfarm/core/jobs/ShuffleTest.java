@@ -6,10 +6,16 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.ShuffleImage;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.TaskName;
 import org.junit.jupiter.api.Test;
 
 class ShuffleTest {
@@ -18,7 +24,40 @@ class ShuffleTest {
   private Shuffle shuffle = new Shuffle(2, ShuffleImage.newBuilder().setWantedRanges(4).build());
 
   @Test
-  void aBigPartitionIsCutEvenlyAndASmallOneIsLeftWhole() {
+  void aJobIsLaidOutOnceAndItsMapsAreToldOfTheirOwnBands() {
+    shuffle = new Shuffle(2, ShuffleImage.newBuilder().setBanded(true).build());
+    assertThat(shuffle.laidOut()).isFalse();
+    var layout =
+        ShuffleLayout.newBuilder()
+            .addAllBoundaries(inSecond("d", "h"))
+            .addAllBandRanges(List.of(3, 1))
+            .addAllFloors(List.of("up", "down"));
+    shuffle.layOut(layout.build());
+    shuffle.layOut(layout.clearBoundaries().build());
+    shuffle.move(BandMove.newBuilder().setBand(1).setFloor("up").build());
+    shuffle = new Shuffle(2, shuffle.image().build());
+
+    var task = MapTask.newBuilder();
+    shuffle.instruct(task, TaskName.newBuilder().addSplits(0).setBands(2).build());
+    assertThat(task.getBoundariesList()).isEqualTo(inSecond("d", "h"));
+    assertThat(task.getBandsList()).containsExactly(shuffle.bandOf(3));
+    assertThat(shuffle.bandOf(3).getFirstRange()).isEqualTo(3);
+    assertThat(shuffle.bandOf(2).getNumber()).isZero();
+    assertThat(shuffle.floors()).containsExactly("up", "up");
+  }
+
+  @Test
+  void aSampleGivesEvenRangesAndAHotKeyOneOfItsOwn() {
+    NavigableMap<Boundary, Double> weights = new TreeMap<>(KeyRanges.ORDER);
+    inSecond("a", "b", "c", "d", "e", "f", "g", "h", "i").forEach(key -> weights.put(key, 1.0));
+    weights.put(inSecond("e").getFirst(), 4.0);
+    weights.put(Boundary.newBuilder().setKey(ByteString.copyFromUtf8("z")).build(), 4.0);
+
+    assertThat(Sampler.quantiles(weights, 2, 4)).isEqualTo(inSecond("e", "f"));
+  }
+
+  @Test
+  void theFirstReleasesRecordsGiveTheRangesThatTheyGaveThen() {
     sample();
 
     assertThat(shuffle.ranges().boundaries()).isEqualTo(inSecond("d", "h"));
@@ -30,53 +69,18 @@ class ShuffleTest {
   }
 
   @Test
-  void aRangeReadsJustTheSectionsOfAnEarlyMapThatOverlapIt() {
-    sample();
+  void theFirstReleaseDidNotCutASmallShuffle() {
+    shuffle.legacyMapWon(early(1_000, "c", "f"), 1);
 
-    assertThat(shuffle.feed().getFirst().getFirstSectionList()).containsExactly(0, 1, 2, 3);
-    assertThat(shuffle.feed().getFirst().getLastSectionList()).containsExactly(0, 2, 3, 3);
-    assertThat(shuffle.feed().getLast().getFirstSectionList()).containsExactly(0, 1, 2, 3);
-    assertThat(shuffle.feed().getLast().getLastSectionList()).containsExactly(0, 1, 2, 3);
-  }
-
-  @Test
-  void laterMapsFollowTheRangesAndDoNotMoveThem() {
-    sample();
-    var task = MapTask.newBuilder();
-    shuffle.instruct(task);
-    MapOutput late =
-        MapOutput.newBuilder().addAllSectionBytes(List.of(0L, 0L, 0L, 99 * MB)).build();
-
-    assertThat(task.getWantedRanges()).isZero();
-    assertThat(shuffle.fits(late)).isTrue();
-    shuffle.won(2, late, true, 1);
-    assertThat(shuffle.ranges().boundaries()).isEqualTo(task.getBoundariesList()).hasSize(2);
-    assertThat(shuffle.feed().getLast().getFirstSectionList()).isEmpty();
-  }
-
-  @Test
-  void aSmallShuffleIsNotCut() {
-    shuffle.won(0, early(1_000, "c", "f"), true, 1);
-
-    assertThat(shuffle.sampling()).isFalse();
+    assertThat(shuffle.wantedRanges()).isZero();
     assertThat(shuffle.ranges().count()).isEqualTo(2);
-  }
-
-  @Test
-  void anOutputWhoseSectionsDoNotTileThePartitionsIsRefused() {
-    assertThat(shuffle.fits(early(MB, "c", "f"))).isTrue();
-    assertThat(shuffle.fits(early(MB, "f", "c"))).isFalse();
-    assertThat(shuffle.fits(early(MB, "c", "c"))).isFalse();
-    assertThat(shuffle.fits(early(MB, ""))).isFalse();
-    assertThat(shuffle.fits(early(MB, "c").toBuilder().addSectionBytes(1).build())).isFalse();
   }
 
   /** Two maps win, with a snapshot after each. */
   private void sample() {
-    shuffle.won(0, early(MB, "c", "f"), true, 0.25);
-    assertThat(shuffle.feed()).isEmpty();
+    shuffle.legacyMapWon(early(MB, "c", "f"), 0.25);
     shuffle = new Shuffle(2, shuffle.image().build());
-    shuffle.won(1, early(MB, "d", "h"), true, 0.5);
+    shuffle.legacyMapWon(early(MB, "d", "h"), 0.5);
     shuffle = new Shuffle(2, shuffle.image().build());
   }
 

@@ -1,8 +1,11 @@
 package org.deskfarm.core.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
-import org.deskfarm.format.wire.Reading;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.TrunkUse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,64 +15,88 @@ class TrunkTest {
   private long now;
 
   @Test
-  void aTrunkThatStaysFullIsMeasuredAndLaterForgotten() {
-    window(10, 20, 480, 750_000);
-    assertThat(trunk.bytesPerSecond(now)).isEqualTo(Long.MAX_VALUE);
+  void thoseWhoWantMoreShareWhatTheOthersLeave() {
+    trunk.joined(pc("up", 0).toBuilder().setTrunkBitsPerSecond(800_000_000).build());
+    assertThat(trunk.allowance("up")).isEqualTo(92_000_000);
 
-    window(10, 0, 500, 750_000);
-    window(0, 0, 0, 0);
-    assertThat(trunk.bytesPerSecond(now)).isEqualTo(15_000_000);
-    assertThat(trunk.bytesPerSecond(now + Trunk.MEMORY_MILLIS)).isEqualTo(Long.MAX_VALUE);
+    trunk.reported(pc("up", 1), use().setSentBytes(2_000_000).build());
+    for (int pc = 2; pc < 5; pc++) {
+      trunk.reported(pc("up", pc), use().setSentBytes(1_000).setHeldMillis(900).build());
+    }
+    assertThat(trunk.allowance("up")).isEqualTo(30_000_000);
+    assertThat(trunk.allowance("down")).isEqualTo(92_000_000);
+
+    trunk.left(pc("up", 2));
+    trunk.reported(pc("up", 1), TrunkUse.getDefaultInstance());
+    assertThat(trunk.allowance("up")).isEqualTo(46_000_000);
   }
 
   @Test
-  void aMeasureThatIsFarExceededIsDropped() {
-    window(10, 0, 500, 750_000);
-    window(10, 0, 500, 750_000);
-    window(10, 100, 100, 5_000_000);
+  void aLinkOfUnknownSpeedIsUnlimitedUntilItHasAQueue() {
+    window(10, 1, 5, 1_500_000, 0);
+    assertThat(trunk.allowance("up")).isZero();
 
-    assertThat(trunk.bytesPerSecond(now)).isEqualTo(Long.MAX_VALUE);
+    window(10, 1, 400, 1_500_000, 0);
+    assertThat(trunk.bytesPerSecond()).isCloseTo(Trunk.PAYLOAD_SHARE * 15e6, within(1.0));
   }
 
   @Test
-  void aBusyFloorThatHoldsAllTheDataIsNotTakenForAFullTrunk() {
-    for (int i = 0; i < 5; i++) {
-      for (int reader = 0; reader < 10; reader++) {
-        trunk.reported(
-            "busy" + reader, "downstairs", Reading.newBuilder().setNearMillis(450).build());
-      }
-      window(10, 0, 500, 750_000);
+  void aMeasureRisesOnlyWhileSendersWantMore() {
+    window(10, 1, 400, 1_500_000, 0);
+    window(10, 1, 5, 100_000, 0);
+    assertThat(trunk.bytesPerSecond()).isLessThan(15e6);
+
+    for (int second = 0; second < 20; second++) {
+      window(10, 1, 5, 1_500_000, 900);
+    }
+    assertThat(trunk.bytesPerSecond()).isGreaterThan(60e6);
+  }
+
+  @Test
+  void aQueueThatIsNotOursNeverStopsTheJob() {
+    window(10, 1, 400, 1_500_000, 0);
+    for (int second = 0; second < 30; second++) {
+      window(10, 1, 400, (long) trunk.bytesPerSecond() / 10, 900);
     }
 
-    assertThat(trunk.bytesPerSecond(now)).isEqualTo(Long.MAX_VALUE);
+    assertThat(trunk.bytesPerSecond()).isGreaterThan(5e6);
   }
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "busy PCs, 10, 400, 500, 750000",
-    "a trunk with room, 10, 20, 100, 750000",
-    "a floor that is cut off, 10, 0, 500, 0",
-    "one slow port, 1, 0, 500, 750000"
+    "busy PCs, 10, 200, 500, 1500000",
+    "a floor that is cut off, 10, 1, 500, 0",
+    "one slow port, 1, 1, 500, 1500000"
   })
-  void nothingElseIsTakenForAFullTrunk(
-      String cause, int readers, long nearMillis, long farMillis, long farBytes) {
-    for (int i = 0; i < 5; i++) {
-      window(readers, nearMillis, farMillis, farBytes);
+  void nothingElseIsTakenForAFullTrunk(String cause, int peers, int near, int far, long bytes) {
+    for (int second = 0; second < 5; second++) {
+      window(peers, near, far, bytes, 0);
     }
 
-    assertThat(trunk.bytesPerSecond(now)).as(cause).isEqualTo(Long.MAX_VALUE);
+    assertThat(trunk.bytesPerSecond()).as(cause).isInfinite();
   }
 
-  private void window(int readers, long nearMillis, long farMillis, long farBytes) {
-    var reading =
-        Reading.newBuilder()
-            .setNearMillis(nearMillis)
-            .setFarMillis(farMillis)
-            .setFarBytes(farBytes);
-    for (int reader = 0; reader < readers; reader++) {
-      trunk.reported("pc" + reader, "upstairs", reading.build());
+  private void window(int peers, int nearDelay, int farDelay, long bytes, int heldMillis) {
+    TrunkUse.Builder use =
+        use()
+            .setNearDelayMillis(nearDelay)
+            .setFarDelayMillis(farDelay)
+            .setReceivedBytes(bytes)
+            .setHeldMillis(heldMillis);
+    for (int pc = 0; pc < peers; pc++) {
+      trunk.reported(pc("up", pc), use.build());
     }
     now += Trunk.WINDOW_MILLIS;
-    trunk.tick(now, 24);
+    trunk.tick(now);
+  }
+
+  private static TrunkUse.Builder use() {
+    return TrunkUse.newBuilder().setMillis(1_000);
+  }
+
+  private static PeerInfo pc(String floor, int number) {
+    return PeerInfo.newBuilder()
+        .setContact(Contact.newBuilder().setName("pc" + number).setFloor(floor))
+        .build();
   }
 }

@@ -44,9 +44,9 @@ class CrowdTest {
 
   @Test
   void anOutputIsFoundThoughItsHoldersAreNotKnownAsDepots() {
-    List<Long> output = List.of(office.store(Purpose.MAP_OUTPUT, office.peers.subList(0, 3)));
+    long output = office.store(Purpose.MAP_OUTPUT, office.peers.subList(0, 3));
 
-    assertThat(named(office.leader().locateInDepots(output))).hasSize(3);
+    assertThat(office.leader().depotHolders(output)).hasSize(3);
   }
 
   @Test

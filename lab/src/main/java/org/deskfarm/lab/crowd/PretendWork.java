@@ -2,25 +2,31 @@ package org.deskfarm.lab.crowd;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.jobs.Feed;
 import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.core.seats.Caller;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.ListedRun;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
-import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
 
@@ -38,8 +44,16 @@ final class PretendWork implements Work {
   private final Caller caller;
   private final Map<Long, Agenda.Ticket> tickets = new HashMap<>();
 
-  /** By job: the next question about its maps' outputs. */
-  private final Map<Long, ListMapOutputs.Builder> followed = new HashMap<>();
+  private record FeedName(long job, int band) {}
+
+  /** Where it has got to in a feed. */
+  private static final class Cursor {
+    final ListMapOutputs.Builder question = ListMapOutputs.newBuilder();
+    long digest;
+    boolean complete;
+  }
+
+  private final Map<FeedName, Cursor> followed = new HashMap<>();
 
   PretendWork(StandIn self, Loop loop, Caller caller) {
     this.self = self;
@@ -50,7 +64,7 @@ final class PretendWork implements Work {
   @Override
   public void start(StartAttempt order, Agenda.Ticket ticket) {
     tickets.put(order.getTask().getAttempt(), ticket);
-    loop.execute(() -> awaitInput(order.getTask(), ticket));
+    loop.execute(() -> awaitInput(order, ticket));
   }
 
   @Override
@@ -60,78 +74,94 @@ final class PretendWork implements Work {
 
   @Override
   public void gather(Gather order) {
-    follow(order.getJob());
+    order.getBandsList().stream()
+        .filter(band -> !KeyRanges.within(band, order.getRangesList()).isEmpty())
+        .forEach(band -> follow(order.getJob(), band));
   }
 
   @Override
   public void forget(long job) {
-    followed.remove(job);
+    followed.keySet().removeIf(feed -> feed.job == job);
   }
 
-  private void awaitInput(Task task, Agenda.Ticket ticket) {
+  private void awaitInput(StartAttempt order, Agenda.Ticket ticket) {
+    Task task = order.getTask();
     if (!tickets.containsKey(task.getAttempt())) {
       return;
     }
-    if (task.hasReduce() && !follow(task.getJob()).getComplete()) {
-      ticket.fetched(follow(task.getJob()).getFrom());
-      loop.after(PAUSE_MILLIS, () -> awaitInput(task, ticket));
+    if (task.hasReduce() && !follow(task.getJob(), order.getBand()).complete) {
+      ticket.moved(follow(task.getJob(), order.getBand()).question.getFrom());
+      loop.after(PAUSE_MILLIS, () -> awaitInput(order, ticket));
     } else {
       long millis = loop.random().nextLong(LEAST_TASK_MILLIS, 3 * LEAST_TASK_MILLIS);
-      ticket.ready(() -> compute(task, ticket, 0, millis));
+      ticket.ready(() -> compute(order, ticket, 0, millis));
     }
   }
 
-  private void compute(Task task, Agenda.Ticket ticket, long spent, long millis) {
-    if (!tickets.containsKey(task.getAttempt())) {
+  private void compute(StartAttempt order, Agenda.Ticket ticket, long spent, long millis) {
+    if (!tickets.containsKey(order.getTask().getAttempt())) {
       return;
     }
     if (spent < millis) {
       ticket.progress((double) spent / millis, "");
-      loop.after(PAUSE_MILLIS, () -> compute(task, ticket, spent + PAUSE_MILLIS, millis));
+      loop.after(PAUSE_MILLIS, () -> compute(order, ticket, spent + PAUSE_MILLIS, millis));
     } else {
       ticket.computed();
-      store(task, millis);
+      var done = AttemptDone.newBuilder();
+      done.getTimesBuilder().setRunMillis(millis);
+      TaskOutput output = output(order);
+      done.getResultBuilder().setOutput(output);
+      store(
+          order.getTask().getAttempt(),
+          OutputPlace.of(order, output, self.info.getContact().getFloor()),
+          done);
     }
   }
 
-  private void store(Task task, long runMillis) {
-    var object = ObjectRef.newBuilder().setId(task.getAttempt()).setSize(OUTPUT_BYTES).build();
-    var place =
-        Place.newBuilder()
-            .setPurpose(task.hasMap() ? Purpose.MAP_OUTPUT : Purpose.FILE)
-            .setCount(1)
-            .setSize(OUTPUT_BYTES)
-            .addHolders(self.info.getContact().getName());
+  private void store(long attempt, List<OutputPlace> objects, AttemptDone.Builder done) {
+    if (done.getStoredCount() == objects.size()) {
+      close(attempt, done);
+      return;
+    }
+    OutputPlace next = objects.get(done.getStoredCount());
+    Place.Builder place = next.place().toBuilder().setCount(1).setSize(OUTPUT_BYTES);
+    if (!next.crosses()) {
+      place.addHolders(self.info.getContact().getName());
+    }
     ask(
         Request.newBuilder().setStore(StoreRequest.newBuilder().setPlace(place)),
         reply -> {
-          var done = AttemptDone.newBuilder();
-          done.getTimesBuilder().setRunMillis(runMillis);
-          done.getResultBuilder().setOutput(output(task, object));
-          done.addStoredBuilder()
-              .setObject(object)
-              .addCopies(self.write(object))
-              .addAllCopies(
-                  StandIn.write(
-                      object, reply.getStore().getPlacements().getPlacements(0), Room::tell));
-          close(task.getAttempt(), done);
+          StoredObject.Builder stored = done.addStoredBuilder().setObject(next.object());
+          if (!next.crosses()) {
+            stored.addCopies(self.write(next.object()));
+          }
+          stored.addAllCopies(
+              StandIn.write(
+                  next.object(), reply.getStore().getPlacements().getPlacements(0), Room::tell));
+          store(attempt, objects, done);
         },
-        () -> store(task, runMillis));
+        () -> store(attempt, objects, done));
   }
 
-  /** Every digest is 0, so each reduce has read exactly the winners. */
-  private static TaskOutput.Builder output(Task task, ObjectRef object) {
-    var output = TaskOutput.newBuilder();
-    if (task.hasMap()) {
-      long section = OUTPUT_BYTES / task.getReducers();
-      output
-          .getMapBuilder()
-          .setObject(object)
-          .addAllSectionBytes(Collections.nCopies(task.getReducers(), section));
-    } else {
+  /** The runs hold no records, so each reduce has read all of them. */
+  private TaskOutput output(StartAttempt order) {
+    Task task = order.getTask();
+    var output = TaskOutput.newBuilder().setEmittedBytes(OUTPUT_BYTES);
+    var object = ObjectRef.newBuilder().setId(task.getAttempt()).setSize(OUTPUT_BYTES);
+    if (task.hasReduce()) {
+      output.setPiecesDigest(follow(task.getJob(), order.getBand()).digest);
       output.addChunksBuilder().setObject(object).setLength(OUTPUT_BYTES).setLine(1);
     }
-    return output;
+    output.addAllSplitHashes(Collections.nCopies(task.getMap().getSplitsCount(), 0L));
+    for (Band band : task.getMap().getBandsList()) {
+      output
+          .addRunsBuilder()
+          .setBand(band.getNumber())
+          .setObject(object.setId(task.getAttempt() + band.getNumber()))
+          .addAllSectionBytes(
+              Collections.nCopies(band.getRanges(), (long) OUTPUT_BYTES / band.getRanges()));
+    }
+    return output.build();
   }
 
   private void close(long attempt, AttemptDone.Builder done) {
@@ -141,28 +171,42 @@ final class PretendWork implements Work {
     }
   }
 
-  private ListMapOutputs.Builder follow(long job) {
+  private Cursor follow(long job, Band band) {
     return followed.computeIfAbsent(
-        job,
-        _ -> {
-          loop.execute(() -> askForNews(job));
-          return ListMapOutputs.newBuilder().setJob(job);
+        new FeedName(job, band.getNumber()),
+        feed -> {
+          loop.execute(() -> askForNews(feed));
+          var cursor = new Cursor();
+          cursor.question.setJob(job).setBand(feed.band);
+          return cursor;
         });
   }
 
-  private void askForNews(long job) {
-    ListMapOutputs.Builder question = followed.get(job);
-    if (question != null) {
+  private void askForNews(FeedName feed) {
+    Cursor cursor = followed.get(feed);
+    if (cursor != null) {
       ask(
-          Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
+          Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(cursor.question)),
           reply -> {
-            MapOutputs news = Feed.read(reply);
-            question.setFrom(question.getFrom() + news.getMapsCount());
-            question.setComplete(news.getComplete());
-            loop.after(PAUSE_MILLIS, () -> askForNews(job));
+            learn(cursor, reply.getJob().getMapOutputs());
+            askForNews(feed);
           },
-          () -> askForNews(job));
+          () -> askForNews(feed));
     }
+  }
+
+  /** Nothing is fetched, so no run is wanted, and none is listed twice. */
+  private static void learn(Cursor cursor, MapOutputs news) {
+    if (news.getFeed() != cursor.question.getFeed()) {
+      cursor.question.setFeed(news.getFeed()).setFrom(0);
+      cursor.digest = 0;
+    }
+    for (Edition edition : FetchPlanner.editions(news)) {
+      cursor.digest += edition.getRunsList().stream().mapToLong(ListedRun::getDigest).sum();
+      cursor.digest -= edition.getRevokedList().stream().mapToLong(Long::longValue).sum();
+    }
+    cursor.question.setFrom(cursor.question.getFrom() + news.getEditionsCount());
+    cursor.complete = news.getComplete();
   }
 
   private void ask(Request.Builder request, Consumer<Reply> answered, Runnable again) {

@@ -15,7 +15,6 @@ import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Placement;
-import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
@@ -129,11 +128,6 @@ final class StandIn implements Directory.Memory {
         }
         case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
       }
-    }
-
-    @Override
-    public Reading takeReading() {
-      return Reading.getDefaultInstance();
     }
 
     @Override

@@ -13,9 +13,9 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DiskState;
-import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.TrunkUse;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Streams;
 import org.deskfarm.transfer.Holders;
@@ -87,8 +87,13 @@ public final class PeerStorage implements Storage, Closeable {
   }
 
   @Override
-  public Reading takeReading() {
-    return holders.takeReading();
+  public TrunkUse takeTrunkUse() {
+    return holders.pacer().takeUse();
+  }
+
+  @Override
+  public void limitTrunk(long bytesPerSecond) {
+    holders.pacer().limit(bytesPerSecond);
   }
 
   @Override

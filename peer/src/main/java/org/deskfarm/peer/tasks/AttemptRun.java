@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Agenda;
@@ -17,10 +21,8 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.AttemptDone;
-import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Task;
@@ -31,6 +33,7 @@ import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.transfer.Parallel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +46,10 @@ final class AttemptRun implements Runnable {
 
   private static final long STORE_RETRY_MILLIS = 300;
 
-  /** Bytes fetched between two pieces of news for the leader. */
+  /** Bytes moved between two pieces of news for the leader. */
   private static final long PROGRESS_STEP = 256_000;
+
+  private static final int MOST_STORED_AT_ONCE = 4;
 
   private final StartAttempt order;
   private final Task task;
@@ -54,7 +59,8 @@ final class AttemptRun implements Runnable {
   private final Tools tools;
   private final Path scratch;
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
-  private final AtomicLong fetchedBytes = new AtomicLong();
+  private final AtomicLong movedBytes = new AtomicLong();
+  private final AtomicLong crossingBytes = new AtomicLong();
   private long lapStart = System.nanoTime();
 
   AttemptRun(StartAttempt order, Agenda.Ticket ticket, JobSpace space, Tools tools) {
@@ -88,7 +94,7 @@ final class AttemptRun implements Runnable {
       logTimes();
       tools.loop().execute(() -> ticket.close(done));
       if (task.hasReduce()) {
-        space.gathering().release(task.getAttempt());
+        space.gathering(order.getBand()).release(task.getAttempt());
       }
       Folders.delete(scratch);
     }
@@ -105,21 +111,29 @@ final class AttemptRun implements Runnable {
 
   private List<Extent> input() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     if (task.hasReduce()) {
-      return space.gathering().await(task.getAttempt(), name.getRange(), this::tellFetched);
+      return space
+          .gathering(order.getBand())
+          .await(task.getAttempt(), name.getRange(), this::tellMoved);
     }
     var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
     return tools.chunks().fetch(chunks, order.getRecipes(), scratch, this::count);
   }
 
   private void count(long bytes) {
-    long total = fetchedBytes.addAndGet(bytes);
+    long total = movedBytes.addAndGet(bytes);
     if (total / PROGRESS_STEP != (total - bytes) / PROGRESS_STEP) {
-      tellFetched(total);
+      tellMoved(total);
     }
   }
 
-  private void tellFetched(long total) {
-    tools.loop().execute(() -> ticket.fetched(total));
+  private void tellMoved(long total) {
+    tools
+        .loop()
+        .execute(
+            () -> {
+              ticket.moved(total);
+              ticket.crossing(Math.max(0, crossingBytes.get()));
+            });
   }
 
   private TaskResult compute(Workload workload) throws InterruptedException {
@@ -133,24 +147,40 @@ final class AttemptRun implements Runnable {
   }
 
   private void store(TaskOutput output) throws IOException, InterruptedException {
+    List<OutputPlace> objects = OutputPlace.of(order, output, tools.self().getFloor());
+    objects.stream()
+        .filter(OutputPlace::crosses)
+        .forEach(each -> crossingBytes.addAndGet(each.object().getSize()));
+    tellMoved(movedBytes.get());
     tools.loop().execute(ticket::computed);
-    Place place = OutputPlace.of(order, output);
-    if (output.hasMap()) {
-      done.addStored(store(output.getMap().getObject(), place));
-    }
-    for (Chunk chunk : output.getChunksList()) {
-      done.addStored(store(chunk.getObject(), place));
-    }
+    Map<OutputPlace, StoredObject> stored = new ConcurrentHashMap<>();
+    var turns = new Semaphore(MOST_STORED_AT_ONCE, true);
+    Parallel.forEach(
+        objects,
+        each -> {
+          turns.acquire();
+          try {
+            stored.put(each, store(each));
+          } finally {
+            turns.release();
+          }
+        });
+    objects.forEach(each -> done.addStored(stored.get(each)));
     done.getTimesBuilder().setStoreMillis(lap());
   }
 
   /** With too few peers or no leader, the output waits here until there are, or it is retired. */
-  private StoredObject store(ObjectRef object, Place place)
-      throws IOException, InterruptedException {
+  private StoredObject store(OutputPlace output) throws IOException, InterruptedException {
+    ObjectRef object = output.object();
+    LongConsumer progress =
+        bytes -> {
+          crossingBytes.addAndGet(output.crosses() ? -bytes : 0);
+          count(bytes);
+        };
     Path file = scratch.resolve("work").resolve(ObjectIds.name(object.getId()));
     while (true) {
       try {
-        return tools.transfers().store(object, file, place);
+        return tools.transfers().store(object, file, output.place(), progress);
       } catch (Refused | Requests.Unreachable notNow) {
         tell(1, "waiting to store output: " + notNow.getMessage());
         Thread.sleep(STORE_RETRY_MILLIS);
@@ -159,7 +189,7 @@ final class AttemptRun implements Runnable {
   }
 
   private void distrustInput(long damaged) throws IOException, InterruptedException {
-    space.distrust(name);
+    space.distrust(order);
     if (damaged != 0) {
       tools.storage().check(damaged);
     }

@@ -2,7 +2,7 @@ package org.deskfarm.peer.tasks;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toSet;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,93 +14,97 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeMap;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.jobs.Feed;
+import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.JobRequest;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
-import org.deskfarm.transfer.Fetched;
+import org.deskfarm.net.BulkStream;
 import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shuffle, for one job on one peer. One thread follows the job's winning maps and another
- * fetches this peer's ranges from them, while other maps still run and without taking a slot.
+ * Gathers this peer's ranges of one band while the job's maps still run, without taking a slot. One
+ * thread follows the leader's feed, and another starts the reads that the {@link FetchPlanner}
+ * decides on.
  */
 final class Gathering implements AutoCloseable {
-  /** While no reduce waits, news is left to pile up this long, so that it is fetched in batches. */
-  private static final long BATCH_MILLIS = 150;
+  private static final long PAUSE_MILLIS = 200;
 
-  private static final long PROGRESS_MILLIS = 200;
+  /** A read that brings less than this between two pieces of news is standing still. */
+  private static final long PROGRESS_BYTES = 1 << 20;
 
   /** Each range's pieces go to a file of their own, unless there are more ranges than this. */
   private static final int MOST_FILES = 128;
 
-  private final long job;
+  private final Band band;
   private final Requests requests;
-  private final Transfers transfers;
   private final Path folder;
+  private final RunReader reader;
   private final AtomicLong fetchedBytes = new AtomicLong();
   private final List<Thread> threads;
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition changed = lock.newCondition();
-  private final Pieces pieces = new Pieces();
-  private final List<Integer> awaited = new ArrayList<>();
+  private final Condition toPlan = lock.newCondition();
+  private final Condition gathered = lock.newCondition();
+
+  // Guarded by lock.
+  private final FetchPlanner<Extent> planner;
+  private final Set<Path> files = new HashSet<>();
 
   /** By attempt, the range that it reduces. */
   private final Map<Long, Integer> inUse = new HashMap<>();
 
-  /** By map, the output that the last fetch could not reach. */
-  private final Map<Integer, Long> unreachable = new TreeMap<>();
-
-  /** The objects for which {@link #locations} names a holder. */
-  private final Set<Long> located = new HashSet<>();
-
   private List<Integer> ordered = List.of();
-
-  /** All that was told since the last fetch began, or the leader would be asked for it again. */
-  private final Locations.Builder locations = Locations.newBuilder();
-
-  private boolean complete;
-  private boolean fetchDue;
+  private int waiting;
   private @Nullable IOException failure;
 
-  Gathering(long job, Requests requests, Transfers transfers, Path folder) {
-    this.job = job;
+  Gathering(
+      long job, Band band, Contact self, Requests requests, Transfers transfers, Path folder) {
+    this.band = band;
     this.requests = requests;
-    this.transfers = transfers;
     this.folder = folder;
+    planner = new FetchPlanner<>(job, band.getNumber(), self, new SplittableRandom());
+    reader = transfers.runReader(piece -> fileOf(band.getFirstRange() + piece.first()));
     threads =
-        List.of(Thread.startVirtualThread(this::follow), Thread.startVirtualThread(this::fetch));
+        List.of(Thread.startVirtualThread(this::follow), Thread.startVirtualThread(this::dispatch));
   }
 
   /** Names the ranges to fetch ahead of their reduces. */
   void order(List<Integer> ranges) {
-    change(() -> ordered = ranges);
+    change(
+        () -> {
+          ordered = ranges;
+          regather();
+        });
   }
 
   /** Forgets a range's pieces, as one of them could not be read. */
   void drop(int range) {
-    change(() -> pieces.drop(range));
+    change(() -> planner.drop(range));
   }
 
   /**
-   * Waits until a range's piece of every winning map is here. Whatever the outcome, the range is
-   * kept until the attempt {@linkplain #release releases} it.
+   * Waits until a range's piece of every run is here. Whatever the outcome, the range is kept until
+   * the attempt {@linkplain #release releases} it.
    *
    * @param progress hears now and then of all the bytes that have been gathered
    * @throws IOException if this peer's own disk fails
@@ -110,26 +114,36 @@ final class Gathering implements AutoCloseable {
     lock.lock();
     try {
       failure = null;
-      inUse.put(attempt, range);
-      change(() -> awaited.add(range));
-      while (!complete || !pieces.whole(range)) {
+      waiting++;
+      change(
+          () -> {
+            inUse.put(attempt, range);
+            regather();
+          });
+      for (long toldAt = now(); !planner.whole(range); ) {
         if (failure != null) {
           throw failure;
         }
-        if (!changed.await(PROGRESS_MILLIS, MILLISECONDS)) {
+        var _ = gathered.await(PAUSE_MILLIS, MILLISECONDS);
+        if (now() - toldAt >= PAUSE_MILLIS) {
+          toldAt = now();
           progress.accept(fetchedBytes.get());
         }
       }
-      return pieces.extents(range);
+      return planner.pieces(range);
     } finally {
-      awaited.remove(Integer.valueOf(range));
+      waiting--;
       lock.unlock();
     }
   }
 
   /** Does nothing for an attempt that ended before it awaited its range. */
   void release(long attempt) {
-    change(() -> inUse.remove(attempt));
+    change(
+        () -> {
+          inUse.remove(attempt);
+          regather();
+        });
   }
 
   @Override
@@ -137,121 +151,133 @@ final class Gathering implements AutoCloseable {
     threads.forEach(Thread::interrupt);
   }
 
+  private void regather() {
+    Set<Integer> ranges = new TreeSet<>(ordered);
+    ranges.addAll(inUse.values());
+    planner.gather(ranges);
+  }
+
   private void follow() {
-    var question = ListMapOutputs.newBuilder().setJob(job);
     try {
       while (true) {
         try {
-          var request = JobRequest.newBuilder().setMapOutputs(question);
-          MapOutputs news = Feed.read(requests.ask(Request.newBuilder().setJob(request)));
-          question
-              .setFrom(question.getFrom() + news.getMapsCount())
-              .setComplete(news.getComplete());
-          learn(news);
+          var request = JobRequest.newBuilder().setMapOutputs(locked(planner::question));
+          MapOutputs news =
+              requests.ask(Request.newBuilder().setJob(request)).getJob().getMapOutputs();
+          change(() -> planner.learn(news));
         } catch (Requests.Unreachable | Refused noNews) {
           // The job goes on under the next leader, or this gathering is about to be closed.
-          Thread.sleep(BATCH_MILLIS);
+          Thread.sleep(PAUSE_MILLIS);
+        } catch (RuntimeException e) {
+          fail(e);
+          Thread.sleep(PAUSE_MILLIS);
         }
-        question.clearWanted().addAllWanted(pause());
       }
     } catch (InterruptedException closed) {
       // The job is over.
     }
   }
 
-  private void learn(MapOutputs news) {
-    change(
-        () -> {
-          news.getMapsList().forEach(pieces::won);
-          Transfers.append(locations, news.getLocations());
-          news.getLocations().getLocationsList().stream()
-              .filter(location -> location.getPresentCount() > 0)
-              .forEach(location -> located.add(location.getObject().getId()));
-          complete = news.getComplete();
-        });
-  }
-
-  /** Returns the maps that could not be reached, and of which there is no news since. */
-  private List<Integer> pause() throws InterruptedException {
-    lock.lock();
-    try {
-      long nanos = MILLISECONDS.toNanos(BATCH_MILLIS);
-      while (nanos > 0 && awaited.isEmpty()) {
-        nanos = changed.awaitNanos(nanos);
-      }
-      unreachable.values().removeIf(located::contains);
-      return List.copyOf(unreachable.keySet());
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private void fetch() {
-    try {
-      while (true) {
-        try {
-          fetchWhatLacks();
-        } catch (Requests.Unreachable | Refused noLeader) {
-          // The follower's next answer brings another try.
-        } catch (IOException e) {
-          signal(() -> failure = e);
-        } catch (RuntimeException e) {
-          // If this thread ended, the job's reduces here would wait for good.
-          signal(() -> failure = new IOException(e));
+  private void dispatch() {
+    ExecutorService reads = Executors.newVirtualThreadPerTaskExecutor();
+    try (reader;
+        reads) {
+      try {
+        while (true) {
+          dispatch(reads);
         }
+      } catch (InterruptedException closed) {
+        reads.shutdownNow();
       }
-    } catch (InterruptedException closed) {
-      Folders.delete(folder);
+    } catch (IOException e) {
+      // What is left of the files goes with their folder.
+    }
+    Folders.delete(folder);
+  }
+
+  private void dispatch(Executor reads) throws InterruptedException {
+    lock.lock();
+    try {
+      Set<Path> needed =
+          planner.rangesInUse().stream().map(this::fileOf).collect(Collectors.toSet());
+      for (Path spent : files.stream().filter(file -> !needed.contains(file)).toList()) {
+        files.remove(spent);
+        reader.delete(spent);
+      }
+      if (files.addAll(needed)) {
+        Files.createDirectories(folder);
+      }
+      planner.plan(now(), waiting > 0).forEach(read -> reads.execute(() -> read(read)));
+    } catch (IOException | RuntimeException e) {
+      files.clear();
+      fail(e);
+    } finally {
+      try {
+        var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
+      } finally {
+        lock.unlock();
+      }
     }
   }
 
-  private void fetchWhatLacks() throws IOException, InterruptedException {
-    List<Pieces.Share> lacking;
-    List<Path> spent;
-    Locations known;
-    lock.lock();
+  private void read(FetchPlanner.Read read) {
+    Map<Long, FetchPlanner.Want> wants = new HashMap<>();
+    Map<Long, List<Piece>> pieces = new LinkedHashMap<>();
+    for (FetchPlanner.Want want : read.wants) {
+      wants.put(want.object(), want);
+      pieces.put(
+          want.object(),
+          want.ranges().stream()
+              .map(range -> Piece.ofSection(want.object(), range - band.getFirstRange()))
+              .toList());
+    }
+    var unreported = new AtomicLong();
+    boolean broken = false;
     try {
-      while (!fetchDue) {
-        changed.await();
-      }
-      fetchDue = false;
-      SortedSet<Integer> ranges = new TreeSet<>(ordered);
-      ranges.addAll(inUse.values());
-      spent = new ArrayList<>(pieces.keepOnly(ranges).stream().map(this::fileOf).toList());
-      spent.removeAll(ranges.stream().map(this::fileOf).collect(toSet()));
-      lacking = pieces.lacking(ranges);
-      known = locations.build();
-      if (!ranges.isEmpty()) {
-        unreachable.values().removeIf(located::contains);
-        located.clear();
-        locations.clear();
-      }
-    } finally {
-      lock.unlock();
-    }
-
-    Files.createDirectories(folder);
-    spent.forEach(Folders::delete);
-    Map<Piece, Path> wanted = new LinkedHashMap<>();
-    for (Pieces.Share share : lacking) {
-      // Neighbouring ranges may share a section of an early map, so those stay until the job ends.
-      Path file = share.early() ? folder.resolve("early") : fileOf(share.range());
-      share.pieces().forEach(piece -> wanted.put(piece, file));
-    }
-    Fetched<Extent> fetched =
-        transfers.gather(
-            wanted.keySet(),
-            known,
-            piece -> requireNonNull(wanted.get(piece)),
-            fetchedBytes::addAndGet);
-    signal(
-        () -> {
-          unreachable.clear();
-          for (Pieces.Share share : lacking) {
-            if (!pieces.arrived(share, fetched.found())) {
-              unreachable.put(share.map().getIndex(), share.map().getObject());
+      reader.read(
+          read.holder,
+          pieces,
+          bytes -> {
+            fetchedBytes.addAndGet(bytes);
+            if (unreported.addAndGet(bytes) >= PROGRESS_BYTES) {
+              unreported.set(0);
+              quietly(() -> planner.advanced(read, now()));
             }
-          }
+          },
+          (object, found) ->
+              arrived(
+                  read,
+                  requireNonNull(wants.get(object)),
+                  requireNonNull(pieces.get(object)),
+                  found));
+    } catch (BulkStream.Broken | InterruptedException e) {
+      broken = true;
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+    boolean holderFailed = broken;
+    change(() -> planner.ended(read, holderFailed, now()));
+  }
+
+  private void arrived(
+      FetchPlanner.Read read,
+      FetchPlanner.Want want,
+      List<Piece> pieces,
+      Map<Piece, Extent> found) {
+    List<Extent> extents = new ArrayList<>();
+    for (Piece piece : pieces) {
+      Extent.Builder extent = requireNonNull(found.get(piece)).toBuilder();
+      extents.add(extent.setSection(piece.first()).setDigest(want.digest()).build());
+    }
+    quietly(() -> planner.arrived(read, want, extents, now()));
+  }
+
+  /** The reduces that wait here fail, rather than wait for good. */
+  private void fail(Exception cause) {
+    quietly(
+        () -> {
+          failure = cause instanceof IOException own ? own : new IOException(cause);
+          gathered.signalAll();
         });
   }
 
@@ -259,22 +285,35 @@ final class Gathering implements AutoCloseable {
     return folder.resolve(Integer.toString(range % MOST_FILES));
   }
 
-  /** Makes a change that may leave something to fetch. */
+  /** Makes a change that may leave something to fetch, or complete a range. */
   private void change(Runnable change) {
-    signal(
+    quietly(
         () -> {
           change.run();
-          fetchDue = true;
+          toPlan.signal();
+          gathered.signalAll();
         });
   }
 
-  private void signal(Runnable change) {
+  private void quietly(Runnable change) {
+    var _ =
+        locked(
+            () -> {
+              change.run();
+              return true;
+            });
+  }
+
+  private <T> T locked(Supplier<T> action) {
     lock.lock();
     try {
-      change.run();
-      changed.signalAll();
+      return action.get();
     } finally {
       lock.unlock();
     }
+  }
+
+  private static long now() {
+    return NANOSECONDS.toMillis(System.nanoTime());
   }
 }

@@ -3,13 +3,18 @@ package org.deskfarm.peer.tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;
-import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. */
@@ -19,7 +24,7 @@ final class JobSpace {
   private final Path codeFolder;
   private final ReentrantLock fetchingCode = new ReentrantLock();
   private volatile @Nullable List<Extent> code;
-  private @Nullable Gathering gathering;
+  private final Map<Band, Gathering> gatherings = new HashMap<>();
   private boolean closed;
 
   JobSpace(long job, Tools tools) {
@@ -51,30 +56,44 @@ final class JobSpace {
     }
   }
 
-  synchronized Gathering gathering() {
-    if (gathering == null) {
-      gathering =
-          new Gathering(job, tools.requests(), tools.transfers(), tools.newFolder("pieces"));
-      if (closed) {
-        gathering.close();
-      }
+  synchronized Gathering gathering(Band band) {
+    Gathering gathering =
+        gatherings.computeIfAbsent(
+            band,
+            _ ->
+                new Gathering(
+                    job,
+                    band,
+                    tools.self(),
+                    tools.requests(),
+                    tools.transfers(),
+                    tools.newFolder("pieces")));
+    if (closed) {
+      gathering.close();
     }
     return gathering;
   }
 
+  synchronized void gather(Gather order) {
+    for (Band band : order.getBandsList()) {
+      List<Integer> ranges = KeyRanges.within(band, order.getRangesList());
+      if (!ranges.isEmpty() || gatherings.containsKey(band)) {
+        gathering(band).order(ranges);
+      }
+    }
+  }
+
   /** A task failed through nobody's fault, so what it read may be damaged: fetch it afresh. */
-  void distrust(TaskName task) {
+  void distrust(StartAttempt order) {
     code = null;
-    if (task.hasRange()) {
-      gathering().drop(task.getRange());
+    if (order.hasBand()) {
+      gathering(order.getBand()).drop(order.getName().getRange());
     }
   }
 
   synchronized void close() {
     closed = true;
-    if (gathering != null) {
-      gathering.close();
-    }
+    gatherings.values().forEach(Gathering::close);
     Thread.startVirtualThread(() -> Folders.delete(codeFolder));
   }
 }

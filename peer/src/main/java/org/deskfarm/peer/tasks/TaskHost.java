@@ -48,7 +48,7 @@ public final class TaskHost implements Work {
 
   @Override
   public void gather(Gather order) {
-    space(order.getJob()).gathering().order(order.getRangesList());
+    space(order.getJob()).gather(order);
   }
 
   @Override
@@ -57,11 +57,6 @@ public final class TaskHost implements Work {
     if (space != null) {
       space.close();
     }
-  }
-
-  @Override
-  public void standBy() {
-    tools.workers().warm();
   }
 
   private JobSpace space(long job) {

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.engine.worker.Workers;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.peer.disk.PeerStorage;
 import org.deskfarm.transfer.Transfers;
 
@@ -14,6 +15,7 @@ import org.deskfarm.transfer.Transfers;
  * @param scratch an absolute path on the same disk as the stored objects
  */
 public record Tools(
+    Contact self,
     Loop loop,
     Requests requests,
     Transfers transfers,

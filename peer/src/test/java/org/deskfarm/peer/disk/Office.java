@@ -107,7 +107,7 @@ final class Office implements Requests, Closeable {
     preferred = IntStream.of(holders).mapToObj(this::peer).toList();
     Transfers writer = peer(holders[0]).storage.transfers(this);
     Path file = Files.write(folder.resolve(ObjectIds.name(sample.id())), sample.array());
-    record(writer.store(sample.ref(), file, Place.getDefaultInstance()));
+    record(writer.store(sample.ref(), file, Place.getDefaultInstance(), _ -> {}));
     Files.delete(file);
     preferred = List.of();
   }

@@ -7,7 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +23,7 @@ import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.Fetched;
 import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Test;
 
@@ -87,27 +91,25 @@ class ReadingTest extends OfficeTest {
   }
 
   @Test
-  void aCrowdsGathererFallsOverWithoutAskingTheCoordinator() throws Exception {
+  void aRunReaderGivesWhatItsHolderHasAndNeverAsksTheCoordinator() throws Exception {
     open("aaba");
     Sample told = Sample.of(10_000);
-    Sample untold = Sample.of(10_000);
+    Sample lacked = Sample.of(10_000);
     office.putOn(told, 0, 1, 2);
-    office.putOn(untold, 0, 1, 2);
-    Locations known = office.client.locate(List.of(told.id()));
-    peer(0).close();
-    peer(1).close();
-    peer(3).storage.officeHas(1_000);
     office.requests.set(0);
-
     Path file = peer(3).fileOf(told.id()).getParent().resolveSibling("gathered");
-    Fetched<Extent> fetched =
-        peer(3)
-            .storage
-            .transfers(office)
-            .gather(List.of(told.piece(0), untold.piece(0)), known, _ -> file, _ -> {});
+    Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
+    wanted.put(lacked.id(), List.of(lacked.piece(0)));
+    wanted.put(told.id(), List.of(told.piece(0)));
+    Map<Piece, Extent> found = new HashMap<>();
 
-    told.assertInFiles(fetched, 0);
-    assertThat(fetched.missing()).containsExactly(untold.id());
+    try (RunReader reader = peer(3).storage.transfers(office).runReader(_ -> file)) {
+      reader.read(peer(2).contact, wanted, _ -> {}, (_, pieces) -> found.putAll(pieces));
+
+      assertThat(found).containsOnlyKeys(told.piece(0));
+      told.assertInFiles(new Fetched<>(found, List.of()), 0);
+    }
+    assertThat(file).doesNotExist();
     assertThat(office.requests).hasValue(0);
   }
 

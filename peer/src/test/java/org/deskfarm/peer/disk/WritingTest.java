@@ -56,7 +56,7 @@ class WritingTest extends OfficeTest {
     Transfers transfers = peer(3).storage.transfers(office);
 
     for (int repeat = 0; repeat < 2; repeat++) {
-      assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT)))
+      assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT, _ -> {})))
           .containsExactlyInAnyOrder("3", "0", "1");
     }
 
@@ -74,7 +74,7 @@ class WritingTest extends OfficeTest {
     Sample sample = Sample.of(1000);
     Path file = Files.write(folder.resolve("output"), sample.array());
 
-    assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT)))
+    assertThat(office.record(transfers.store(sample.ref(), file, MAP_OUTPUT, _ -> {})))
         .containsExactlyInAnyOrder("0", "1", "2");
   }
 

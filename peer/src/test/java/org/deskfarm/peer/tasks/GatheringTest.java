@@ -9,9 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.WinningMap;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Transport;
@@ -22,6 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(20)
 class GatheringTest {
+  private static final Band BAND = Band.newBuilder().setRanges(3).build();
+  private static final Contact SELF = Contact.newBuilder().setName("pc").build();
+
   @TempDir Path folder;
 
   @Test
@@ -30,16 +33,15 @@ class GatheringTest {
         _ -> {
           Thread.sleep(10);
           Reply.Builder reply = Reply.newBuilder();
-          reply
-              .getJobBuilder()
-              .setMapOutputs(MapOutputs.newBuilder().setComplete(true).build().toByteString());
+          reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
           return reply.build();
         };
     var credentials = Authority.create().issue(new Identity(Identity.Role.PEER, "pc"));
     try (var loop = new EventLoop();
         var transport = new Transport(credentials, loop);
         var gathering =
-            new Gathering(1, noMaps, new Transfers(transport.streams(), noMaps, ""), folder)) {
+            new Gathering(
+                1, BAND, SELF, noMaps, new Transfers(transport.streams(), noMaps, ""), folder)) {
       gathering.order(List.of(0));
       for (int range = 0; range < 3; range++) {
         gathering.await(range, range, _ -> {});
@@ -61,20 +63,6 @@ class GatheringTest {
 
   @Test
   void anUnforeseenFailureOfAFetchFailsTheReduceInsteadOfHangingIt() throws Exception {
-    Requests oneMap =
-        _ -> {
-          Thread.sleep(10);
-          Reply.Builder reply = Reply.newBuilder();
-          reply
-              .getJobBuilder()
-              .setMapOutputs(
-                  MapOutputs.newBuilder()
-                      .setComplete(true)
-                      .addMaps(WinningMap.newBuilder().setObject(1))
-                      .build()
-                      .toByteString());
-          return reply.build();
-        };
     Requests broken =
         _ -> {
           throw new IllegalStateException("unforeseen");
@@ -85,7 +73,9 @@ class GatheringTest {
         var gathering =
             new Gathering(
                 1,
-                oneMap,
+                BAND,
+                SELF,
+                broken,
                 new Transfers(transport.streams(), broken, ""),
                 folder.resolve("pieces"))) {
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))

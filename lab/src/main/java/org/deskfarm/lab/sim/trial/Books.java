@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.deskfarm.core.jobs.Tasks;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
@@ -20,7 +21,6 @@ import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
-import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
 
 /**
@@ -57,10 +57,7 @@ final class Books {
   }
 
   static List<Long> objects(Winner winner) {
-    TaskOutput output = winner.getOutput();
-    return output.hasMap()
-        ? List.of(output.getMap().getObject().getId())
-        : objects(output.getChunksList().stream());
+    return Tasks.objects(winner.getOutput());
   }
 
   /** None once the job has ended. */

@@ -43,7 +43,9 @@ final class DiskFaults {
   void destroyMapOutput() {
     for (long job : office.ledger.runningJobs()) {
       List<Winner> maps =
-          office.history.books().winners(job).stream().filter(w -> w.getOutput().hasMap()).toList();
+          office.history.books().winners(job).stream()
+              .filter(w -> w.getOutput().getRunsCount() > 0)
+              .toList();
       if (!maps.isEmpty() && random.nextBoolean()) {
         Books.objects(maps.get(random.nextInt(maps.size())))
             .forEach(office.contents::destroyEverywhere);

@@ -43,7 +43,7 @@ final class Fences {
   void ordered(StartAttempt order) {
     for (Winner winner : rivals(order.getTask().getJob(), order.getName())) {
       office.trace.require(
-          !winner.getOutput().hasMap()
+          winner.getOutput().getRunsCount() == 0
               || !Books.objects(winner).stream().allMatch(this::longReachable),
           "promise 4: the finished map",
           winner,
@@ -82,7 +82,10 @@ final class Fences {
   }
 
   private static boolean overlap(TaskName one, TaskName other) {
-    return one.equals(other) || !Collections.disjoint(one.getSplitsList(), other.getSplitsList());
+    boolean apart =
+        one.getBands() != 0 && other.getBands() != 0 && (one.getBands() & other.getBands()) == 0;
+    return one.equals(other)
+        || (!apart && !Collections.disjoint(one.getSplitsList(), other.getSplitsList()));
   }
 
   private boolean longReachable(long object) {

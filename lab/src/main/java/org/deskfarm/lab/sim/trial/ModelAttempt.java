@@ -4,19 +4,17 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Locations;
-import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
-import org.deskfarm.format.wire.WinningMap;
 import org.deskfarm.lab.sim.VirtualLoop;
 
 /** One attempt, after {@code AttemptRun}: fetch the input, compute in a slot, store the output. */
@@ -24,6 +22,7 @@ final class ModelAttempt {
   private static final int FETCH_TRIES = 3;
   private static final long RETRY_MILLIS = 250;
   private static final int STEPS = 4;
+  private static final int SAMPLE_SPEEDUP = 10;
 
   final Pc pc;
   final Task task;
@@ -38,7 +37,7 @@ final class ModelAttempt {
   private final Code code;
   private final StartAttempt order;
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
-  private List<WinningMap> pieces = List.of();
+  private List<FetchPlanner.Want> pieces = List.of();
   private Runnable stopGathering = () -> {};
   private long fetchedBytes;
   private boolean over;
@@ -90,7 +89,7 @@ final class ModelAttempt {
   }
 
   private void gather() {
-    ModelGathering gathering = work.gathering(task.getJob());
+    ModelGathering gathering = work.gathering(task.getJob(), order.getBand());
     stopGathering =
         gathering.await(
             name.getRange(),
@@ -110,7 +109,7 @@ final class ModelAttempt {
 
   private void tellFetched(long total) {
     fetchedBytes = total;
-    ticket.fetched(total);
+    ticket.moved(total);
   }
 
   private void queue() {
@@ -120,7 +119,9 @@ final class ModelAttempt {
           stage = Stage.COMPUTING;
           int slowness = pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness;
           long millis =
-              slowness * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()));
+              slowness
+                  * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()))
+                  / (name.getSample() ? SAMPLE_SPEEDUP : 1);
           done.getTimesBuilder().setRunMillis(millis);
           after(millis / STEPS, () -> compute(1));
         });
@@ -138,31 +139,36 @@ final class ModelAttempt {
       after(done.getTimes().getRunMillis() / STEPS, () -> compute(step + 1));
     } else {
       var engine = new ModelEngine(task, office.contents, loop.random());
-      TaskOutput output = task.hasReduce() ? engine.reduce(name.getRange(), pieces) : engine.map();
+      TaskOutput output =
+          task.hasReduce()
+              ? engine.reduce(name.getRange() - order.getBand().getFirstRange(), pieces)
+              : engine.map();
       done.getResultBuilder().setOutput(output);
       stage = Stage.STORING;
       ticket.computed();
-      Place place = OutputPlace.of(order, output);
-      if (output.hasMap()) {
-        store(List.of(output.getMap().getObject()), place);
-      } else {
-        store(output.getChunksList().stream().map(Chunk::getObject).toList(), place);
-      }
+      store(OutputPlace.of(order, output, pc.info.getContact().getFloor()));
     }
   }
 
-  private void store(List<ObjectRef> objects, Place place) {
+  private void store(List<OutputPlace> objects) {
     if (done.getStoredCount() == objects.size()) {
       close("finishes", done);
       return;
     }
-    new Writer(work.station, work.storage, objects.get(done.getStoredCount()), place)
+    List<OutputPlace> left = objects.subList(done.getStoredCount(), objects.size());
+    ticket.crossing(
+        left.stream()
+            .filter(OutputPlace::crosses)
+            .mapToLong(each -> each.object().getSize())
+            .sum());
+    OutputPlace next = left.getFirst();
+    new Writer(work.station, next.crosses() ? null : work.storage, next.object(), next.place())
         .store(
             stored -> {
               done.addStored(stored);
-              after(0, () -> store(objects, place));
+              after(0, () -> store(objects));
             },
-            () -> after(RETRY_MILLIS, () -> store(objects, place)));
+            () -> after(RETRY_MILLIS, () -> store(objects)));
   }
 
   private void fail(TaskFailure.Blame blame, String message) {

@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Purpose;
@@ -17,39 +19,63 @@ import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
-import org.deskfarm.format.wire.WinningMap;
 import org.deskfarm.lab.sim.trial.Contents.Row;
 
 /** What a task computes. A map gives each record a key, and a reduce sorts its records by key. */
 record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   private static final int ROWS_PER_CHUNK = 12;
+  private static final int ROWS_PER_RUN = 10;
 
   TaskOutput map() {
     MapTask map = task.getMap();
     Code code = Code.of(task.getProgram());
-    Stream<Long> records =
+    List<List<Long>> splits =
         map.getGenerators() > 0
-            ? Stream.of(Code.generated(map.getIndex()))
-            : map.getSplitsList().stream().flatMap(split -> records(split).stream());
-    List<Row> rows = records.map(record -> new Row(code.key(record, random), record, 0)).toList();
-    var output = TaskOutput.newBuilder().setInputRecords(rows.size());
+            ? List.of(List.of(Code.generated(map.getIndex())))
+            : map.getSplitsList().stream().map(this::records).toList();
+    var output = TaskOutput.newBuilder();
+    List<Row> rows = new ArrayList<>();
+    for (List<Long> split : splits) {
+      List<Row> emitted =
+          split.stream().map(record -> new Row(code.key(record, random), record, 0)).toList();
+      output.addSplitHashes(hash(emitted));
+      rows.addAll(emitted);
+    }
+    output.setInputRecords(rows.size()).setEmittedBytes((long) rows.size() * Contents.RECORD_BYTES);
+    if (map.getSampleKeys() > 0) {
+      return sample(rows);
+    }
     return (task.getReducers() == 0 ? part(output, rows) : shuffle(output, rows)).build();
   }
 
-  /** Reads only the sections that the leader named for the range, as a real reduce does. */
-  TaskOutput reduce(int range, List<WinningMap> maps) {
+  /** Reads one section of each run that was gathered, as a real reduce does. */
+  TaskOutput reduce(int section, List<FetchPlanner.Want> runs) {
     List<Row> rows = new ArrayList<>();
-    for (WinningMap map : maps) {
-      boolean early = map.getFirstSectionCount() > 0;
-      int first = early ? map.getFirstSection(range) : range;
-      int last = early ? map.getLastSection(range) : range;
-      contents.rows(map.getObject()).stream()
-          .filter(row -> row.section() >= first && row.section() <= last && inRange(row))
+    for (FetchPlanner.Want run : runs) {
+      contents.rows(run.object()).stream()
+          .filter(row -> row.section() == section && inRange(row))
           .forEach(rows::add);
     }
     rows.sort(Comparator.comparingInt(Row::key));
-    long digest = maps.stream().mapToLong(WinningMap::getDigest).sum();
-    return part(TaskOutput.newBuilder().setPiecesDigest(digest), rows).build();
+    var output =
+        TaskOutput.newBuilder()
+            .setPiecesDigest(runs.stream().mapToLong(FetchPlanner.Want::digest).sum())
+            .setRecordsRead(rows.size())
+            .setRecordsHash(hash(rows));
+    return part(output, rows).build();
+  }
+
+  private TaskOutput sample(List<Row> rows) {
+    long bytes = (long) rows.size() * Contents.RECORD_BYTES;
+    var sample = KeySample.newBuilder().setInputBytes(bytes).setEmittedBytes(bytes);
+    rows.stream().map(this::place).sorted(KeyRanges.ORDER).forEach(sample::addKeys);
+    return TaskOutput.newBuilder().setSample(sample).build();
+  }
+
+  private static long hash(List<Row> rows) {
+    return rows.stream()
+        .mapToLong(row -> ObjectIds.hash(ObjectIds.hash(row.record()) + row.key()))
+        .sum();
   }
 
   private List<Long> records(Split split) {
@@ -61,29 +87,41 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   }
 
   private TaskOutput.Builder shuffle(TaskOutput.Builder output, List<Row> rows) {
-    MapOutput.Builder map = output.getMapBuilder();
-    List<Boundary> boundaries = task.getMap().getBoundariesList();
-    if (task.getMap().getWantedRanges() > 0) {
-      boundaries =
+    var ranges = new KeyRanges(task.getReducers(), task.getMap().getBoundariesList());
+    for (Band band : task.getMap().getBandsList()) {
+      List<Row> placed =
           rows.stream()
-              .filter(_ -> random.nextBoolean())
-              .map(this::place)
-              .distinct()
-              .sorted(KeyRanges.ORDER)
+              .map(
+                  row ->
+                      new Row(
+                          row.key(), row.record(), ranges.at(place(row)) - band.getFirstRange()))
+              .filter(row -> row.section() >= 0 && row.section() < band.getRanges())
               .toList();
-      map.addAllBoundaries(boundaries);
+      // A large output doesn't fit one run.
+      int cut = placed.size() > ROWS_PER_RUN ? ROWS_PER_RUN : 0;
+      if (cut > 0) {
+        addRun(output, band, placed.subList(0, cut));
+      }
+      addRun(output, band, placed.subList(cut, placed.size()));
     }
-    var sections = new KeyRanges(task.getReducers(), boundaries);
-    map.addAllSectionBytes(Collections.nCopies(sections.count(), 0L));
-    List<Row> placed = new ArrayList<>();
-    for (Row row : rows) {
-      int section = sections.at(place(row));
-      placed.add(new Row(row.key(), row.record(), section));
-      map.setSectionBytes(section, map.getSectionBytes(section) + Contents.RECORD_BYTES);
-      map.setDigest(map.getDigest() + ObjectIds.hash(ObjectIds.hash(row.record()) + row.key()));
-    }
-    map.setObject(contents.create(task.getAttempt(), task.getJob(), Purpose.MAP_OUTPUT, placed));
     return output;
+  }
+
+  private void addRun(TaskOutput.Builder output, Band band, List<Row> rows) {
+    long id = task.getAttempt() + output.getRunsCount();
+    MapOutput.Builder run =
+        output
+            .addRunsBuilder()
+            .setBand(band.getNumber())
+            .setObject(contents.create(id, task.getJob(), Purpose.MAP_OUTPUT, rows))
+            .setDigest(hash(rows))
+            .setRecords(rows.size())
+            .setRecordsHash(hash(rows))
+            .addAllSectionBytes(Collections.nCopies(band.getRanges(), 0L));
+    rows.forEach(
+        row ->
+            run.setSectionBytes(
+                row.section(), run.getSectionBytes(row.section()) + Contents.RECORD_BYTES));
   }
 
   private TaskOutput.Builder part(TaskOutput.Builder output, List<Row> rows) {

@@ -1,63 +1,55 @@
 package org.deskfarm.lab.sim.trial;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.deskfarm.core.jobs.Feed;
+import java.util.function.Function;
+import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
-import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.Locations;
-import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
-import org.deskfarm.format.wire.WinningMap;
 
-/** The shuffle for one job on one peer, after {@code Gathering}. */
+/**
+ * Carries out the product's {@link FetchPlanner} on modelled streams, as {@code Gathering} does.
+ */
 final class ModelGathering {
-  private static final long BATCH_MILLIS = 150;
+  private static final long PAUSE_MILLIS = 200;
 
-  private record Waiter(int range, Consumer<List<WinningMap>> whole) {}
+  private record Waiter(int range, Consumer<List<FetchPlanner.Want>> whole) {}
 
+  private final Band band;
   private final Station station;
   private final ModelStorage storage;
-  private final ListMapOutputs.Builder question;
-  private final Map<Integer, WinningMap> winners = new TreeMap<>();
-
-  /** By range, then by map: the output that the piece came from. */
-  private final Map<Integer, Map<Integer, WinningMap>> held = new HashMap<>();
-
+  private final FetchPlanner<FetchPlanner.Want> planner;
   private final List<Waiter> waiters = new ArrayList<>();
   private List<Integer> ordered = List.of();
-  private List<Integer> unreachable = List.of();
-  private Locations locations = Locations.getDefaultInstance();
   private long fetchedBytes;
-  private boolean fetching;
-  private boolean fetchDue;
   private boolean closed;
 
-  ModelGathering(long job, Station station, ModelStorage storage) {
+  ModelGathering(long job, Band band, Contact self, Station station, ModelStorage storage) {
+    this.band = band;
     this.station = station;
     this.storage = storage;
-    question = ListMapOutputs.newBuilder().setJob(job);
+    planner = new FetchPlanner<>(job, band.getNumber(), self, station.loop.random());
     station.loop.execute(this::follow);
+    station.loop.execute(this::tick);
   }
 
   void order(List<Integer> ranges) {
     ordered = ranges;
-    fetch();
+    regather();
   }
 
-  /** Waits for the range's piece of every winning map, and returns the way to stop waiting. */
-  Runnable await(int range, Consumer<List<WinningMap>> whole) {
+  /** Waits for the range's piece of every run, and returns the way to stop waiting. */
+  Runnable await(int range, Consumer<List<FetchPlanner.Want>> whole) {
     var waiter = new Waiter(range, whole);
     waiters.add(waiter);
-    station.loop.execute(this::fetch);
+    regather();
     return () -> waiters.remove(waiter);
   }
 
@@ -69,77 +61,75 @@ final class ModelGathering {
     closed = true;
   }
 
-  private void follow() {
-    if (!closed) {
-      question.clearWanted().addAllWanted(unreachable);
-      station.ask(
-          Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
-          reply -> learn(Feed.read(reply)),
-          () -> station.loop.after(BATCH_MILLIS, this::follow));
-    }
-  }
-
-  private void learn(MapOutputs news) {
-    question.setFrom(question.getFrom() + news.getMapsCount()).setComplete(news.getComplete());
-    for (WinningMap map : news.getMapsList()) {
-      winners.put(map.getIndex(), map);
-      held.values().forEach(pieces -> pieces.values().removeIf(piece -> !current(piece)));
-    }
-    locations = news.getLocations();
-    fetch();
-    station.loop.after(waiters.isEmpty() ? BATCH_MILLIS : 0, this::follow);
-  }
-
-  private void fetch() {
-    release();
-    fetchDue = fetching;
-    if (fetching || closed) {
-      return;
-    }
-    fetching = true;
+  private void regather() {
     Set<Integer> ranges = new TreeSet<>(ordered);
     waiters.forEach(waiter -> ranges.add(waiter.range));
-    List<WinningMap> lacking =
-        winners.values().stream()
-            .filter(
-                map ->
-                    ranges.stream().anyMatch(range -> !pieces(range).containsKey(map.getIndex())))
-            .toList();
-    new Reader(station, storage)
-        .reportingTo(bytes -> fetchedBytes += bytes)
-        .fetch(
-            lacking.stream().map(WinningMap::getObject).toList(),
-            locations,
-            missing -> fetched(ranges, lacking, missing));
+    planner.gather(ranges);
+    station.loop.execute(this::dispatch);
   }
 
-  private void fetched(Set<Integer> ranges, List<WinningMap> maps, Set<Long> missing) {
-    unreachable = new ArrayList<>();
-    for (WinningMap map : maps) {
-      if (missing.contains(map.getObject())) {
-        unreachable.add(map.getIndex());
-      } else if (current(map)) {
-        ranges.forEach(range -> pieces(range).put(map.getIndex(), map));
-      }
+  private void follow() {
+    if (!closed) {
+      station.ask(
+          Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(planner.question())),
+          reply -> {
+            planner.learn(reply.getJob().getMapOutputs());
+            dispatch();
+            follow();
+          },
+          () -> station.loop.after(PAUSE_MILLIS, this::follow));
     }
-    fetching = false;
-    station.loop.execute(fetchDue ? this::fetch : this::release);
   }
 
-  private void release() {
+  private void tick() {
+    if (!closed) {
+      dispatch();
+      station.loop.after(PAUSE_MILLIS, this::tick);
+    }
+  }
+
+  private void dispatch() {
+    if (closed) {
+      return;
+    }
+    planner.plan(station.loop.now(), !waiters.isEmpty()).forEach(this::read);
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (question.getComplete() && pieces(waiter.range).size() == winners.size()) {
+      if (planner.whole(waiter.range)) {
         waiters.remove(waiter);
-        waiter.whole.accept(List.copyOf(pieces(waiter.range).values()));
+        waiter.whole.accept(planner.pieces(waiter.range));
       }
     }
   }
 
-  private boolean current(WinningMap piece) {
-    return requireNonNull(winners.get(piece.getIndex())).getDigest() == piece.getDigest();
+  private void read(FetchPlanner.Read read) {
+    Consumer<Optional<List<FetchPlanner.Want>>> ended =
+        found -> {
+          for (FetchPlanner.Want want : found.orElse(List.of())) {
+            fetchedBytes += bytes(want);
+            planner.arrived(
+                read, want, Collections.nCopies(want.ranges().size(), want), station.loop.now());
+          }
+          planner.ended(read, found.isEmpty(), station.loop.now());
+          dispatch();
+        };
+    Function<ModelStorage, Optional<List<FetchPlanner.Want>>> serve =
+        holder ->
+            Optional.of(
+                read.wants.stream()
+                    .filter(want -> holder.read(want.object()).isPresent())
+                    .toList());
+    if (read.holder.getName().equals(station.name())) {
+      station.loop.execute(() -> ended.accept(serve.apply(storage)));
+    } else {
+      station.stream(read.holder, read.wants.stream().mapToLong(this::bytes).sum(), serve, ended);
+    }
   }
 
-  private Map<Integer, WinningMap> pieces(int range) {
-    return held.computeIfAbsent(range, _ -> new TreeMap<>());
+  private long bytes(FetchPlanner.Want want) {
+    long rows =
+        station.office.contents.rows(want.object()).stream()
+            .filter(row -> want.ranges().contains(band.getFirstRange() + row.section()))
+            .count();
+    return 1 + rows * Contents.RECORD_BYTES;
   }
 }

@@ -15,7 +15,6 @@ import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Reading;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 
@@ -45,11 +44,6 @@ final class ModelStorage implements Storage {
   @Override
   public DiskState state() {
     return disk.state();
-  }
-
-  @Override
-  public Reading takeReading() {
-    return Reading.getDefaultInstance();
   }
 
   @Override

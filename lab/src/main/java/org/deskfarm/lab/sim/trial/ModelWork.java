@@ -1,9 +1,13 @@
 package org.deskfarm.lab.sim.trial;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.node.Agenda;
 import org.deskfarm.core.node.Work;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.StartAttempt;
 
@@ -13,7 +17,7 @@ final class ModelWork implements Work {
   final Station station;
   final ModelStorage storage;
   private final Map<Long, ModelAttempt> attempts = new HashMap<>();
-  private final Map<Long, ModelGathering> gatherings = new HashMap<>();
+  private final Map<Long, Map<Band, ModelGathering>> gatherings = new HashMap<>();
 
   ModelWork(Pc pc, Station station, ModelStorage storage) {
     this.pc = pc;
@@ -39,18 +43,25 @@ final class ModelWork implements Work {
 
   @Override
   public void gather(Gather order) {
-    gathering(order.getJob()).order(order.getRangesList());
+    for (Band band : order.getBandsList()) {
+      List<Integer> ranges = KeyRanges.within(band, order.getRangesList());
+      if (!ranges.isEmpty()
+          || gatherings.getOrDefault(order.getJob(), Map.of()).containsKey(band)) {
+        gathering(order.getJob(), band).order(ranges);
+      }
+    }
   }
 
   @Override
   public void forget(long job) {
-    ModelGathering gathering = gatherings.remove(job);
-    if (gathering != null) {
-      gathering.close();
-    }
+    gatherings.getOrDefault(job, Map.of()).values().forEach(ModelGathering::close);
+    gatherings.remove(job);
   }
 
-  ModelGathering gathering(long job) {
-    return gatherings.computeIfAbsent(job, _ -> new ModelGathering(job, station, storage));
+  ModelGathering gathering(long job, Band band) {
+    return gatherings
+        .computeIfAbsent(job, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(
+            band, _ -> new ModelGathering(job, band, pc.info.getContact(), station, storage));
   }
 }

@@ -101,6 +101,7 @@ final class Traffic {
         SubmitJob.newBuilder()
             .setProgram(new Code(kind, pick(List.of(40, 300, 300, 1_500, 4_000))).toProgram())
             .setIndependentKeys(random.nextInt(3) > 0)
+            .setPureMap(random.nextInt(3) > 0)
             .setOutput(name())
             .setReplace(random.nextInt(4) > 0)
             .setPriority(random.nextInt(4) == 0 ? 1 : 0);

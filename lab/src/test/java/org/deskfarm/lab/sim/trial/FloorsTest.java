@@ -5,108 +5,127 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Winner;
 
-/** Which floors a job runs on, when its shuffle is as large as its input. */
+/** How a job uses two floors, when its shuffle is as large as its input. */
 class FloorsTest {
   private static final int CHUNKS = 96;
   private static final long SLOW_TRUNK = 40_000_000;
 
   @EverySeed
-  void aJobThatWouldFillTheTrunkKeepsToOneFloorFromItsFirstMap(long seed) {
-    Scene scene = run(seed, SLOW_TRUNK, 50);
-
-    assertThat(floors(scene, _ -> true)).hasSize(1);
-  }
-
-  @EverySeed
-  void itsFloorTakesOnMostChunksThatItLacksButCanRebuild(long seed) {
-    Scene scene = withoutPcs(seed, 4, 5, 10, 11);
-
-    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 20, 12).setMaps(CHUNKS)));
-
-    List<String> home = floors(scene, attempt -> attempt.task.hasReduce());
-    assertThat(home).hasSize(1);
-    assertThat(scene.office.attempts)
-        .filteredOn(attempt -> !home.contains(floor(attempt.pc)))
-        .hasSizeLessThan(CHUNKS / 10);
-  }
-
-  @EverySeed
-  void whatOtherFloorsMapForItIsCopiedToItsOwn(long seed) {
-    Scene scene = withoutPcs(seed, 1, 2, 4, 7, 8, 10);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 30, 12).setMaps(CHUNKS));
-    String home = floor(scene.awaitAttempt(attempt -> attempt.task.hasReduce()).pc);
-
-    assertThat(floors(scene, attempt -> attempt.task.hasMap())).hasSize(2);
-    assertThat(scene.winners(job, false))
-        .allSatisfy(
-            map ->
-                assertThat(scene.office.contents.holders(Books.objects(map).getFirst()))
-                    .filteredOn(pc -> floor(pc).equals(home))
-                    .hasSizeGreaterThanOrEqualTo(2));
-    scene.awaitCommit(job);
-  }
-
-  @EverySeed
-  void aJobLeavesTheLastOnesFloorIfThatLacksMuchOfItsInput(long seed) {
+  void behindASlowTrunkEachFloorMapsAPureJobsInputForItsOwnBand(long seed) {
     Scene scene = withoutPcs(seed);
-    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(CHUNKS)));
-    String first = firstFloors(scene).getFirst();
-    crashOn(scene, first, 2);
-    scene.office.runFor(5_000);
-    long start = scene.office.now();
+    long job = scene.submit(job(scene, Code.Kind.STEADY, 50).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    List<Winner> maps = scene.winners(job, false);
 
-    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(CHUNKS)));
-
-    assertThat(floors(scene, attempt -> attempt.startedAt > start))
-        .hasSize(1)
-        .doesNotContain(first);
+    assertThat(maps).filteredOn(map -> map.getTask().getBands() == 0).hasSizeLessThan(CHUNKS / 10);
+    assertThat(maps).allSatisfy(map -> assertRunsLieOnTheirFloors(scene, job, map));
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(2);
   }
 
   @EverySeed
-  void aJobMovesIfItsFloorEmptiesAsItBegins(long seed) {
-    Scene scene = withoutPcs(seed);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 200, 12).setMaps(CHUNKS));
-    String first = floor(scene.awaitAttempt(_ -> true).pc);
+  void withAFastTrunkAPureJobMapsEachSplitOnce(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, 20_000_000_000L), CHUNKS);
+    scene.awaitCommit(scene.submit(job(scene, Code.Kind.STEADY, 50).setPureMap(true)));
 
-    crashOn(scene, first, 3);
-    scene.awaitCommit(job);
-
-    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(1).doesNotContain(first);
-  }
-
-  @EverySeed
-  void aNewLeaderKeepsTheJobOnItsFloor(long seed) {
-    var scene = new Scene(seed, new Office.Plan(12, 2, 1, SLOW_TRUNK), CHUNKS);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(CHUNKS));
-    scene.awaitWinners(job, false, 6);
-
-    scene.office.leader().crash();
-    scene.awaitCommit(job);
-
-    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).isEqualTo(firstFloors(scene));
-  }
-
-  @EverySeed
-  void aJobThatTurnsOutToLeaveRoomSpreadsWithItsReduces(long seed) {
-    Scene scene = run(seed, SLOW_TRUNK, 2_000);
-
-    assertThat(firstFloors(scene)).hasSize(1);
+    assertThat(scene.office.attempts).allMatch(attempt -> attempt.name.getBands() == 0);
     assertThat(floors(scene, attempt -> attempt.task.hasMap())).hasSize(2);
     assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(2);
   }
 
   @EverySeed
-  void withAFastTrunkAJobStartsOnBothFloors(long seed) {
-    Scene scene = run(seed, 20_000_000_000L, 50);
+  void whatOneFloorLacksIsMappedFirstAndSentToItsReaders(long seed) {
+    Scene scene = withoutPcs(seed, 1, 2, 4, 7);
+    long job = scene.submit(job(scene, Code.Kind.STEADY, 200).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
 
-    assertThat(firstFloors(scene)).hasSize(2);
+    assertThat(scene.office.attempts.subList(0, 4))
+        .anyMatch(attempt -> attempt.name.getBands() == 0);
+    assertThat(scene.winners(job, false))
+        .allSatisfy(map -> assertRunsLieOnTheirFloors(scene, job, map));
+    scene.awaitCommit(job);
   }
 
-  private static Scene run(long seed, long trunk, long taskMillis) {
-    var scene = new Scene(seed, new Office.Plan(12, 2, 1, trunk), CHUNKS);
-    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, taskMillis, 12).setMaps(CHUNKS)));
-    return scene;
+  @EverySeed
+  void aMapThatIsWronglyDeclaredPureIsMappedOnceAndGivesEachRecordOnce(long seed) {
+    Scene scene = withoutPcs(seed);
+    long job = scene.submit(job(scene, Code.Kind.RANDOM, 50).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+
+    assertThat(scene.office.attempts).anyMatch(attempt -> attempt.name.getBands() != 0);
+    assertThat(scene.winners(job, false)).allMatch(map -> map.getTask().getBands() == 0);
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void anImpureJobThatWouldFillTheTrunkIsReducedOnOneFloor(long seed) {
+    Scene scene = withoutPcs(seed);
+    scene.awaitCommit(scene.submit(job(scene, Code.Kind.RANDOM, 50)));
+
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(1);
+  }
+
+  @EverySeed
+  void slowMapsUseTheOtherFloorAllTheSame(long seed) {
+    Scene scene = withoutPcs(seed);
+    scene.awaitCommit(scene.submit(job(scene, Code.Kind.RANDOM, 2_000)));
+
+    String home = floors(scene, attempt -> attempt.task.hasReduce()).getFirst();
+    assertThat(scene.office.attempts)
+        .filteredOn(attempt -> !floor(attempt.pc).equals(home))
+        .hasSizeGreaterThan(CHUNKS / 4);
+  }
+
+  @EverySeed
+  void aBandMovesIfItsFloorEmpties(long seed) {
+    Scene scene = withoutPcs(seed);
+    long job = scene.submit(job(scene, Code.Kind.STEADY, 500).setPureMap(true));
+    scene.awaitWinners(job, false, 12);
+    String staying = floor(scene.office.leader());
+    for (Pc pc : scene.office.pcs) {
+      if (!floor(pc).equals(staying)) {
+        pc.crash();
+        scene.office.runFor(1_000);
+      }
+    }
+    scene.office.await(
+        "the band moves", 60_000, () -> bandFloors(scene, job).equals(List.of(staying, staying)));
+
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aNewLeaderKeepsTheBandsOnTheirFloors(long seed) {
+    Scene scene = withoutPcs(seed);
+    long job = scene.submit(job(scene, Code.Kind.STEADY, 50).setPureMap(true));
+    scene.awaitWinners(job, false, 6);
+    List<String> before = bandFloors(scene, job);
+
+    scene.office.leader().crash();
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+
+    assertThat(bandFloors(scene, job)).hasSize(2).isEqualTo(before);
+    scene.awaitCommit(job);
+  }
+
+  private static SubmitJob.Builder job(Scene scene, Code.Kind kind, long taskMillis) {
+    return scene.job(kind, taskMillis, 12).setMaps(CHUNKS);
+  }
+
+  private static List<String> bandFloors(Scene scene, long job) {
+    return scene.office.history.books().jobs.get(job).getShuffle().getFloorsList();
+  }
+
+  private static void assertRunsLieOnTheirFloors(Scene scene, long job, Winner map) {
+    for (MapOutput run : map.getOutput().getRunsList()) {
+      assertThat(scene.office.contents.holders(run.getObject().getId()))
+          .filteredOn(pc -> floor(pc).equals(bandFloors(scene, job).get(run.getBand())))
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
   }
 
   private static Scene withoutPcs(long seed, int... gone) {
@@ -119,21 +138,8 @@ class FloorsTest {
     return scene;
   }
 
-  private static void crashOn(Scene scene, String floor, int count) {
-    Pc leader = scene.office.leader();
-    scene.office.pcs.stream()
-        .filter(pc -> floor(pc).equals(floor) && pc != leader)
-        .limit(count)
-        .forEach(Pc::crash);
-  }
-
   private static String floor(Pc pc) {
     return pc.info.getContact().getFloor();
-  }
-
-  private static List<String> firstFloors(Scene scene) {
-    long start = scene.office.attempts.getFirst().startedAt;
-    return floors(scene, attempt -> attempt.startedAt < start + 20);
   }
 
   private static List<String> floors(Scene scene, Predicate<ModelAttempt> wanted) {

@@ -48,17 +48,21 @@ class SchedulingTest {
   }
 
   @Test
-  void aLargeOfficeRunsFewMapsUntilTheJobHasItsRanges() {
+  void aJobIsSampledFirstAndEachOfItsMapsThenWritesTheSameRanges() {
     var scene = new Scene(1, 240);
 
     long job = scene.submit(scene.generator(4_000, 300).setReducers(1).setIndependentKeys(true));
 
     scene.awaitCommit(job);
-    assertThat(
-            scene.office.attempts.stream()
-                .filter(a -> a.task.getMap().getWantedRanges() > 0)
-                .count())
-        .isBetween(16L, 200L);
+    assertThat(scene.status(job).getRanges()).isGreaterThan(20);
+    assertThat(scene.office.attempts)
+        .filteredOn(attempt -> attempt.name.getSample())
+        .hasSizeBetween(120, 256);
+    assertThat(scene.office.attempts)
+        .filteredOn(attempt -> attempt.task.hasMap() && !attempt.name.getSample())
+        .allMatch(
+            attempt ->
+                attempt.task.getMap().getBoundariesCount() + 1 == scene.status(job).getRanges());
   }
 
   @EverySeed

@@ -7,17 +7,43 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.EarlyMap;
 import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.ShuffleImage;
+import org.deskfarm.format.wire.TaskOutput;
 
-/** Chooses boundaries that give ranges of about equal size, from the sections of a few maps. */
-final class Quantiles {
-  /** A smaller range would cost more to start than to reduce. */
+/**
+ * Replays how release 0.1.0 chose a job's ranges: from its first maps, while their records were
+ * applied. Its logs don't hold the ranges themselves, so nothing here may change.
+ */
+final class LegacyRanges {
+  private static final int SAMPLED_MAPS = 16;
   private static final long LEAST_RANGE_BYTES = 1_000_000;
 
-  private Quantiles() {}
+  private LegacyRanges() {}
 
-  /** {@code mapped} is the part of the job's input that the sample was made from. */
-  static List<Boundary> of(List<MapOutput> sample, double mapped, int partitions, int wanted) {
+  /** Takes in a winning map. {@code mapped} is the part of the input that has been won. */
+  static void won(ShuffleImage.Builder shuffle, MapOutput output, double mapped, int partitions) {
+    shuffle.addEarlyBuilder().setOutput(output);
+    if (shuffle.getEarlyCount() >= SAMPLED_MAPS || mapped >= 0.5) {
+      List<MapOutput> sample = shuffle.getEarlyList().stream().map(EarlyMap::getOutput).toList();
+      shuffle.addAllBoundaries(quantiles(sample, mapped, partitions, shuffle.getWantedRanges()));
+      shuffle.clearEarly().clearWantedRanges();
+    }
+  }
+
+  /** That release's maps wrote one object, where they now write runs. */
+  static TaskOutput withRuns(TaskOutput output) {
+    return output.hasMap()
+        ? output.toBuilder()
+            .clearMap()
+            .addRuns(output.getMap().toBuilder().clearSectionBytes().clearBoundaries())
+            .build()
+        : output;
+  }
+
+  private static List<Boundary> quantiles(
+      List<MapOutput> sample, double mapped, int partitions, int wanted) {
     NavigableMap<Boundary, Long> bytesEndingAt = new TreeMap<>(KeyRanges.ORDER);
     long[] partitionBytes = new long[partitions];
     long total = 0;

@@ -1,0 +1,76 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses each floor's share of a job's keys: the shares with which its slots, its disks and the
+ * trunk would finish soonest. The rates are rough. An error toward one floor costs little, as the
+ * others still map for it as fast as the trunk allows; so they are those of a quick job.
+ *
+ * @param trunk bytes a second, each way
+ * @param pure whether each floor may map what it holds for its own band alone
+ */
+record BandShares(
+    List<Floor> floors, double inputBytes, double shuffleBytes, double trunk, boolean pure) {
+  /** {@code reach} is the part of the input that a present peer of the floor holds. */
+  record Floor(String name, int slots, long freeBytes, double reach) {}
+
+  private static final double MAPPED_BYTES_PER_SLOT_SECOND = 200e6;
+  private static final double REDUCED_BYTES_PER_SLOT_SECOND = 25e6;
+
+  /** Three copies, and what the readers gather. */
+  private static final int WRITES = 4;
+
+  private static final int STEPS = 20;
+
+  /** In the order of the floors. They are tried between shares by slots and one floor alone. */
+  double[] best() {
+    double slots = floors.stream().mapToInt(Floor::slots).sum();
+    double[] best = floors.stream().mapToDouble(floor -> floor.slots / slots).toArray();
+    double[] even = best;
+    for (int favourite = 0; favourite < floors.size(); favourite++) {
+      for (int step = 1; step <= STEPS; step++) {
+        double bias = (double) step / STEPS;
+        double[] shares = Arrays.stream(even).map(share -> (1 - bias) * share).toArray();
+        shares[favourite] += bias;
+        best =
+            overflow(shares) < overflow(best)
+                    || (overflow(shares) == overflow(best) && seconds(shares) < seconds(best))
+                ? shares
+                : best;
+      }
+    }
+    return best;
+  }
+
+  double seconds(double[] shares) {
+    double mapping = Math.min(mapSeconds(shares, false), mapSeconds(shares, pure));
+    double reducing = 0;
+    for (int i = 0; i < shares.length; i++) {
+      reducing = Math.max(reducing, shares[i] / floors.get(i).slots);
+    }
+    return mapping + reducing * shuffleBytes / REDUCED_BYTES_PER_SLOT_SECOND;
+  }
+
+  /** Each floor maps all that it holds if {@code twice}, and otherwise its share of the input. */
+  private double mapSeconds(double[] shares, boolean twice) {
+    double seconds = 0;
+    for (int i = 0; i < shares.length; i++) {
+      Floor floor = floors.get(i);
+      double mapped = shares[i] == 0 ? 0 : Math.min(floor.reach, twice ? 1 : shares[i]);
+      double computing = mapped * inputBytes / floor.slots / MAPPED_BYTES_PER_SLOT_SECOND;
+      double arriving = shares[i] * (1 - mapped) * shuffleBytes / trunk;
+      seconds = Math.max(seconds, Math.max(computing, arriving));
+    }
+    return seconds;
+  }
+
+  /** The bytes that the floors' disks would have no room for. */
+  private double overflow(double[] shares) {
+    return IntStream.range(0, shares.length)
+        .mapToDouble(i -> Math.max(0, WRITES * shares[i] * shuffleBytes - floors.get(i).freeBytes))
+        .sum();
+  }
+}

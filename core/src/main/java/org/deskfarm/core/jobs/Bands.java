@@ -1,0 +1,106 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.BandMove;
+import org.jspecify.annotations.Nullable;
+
+/** Which floors can work for a job just now, and which of its bands each of them reads. */
+final class Bands {
+  /** A floor with so much less than the largest has as good as emptied. */
+  private static final int WEAKNESS = 8;
+
+  private static final long LEAST_GRACE_MILLIS = 1_000;
+
+  private final Job job;
+  private final Office office;
+  private final Map<String, Integer> slots = new TreeMap<>();
+  private final Map<Integer, Long> movesAt = new TreeMap<>();
+  private int workingFloors;
+
+  Bands(Job job, Office office) {
+    this.job = job;
+    this.office = office;
+  }
+
+  /** {@code fit} are the peers that the job may use. */
+  void review(Collection<Hand> fit) {
+    slots.clear();
+    fit.forEach(hand -> slots.merge(hand.session.floor(), hand.slots(), Integer::sum));
+    workingFloors = slots.keySet().stream().mapToInt(office::floorBit).reduce(0, (a, b) -> a | b);
+  }
+
+  /** As bits. */
+  int workingFloors() {
+    return workingFloors;
+  }
+
+  /** Whether a pure map may cover only some bands. */
+  boolean divisible() {
+    return job.spec.getPureMap() && !job.shuffle.mapsOnce() && job.splits.generators() == 0;
+  }
+
+  /** The bands whose readers are on any of these floors, which are given as bits. */
+  int on(int floorBits) {
+    List<String> floors = job.shuffle.floors();
+    int mask = floors.isEmpty() && floorBits != 0 ? 1 : 0;
+    for (int band = 0; band < floors.size(); band++) {
+      mask |= (office.floorBit(floors.get(band)) & floorBits) != 0 ? 1 << band : 0;
+    }
+    return mask;
+  }
+
+  int of(Hand hand) {
+    return on(office.floorBit(hand.session.floor()));
+  }
+
+  boolean reads(Hand hand, int range) {
+    return (of(hand) >> job.shuffle.bandOf(range).getNumber() & 1) != 0;
+  }
+
+  /** The part of the shuffle that lies in these bands. */
+  double share(int mask) {
+    int all = job.shuffle.ranges().count();
+    List<Band> bands = job.shuffle.bands();
+    return all == 0
+        ? mask
+        : Tasks.bands(mask).map(b -> bands.get(b).getRanges()).sum() / (double) all;
+  }
+
+  int slots(String floor) {
+    return Math.max(1, slots.getOrDefault(floor, 0));
+  }
+
+  /** Of the band's floor. */
+  int slots(int band) {
+    List<String> floors = job.shuffle.floors();
+    return floors.isEmpty() ? Math.max(1, office.slots()) : slots(floors.get(band));
+  }
+
+  /**
+   * A band whose floor has emptied goes to the largest. That may mean mapping it all again, so the
+   * floor first gets as long to come back as the job has run.
+   */
+  @Nullable BandMove dueMove(long ranMillis) {
+    long now = office.now();
+    String largest = slots.keySet().stream().max(Comparator.comparing(slots::get)).orElse(null);
+    List<String> floors = job.shuffle.floors();
+    for (int band = 0; band < floors.size(); band++) {
+      if (largest == null
+          || !office.roster.settled()
+          || WEAKNESS * slots.getOrDefault(floors.get(band), 0) >= slots(largest)) {
+        movesAt.remove(band);
+        continue;
+      }
+      long grace = Math.clamp(ranMillis, LEAST_GRACE_MILLIS, Losses.NAP_MILLIS);
+      if (now >= movesAt.computeIfAbsent(band, _ -> now + grace)) {
+        return BandMove.newBuilder().setBand(band).setFloor(largest).build();
+      }
+    }
+    return null;
+  }
+}

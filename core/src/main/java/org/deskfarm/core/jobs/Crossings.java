@@ -1,0 +1,82 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.deskfarm.format.wire.TaskTimes;
+
+/**
+ * The output that a job's running maps have yet to send to other floors. Enough is kept in hand to
+ * fill the trunk, and no more: what waits on a PC is lost if that PC leaves.
+ */
+final class Crossings {
+  /** The trunk has work for this many maps' computing, and a little longer. */
+  private static final double MAPS_AHEAD = 1.5;
+
+  private static final double SECONDS_AHEAD = 1;
+
+  /** An attempt that has stood still for this long isn't about to use the trunk. */
+  private static final long STUCK_MILLIS = 5_000;
+
+  /** The first maps are small, so that the trunk starts soon, and none takes long to send. */
+  private static final double FIRST_MAP_SECONDS = 0.25;
+
+  private static final double LARGEST_MAP_SECONDS = 1.5;
+  private static final double GROWTH_MILLIS = 8_000;
+
+  private final Office office;
+  private final Map<String, Long> waiting = new HashMap<>();
+  private final long startedAt;
+
+  /** From a crossing map's start until it has something to send. */
+  private double leadSeconds = 1;
+
+  Crossings(Office office) {
+    this.office = office;
+    startedAt = office.now();
+  }
+
+  void started(Attempt attempt) {
+    waiting.merge(attempt.hand.session.floor(), attempt.crossingBytes, Long::sum);
+  }
+
+  void finished(Attempt attempt, TaskTimes times) {
+    double lead = (office.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
+    leadSeconds += (Math.max(0, lead) - leadSeconds) / 4;
+  }
+
+  void review(Collection<Attempt> attempts) {
+    waiting.clear();
+    for (Attempt attempt : attempts) {
+      boolean stuck = office.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
+      if (attempt.crossingBytes > 0 && !attempt.reported && !stuck) {
+        started(attempt);
+      }
+    }
+  }
+
+  double seconds(double bytes) {
+    return bytes / office.trunk.bytesPerSecond();
+  }
+
+  /** How long the trunk needs for what this floor's attempts will send. */
+  double waitingSeconds(String floor) {
+    return seconds(waiting.getOrDefault(floor, 0L));
+  }
+
+  /** How much work the trunk should have in hand. */
+  double horizonSeconds() {
+    return MAPS_AHEAD * leadSeconds + SECONDS_AHEAD;
+  }
+
+  boolean hasRoom(String floor) {
+    return waitingSeconds(floor) < horizonSeconds();
+  }
+
+  /** The most that one map should send across. */
+  double largestBytes() {
+    double seconds = (office.now() - startedAt) / GROWTH_MILLIS;
+    return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS)
+        * office.trunk.bytesPerSecond();
+  }
+}

@@ -1,0 +1,405 @@
+package org.deskfarm.core.jobs;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes up a job's next map for a peer: which splits, and which bands of them. Output that must
+ * cross between floors goes first, as fast as the trunk takes it. Output that needn't cross does so
+ * only while the trunk has time to spare; otherwise each floor maps the split for its own band.
+ */
+final class MapPlanner {
+  /** Why a peer would map a split, best first. */
+  private enum Reason {
+    /** The floor of some band lacks it. */
+    EXPORT,
+    /** No floor that works has it, so it is rebuilt from parity or read from afar. */
+    ORPHAN,
+    /** The trunk has time, so one map can serve other floors as well as this one. */
+    ALL_BANDS,
+    /** Nothing crosses. */
+    OWN_BANDS,
+    /** It is mapped once, and some of its output crosses whichever floor does that. */
+    SHARED,
+    /** Its readers' floor has it too, but the trunk and this peer have time. */
+    HELP,
+    /** This floor lacks it, and moving its input costs little beside mapping it. */
+    IMPORT,
+    /** This floor lacks it, and can rebuild it sooner than the trunk would bring its output. */
+    REBUILD
+  }
+
+  private record Offer(Reason reason, int bands) implements Comparable<Offer> {
+    @Override
+    public int compareTo(Offer other) {
+      return reason == other.reason ? other.bands - bands : reason.compareTo(other.reason);
+    }
+  }
+
+  private static final int MOST_SPLITS = 1_000;
+
+  /** How many splits a search beyond the peer's own disk may look at. */
+  private static final int SEARCH = 20_000;
+
+  /** A rebuild reads a whole parity group, so its maps are this much smaller. */
+  private static final int REBUILD_COST = 8;
+
+  private static final int MOST_REBUILD_TRIES = 100;
+  private static final long SMALL_INPUT_BYTES = 16_000_000;
+  private static final long SMALL_SPLIT_BYTES = 8_000_000;
+
+  /** For maps this slow, moving their input costs little beside waiting for a slot near it. */
+  private static final double SLOW_MAP_SECONDS = 3;
+
+  /** Optional crossings must be over when this part of the remaining maps' time is. */
+  private static final double SPARE_SHARE = 0.5;
+
+  private static final double NEGLIGIBLE_SECONDS = 0.05;
+
+  private final Job job;
+  private final Office office;
+  private final SplitIndex index;
+  private final Bands bands;
+  private final MapSizer sizer;
+  private final Crossings crossings;
+
+  /** The searches beyond a peer's disk that found nothing since the last review. */
+  private final Set<Outlook> vain = new HashSet<>();
+
+  private int cursor;
+
+  MapPlanner(
+      Job job, Office office, SplitIndex index, Bands bands, MapSizer sizer, Crossings crossings) {
+    this.job = job;
+    this.office = office;
+    this.index = index;
+    this.bands = bands;
+    this.sizer = sizer;
+    this.crossings = crossings;
+  }
+
+  /** What a peer's floor may do just now. */
+  private record Outlook(
+      int floor,
+      int own,
+      boolean room,
+      boolean spare,
+      boolean imports,
+      boolean orphans,
+      boolean rebuilds,
+      Reason worst) {}
+
+  void review() {
+    vain.clear();
+  }
+
+  /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
+  @Nullable TaskName local(Hand hand, Backlog backlog) {
+    Outlook outlook = outlook(hand, backlog, 0, Reason.HELP);
+    var offers = offers(index.heldBy(hand.name(), backlog).iterator(), outlook, backlog);
+    if (outlook.room && (offers.isEmpty() || offers.firstKey().reason != Reason.EXPORT)) {
+      TaskName urgent = urgent(hand, backlog);
+      if (urgent != null) {
+        return urgent;
+      }
+    }
+    if (job.spec.getMaps() > 0 && index.complete() && !offers.isEmpty()) {
+      // The job has asked for maps of one size, so what this peer holds may not be enough.
+      Offer best = offers.firstKey();
+      IntList held = requireNonNull(offers.get(best));
+      if (held.size() * backlog.meanWeight() < sizer.bytes(hand.session, backlog, 1)) {
+        held.addAll(offers(pending(backlog), outlook, backlog).getOrDefault(best, IntList.of()));
+      }
+    }
+    return best(offers, hand, outlook, backlog);
+  }
+
+  /** A map of splits that the peer must fetch. {@code mapSeconds} is about how long one takes. */
+  @Nullable TaskName remote(Hand hand, Backlog backlog, double mapSeconds) {
+    return index.complete()
+        ? search(hand, outlook(hand, backlog, mapSeconds, Reason.REBUILD), backlog)
+        : null;
+  }
+
+  /** What a map on this peer would send to other floors. */
+  long crossingBytes(TaskName map, long weight, Hand hand) {
+    return (long)
+        (weight * sizer.expansion() * bands.share(job.shuffle.bandsOf(map) & ~bands.of(hand)));
+  }
+
+  /** Whether so much is left that peers may be handed maps before they have a slot for them. */
+  boolean plentiful(Backlog backlog) {
+    return Tasks.bands(job.shuffle.allBands())
+        .allMatch(band -> backlog.pendingWeight(band) > bands.slots(band) * backlog.meanWeight());
+  }
+
+  /** How long the slowest floor needs for its pending splits, at best. */
+  double secondsLeft(Backlog backlog) {
+    return Tasks.bands(job.shuffle.allBands())
+        .mapToDouble(
+            band -> backlog.pendingWeight(band) / sizer.bytesPerSecond() / bands.slots(band))
+        .max()
+        .orElse(0);
+  }
+
+  /** Orphans take longest. Exports are fetched from neighbours if the trunk would else idle. */
+  private @Nullable TaskName urgent(Hand hand, Backlog backlog) {
+    double horizon = crossings.horizonSeconds();
+    boolean idling =
+        crossings.waitingSeconds(hand.session.floor()) < horizon / 2
+            && exportSeconds(office.floorBit(hand.session.floor()), backlog) > horizon;
+    if (!idling && index.count(reach -> reach >= 0 && (reach & bands.workingFloors()) == 0) == 0) {
+      return null;
+    }
+    Outlook outlook = outlook(hand, backlog, 0, Reason.ORPHAN);
+    if (!idling && !outlook.orphans) {
+      return null;
+    }
+    var offers = search(outlook, backlog);
+    offers.keySet().removeIf(offer -> offer.reason == Reason.EXPORT && !idling);
+    TaskName task = best(offers, hand, outlook, backlog);
+    if (task == null && idling) {
+      vain.add(outlook);
+    }
+    return task;
+  }
+
+  private @Nullable TaskName search(Hand hand, Outlook outlook, Backlog backlog) {
+    TaskName task = best(search(outlook, backlog), hand, outlook, backlog);
+    if (task == null) {
+      vain.add(outlook);
+    }
+    return task;
+  }
+
+  private NavigableMap<Offer, IntList> search(Outlook outlook, Backlog backlog) {
+    return vain.contains(outlook) ? new TreeMap<>() : offers(pending(backlog), outlook, backlog);
+  }
+
+  private Outlook outlook(Hand hand, Backlog backlog, double mapSeconds, Reason worst) {
+    String name = hand.session.floor();
+    int floor = office.floorBit(name);
+    double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(floor, backlog);
+    double splitSeconds = crossings.seconds(backlog.meanWeight() * sizer.expansion());
+    boolean room = crossings.hasRoom(name);
+    double mapBytes = sizer.bytes(hand.session, backlog, 1);
+    boolean imports =
+        job.story.inputBytes() < SMALL_INPUT_BYTES
+            || (mapSeconds > SLOW_MAP_SECONDS
+                && crossings.seconds(mapBytes * bands.slots(name)) < mapSeconds);
+    // One at a time for each slot: a rebuild whose source leaves may fall back on the trunk.
+    boolean mayRebuild =
+        office.roster.settled()
+            && hand.attempts.stream()
+                    .filter(each -> each.foreign && each.stage == Stage.FETCHING)
+                    .count()
+                < hand.slots();
+    return new Outlook(
+        floor,
+        bands.on(floor),
+        room,
+        room
+            && trunkSeconds + splitSeconds
+                <= SPARE_SHARE * secondsLeft(backlog) + NEGLIGIBLE_SECONDS,
+        imports,
+        mayRebuild,
+        mayRebuild && importSeconds(floor, backlog) > crossings.horizonSeconds(),
+        worst);
+  }
+
+  /** How long the trunk needs for the pending output that must leave this floor. */
+  private double exportSeconds(int floor, Backlog backlog) {
+    double seconds = 0;
+    for (int band : Tasks.bands(bands.on(bands.workingFloors()) & ~bands.on(floor)).toArray()) {
+      seconds += lackedSeconds(band, reach -> (reach & floor) != 0, backlog);
+    }
+    return seconds;
+  }
+
+  /** The same for what must reach it. */
+  private double importSeconds(int floor, Backlog backlog) {
+    return Tasks.bands(bands.on(floor))
+        .mapToDouble(band -> lackedSeconds(band, _ -> true, backlog))
+        .sum();
+  }
+
+  private double lackedSeconds(int band, IntPredicate counted, Backlog backlog) {
+    int lacked =
+        index.count(
+            reach -> reach > 0 && (bands.on(reach) >> band & 1) == 0 && counted.test(reach));
+    return crossings.seconds(
+        lacked * backlog.meanWeight() * sizer.expansion() * bands.share(1 << band));
+  }
+
+  /** Some pending splits. Searches take turns through a long backlog. */
+  private PrimitiveIterator.OfInt pending(Backlog backlog) {
+    IntList some = new IntArrayList();
+    int split = backlog.next(cursor) < 0 ? backlog.next(0) : backlog.next(cursor);
+    for (; split >= 0 && some.size() < SEARCH; split = backlog.next(split + 1)) {
+      some.add(split);
+    }
+    cursor = Math.max(0, split);
+    return some.iterator();
+  }
+
+  private NavigableMap<Offer, IntList> offers(
+      PrimitiveIterator.OfInt splits, Outlook outlook, Backlog backlog) {
+    NavigableMap<Offer, IntList> offers = new TreeMap<>();
+    // Splits with the same reach and pending bands get the same offer.
+    Int2ObjectMap<IntList> alike = new Int2ObjectOpenHashMap<>();
+    while (splits.hasNext()) {
+      int split = splits.nextInt();
+      int kind = index.reach(split) << Shuffle.MOST_BANDS | backlog.pending(split);
+      IntList list = alike.get(kind);
+      if (list == null) {
+        Offer offer = offer(index.reach(split), backlog.pending(split), outlook);
+        list =
+            offer == null
+                ? new IntArrayList()
+                : offers.computeIfAbsent(offer, _ -> new IntArrayList());
+        alike.put(kind, list);
+      }
+      if (list.size() < MOST_SPLITS) {
+        list.add(split);
+      }
+    }
+    return offers;
+  }
+
+  private @Nullable Offer offer(int reach, int pending, Outlook outlook) {
+    // A band whose floor is empty waits until that floor is back, or the band has moved.
+    int open = bands.divisible() ? pending & bands.on(bands.workingFloors()) : pending;
+    if (reach < 0 || open == 0 || (!bands.divisible() && pending != job.shuffle.allBands())) {
+      return null;
+    }
+    int working = reach & bands.workingFloors();
+    Offer offer =
+        (reach & outlook.floor) != 0
+            ? heldHere(open, bands.on(working), outlook)
+            : lacked(open, working, outlook);
+    return offer == null
+            || offer.reason.compareTo(outlook.worst) > 0
+            || ((offer.bands & ~outlook.own) != 0 && !outlook.room)
+        ? null
+        : offer;
+  }
+
+  /** {@code served} are the bands whose own floors have the split. */
+  private @Nullable Offer heldHere(int open, int served, Outlook outlook) {
+    int own = open & outlook.own;
+    int stuck = open & ~served & ~own;
+    if (own == open) {
+      return new Offer(Reason.OWN_BANDS, own);
+    } else if (stuck != 0) {
+      return new Offer(Reason.EXPORT, bands.divisible() ? own | stuck : open);
+    } else if (bands.divisible() && own != 0) {
+      return outlook.spare ? new Offer(Reason.ALL_BANDS, open) : new Offer(Reason.OWN_BANDS, own);
+    } else if (own != 0) {
+      return new Offer(Reason.SHARED, open);
+    }
+    return outlook.spare ? new Offer(Reason.HELP, open) : null;
+  }
+
+  private @Nullable Offer lacked(int open, int working, Outlook outlook) {
+    int own = open & outlook.own;
+    if (working == 0) {
+      return own != 0 && outlook.orphans ? new Offer(Reason.ORPHAN, open) : null;
+    } else if (own != 0 && outlook.imports) {
+      return new Offer(Reason.IMPORT, open);
+    }
+    return own != 0 && outlook.rebuilds && (own == open || bands.divisible())
+        ? new Offer(Reason.REBUILD, own)
+        : null;
+  }
+
+  private @Nullable TaskName best(
+      NavigableMap<Offer, IntList> offers, Hand hand, Outlook outlook, Backlog backlog) {
+    for (Map.Entry<Offer, IntList> entry : offers.entrySet()) {
+      Offer offer = entry.getKey();
+      long room = room(offer, hand, outlook, backlog);
+      IntList candidates = entry.getValue();
+      if (offer.reason == Reason.REBUILD) {
+        candidates = candidates.subList(0, Math.min(candidates.size(), MOST_REBUILD_TRIES));
+      }
+      var splits = new TreeSet<Integer>();
+      for (int split : candidates) {
+        if (!splits.isEmpty() && full(splits, split, room, backlog)) {
+          break;
+        }
+        if (stillOffered(split, offer, hand, outlook, backlog) && splits.add(split)) {
+          if (job.spec.getReducers() == 0) {
+            return name(neighbours(split, room, backlog), offer);
+          }
+          room -= backlog.weight(split);
+        }
+      }
+      if (!splits.isEmpty()) {
+        return name(splits, offer);
+      }
+    }
+    return null;
+  }
+
+  private boolean stillOffered(
+      int split, Offer offer, Hand hand, Outlook outlook, Backlog backlog) {
+    return offer.equals(offer(index.check(split), backlog.pending(split), outlook))
+        && (offer.reason != Reason.REBUILD
+            || office.store.rebuildableOn(job.splits.object(split), hand.session.floor()));
+  }
+
+  private long room(Offer offer, Hand hand, Outlook outlook, Backlog backlog) {
+    double room = sizer.bytes(hand.session, backlog, bands.share(offer.bands));
+    double crossing = sizer.expansion() * bands.share(offer.bands & ~outlook.own);
+    room = crossing > 0 ? Math.min(room, crossings.largestBytes() / crossing) : room;
+    boolean rebuilt = offer.reason == Reason.ORPHAN || offer.reason == Reason.REBUILD;
+    return (long) (rebuilt ? room / REBUILD_COST : room);
+  }
+
+  private boolean full(Collection<Integer> splits, int next, long room, Backlog backlog) {
+    return backlog.weight(next) / 2 >= room
+        || splits.size() == MOST_SPLITS
+        || job.splits.generators() > 0
+        || job.spec.getMapPerSplit();
+  }
+
+  /** Maps that write the output take neighbouring splits, so its parts keep the input's order. */
+  private List<Integer> neighbours(int chosen, long room, Backlog backlog) {
+    // Long runs that began wherever a peer's splits lie would leave gaps, and each is one more map.
+    boolean asked = job.spec.getMaps() > 0;
+    boolean fromStart =
+        asked && room > 1.5 * backlog.weight(chosen) && index.readable(backlog.next(0));
+    List<Integer> run = new ArrayList<>(List.of(fromStart ? backlog.next(0) : chosen));
+    for (int next = run.getFirst() + 1; backlog.next(next) == next; next++) {
+      room -= backlog.weight(next - 1);
+      boolean worthFetching = asked || backlog.weight(next) < SMALL_SPLIT_BYTES;
+      if (full(run, next, room, backlog) || !worthFetching || !index.readable(next)) {
+        break;
+      }
+      run.add(next);
+    }
+    return run;
+  }
+
+  private TaskName name(Collection<Integer> splits, Offer offer) {
+    int mask = offer.bands == job.shuffle.allBands() ? 0 : offer.bands;
+    return TaskName.newBuilder().addAllSplits(splits).setBands(mask).build();
+  }
+}

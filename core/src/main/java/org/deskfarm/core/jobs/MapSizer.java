@@ -1,0 +1,98 @@
+package org.deskfarm.core.jobs;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.TaskOutput;
+
+/** How much input a job's next map should have, going by what its earlier maps did. */
+final class MapSizer {
+  /** Bigger maps make fewer objects and bigger pieces; smaller ones lose less to a departure. */
+  private static final long LEAST_USUAL_BYTES = 64_000_000;
+
+  /** So many maps for each slot let computing, copying and gathering overlap. */
+  private static final int WAVES = 6;
+
+  /** A peer's first map, and the job's last ones, are this much smaller than usual. */
+  private static final int TAPER = 8;
+
+  private static final int COLD_SLOWDOWN = 3;
+  private static final double LONGEST_SECONDS = 45;
+
+  /** The part of a task's memory that one run can fill. */
+  private static final double RUN_SHARE = 0.35;
+
+  // Until a sample or a map shows otherwise.
+  private static final double USUAL_EXPANSION = 0.25;
+  private static final double USUAL_BYTES_PER_SECOND = 200e6;
+
+  private final Job job;
+  private final Office office;
+  private final Map<Session, Integer> finishedOn = new HashMap<>();
+  private double sampledExpansion = USUAL_EXPANSION;
+  private long inputBytes;
+  private long emittedBytes;
+  private long millis;
+  private double quickest;
+
+  MapSizer(Job job, Office office) {
+    this.job = job;
+    this.office = office;
+  }
+
+  static long usualBytes(long inputBytes, int slots) {
+    return Math.max(LEAST_USUAL_BYTES, inputBytes / WAVES / Math.max(1, slots));
+  }
+
+  void sampled(double expansion) {
+    sampledExpansion = expansion;
+  }
+
+  /** Of any task. */
+  void finishedOn(Session peer) {
+    finishedOn.merge(peer, 1, Integer::sum);
+  }
+
+  boolean warm(Session peer) {
+    return finishedOn.containsKey(peer);
+  }
+
+  void mapFinished(long weight, TaskOutput output, long runMillis) {
+    inputBytes += weight;
+    emittedBytes += output.getEmittedBytes();
+    millis += runMillis;
+    quickest = Math.max(quickest, 1000.0 * weight / Math.max(1, runMillis));
+  }
+
+  /** Bytes of shuffle for each byte of input. */
+  double expansion() {
+    return job.spec.getReducers() == 0
+        ? 0
+        : inputBytes == 0 ? sampledExpansion : (double) emittedBytes / inputBytes;
+  }
+
+  /** What one slot maps in a second, at best. The first maps run in cold workers. */
+  double bytesPerSecond() {
+    return inputBytes == 0 ? USUAL_BYTES_PER_SECOND : quickest;
+  }
+
+  /** For a map that keeps {@code share} of what it emits. */
+  long bytes(Session peer, Backlog backlog, double share) {
+    if (job.spec.getMaps() > 0) {
+      return backlog.totalWeight() / job.spec.getMaps();
+    }
+    // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
+    int slots = Math.max(1, share < 1 ? office.slots() / 2 : office.slots());
+    double usual = usualBytes(backlog.totalWeight(), slots);
+    double fits = RUN_SHARE * job.spec.getProgram().getMemoryBytes() / (expansion() * share);
+    usual = fits > 0 ? Math.min(usual, fits) : usual;
+    usual = millis > 0 ? Math.min(usual, LONGEST_SECONDS * 1000 * inputBytes / millis) : usual;
+    double first = Math.max(usual / TAPER, (double) LEAST_USUAL_BYTES / COLD_SLOWDOWN);
+    double grown = first * StrictMath.pow(COLD_SLOWDOWN, finishedOn.getOrDefault(peer, 0));
+    double pending =
+        Tasks.bands(job.shuffle.allBands()).mapToLong(backlog::pendingWeight).average().orElse(0);
+    // Maps shrink as the backlog does, so that every slot has work until the end.
+    double last = Math.max(usual / TAPER, pending / (3.0 * slots));
+    return (long) Math.min(Math.min(usual, grown), last);
+  }
+}

@@ -1,0 +1,36 @@
+package org.deskfarm.core.jobs;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.MapOutput;
+
+/** About how large each of a job's ranges is, going by the maps that this leader saw finish. */
+final class RangeSizes {
+  private final Job job;
+  private final Int2LongMap seen = new Int2LongOpenHashMap();
+  private final long[] seenInBand = new long[Shuffle.MOST_BANDS];
+
+  RangeSizes(Job job) {
+    this.job = job;
+  }
+
+  void add(MapOutput run) {
+    int first = job.shuffle.bands().get(run.getBand()).getFirstRange();
+    for (int section = 0; section < run.getSectionBytesCount(); section++) {
+      seen.mergeLong(first + section, run.getSectionBytes(section), Long::sum);
+      seenInBand[run.getBand()] += run.getSectionBytes(section);
+    }
+  }
+
+  /** What the maps that have won so far hold of it. */
+  long bytes(int range) {
+    Band band = job.shuffle.bandOf(range);
+    long all = seenInBand[band.getNumber()];
+    return all == 0 ? mean() : (long) ((double) seen.get(range) / all * band.getRanges() * mean());
+  }
+
+  long mean() {
+    return job.story.shuffleBytes() / Math.max(1, job.shuffle.ranges().count());
+  }
+}

@@ -1,0 +1,166 @@
+package org.deskfarm.core.jobs;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalDouble;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.KeySample;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples a job's keys before its maps start, and takes their quantiles as its ranges. Each sample
+ * task maps a little of several splits that are drawn from the whole input. A poor sample costs
+ * only balance, so nothing is retried, and stragglers are not waited for.
+ */
+final class Sampler {
+  private static final int MOST_TASKS = 256;
+  private static final int MOST_SPLITS_PER_TASK = 16;
+
+  /** A range's size is then known to about a tenth. */
+  private static final int KEYS_PER_RANGE = 100;
+
+  private static final int MOST_KEYS = 300_000;
+  private static final int MOST_DRAWS = 64;
+  private static final long LONGEST_MILLIS = 30_000;
+
+  /** A smaller range would cost more to start than to reduce. */
+  private static final double LEAST_RANGE_BYTES = 1_000_000;
+
+  private final Job job;
+  private final Office office;
+  private final SplitIndex index;
+  private final IntSet drawn = new IntOpenHashSet();
+
+  /** The bytes of shuffle that each sampled key stands for. */
+  private final NavigableMap<Boundary, Double> weights = new TreeMap<>(KeyRanges.ORDER);
+
+  private double inputBytes;
+  private double emittedBytes;
+  private int running;
+  private int finished;
+  private long startedAt = Long.MAX_VALUE;
+  private long deadline = Long.MAX_VALUE;
+
+  Sampler(Job job, Office office, SplitIndex index) {
+    this.job = job;
+    this.office = office;
+    this.index = index;
+  }
+
+  boolean hasWork() {
+    return running + finished < tasks();
+  }
+
+  boolean finished() {
+    return finished >= tasks()
+        || (running == 0 && drawn.size() == job.splits.count())
+        || office.now() >= deadline;
+  }
+
+  int keysPerTask() {
+    return Math.ceilDiv(Math.min(KEYS_PER_RANGE * job.shuffle.wantedRanges(), MOST_KEYS), tasks());
+  }
+
+  /** A task of splits that the peer holds if {@code local}, and otherwise of any. */
+  @Nullable TaskName next(Hand hand, Backlog backlog, boolean local) {
+    IntList held = local ? index.heldBy(hand.name(), backlog) : IntList.of();
+    int choices = local ? held.size() : job.splits.count();
+    if (!hasWork() || choices == 0) {
+      return null;
+    }
+    int wanted = local ? Math.clamp(job.splits.count() / tasks(), 1, MOST_SPLITS_PER_TASK) : 1;
+    var splits = new TreeSet<Integer>();
+    for (int draws = 0; draws < MOST_DRAWS && splits.size() < wanted; draws++) {
+      int choice = office.loop.random().nextInt(choices);
+      int split = local ? held.getInt(choice) : choice;
+      if (!drawn.contains(split) && index.readable(split)) {
+        splits.add(split);
+      }
+    }
+    return splits.isEmpty()
+        ? null
+        : TaskName.newBuilder().setSample(true).addAllSplits(splits).build();
+  }
+
+  void started(TaskName task) {
+    drawn.addAll(task.getSplitsList());
+    running++;
+    startedAt = Math.min(startedAt, office.now());
+    deadline = Math.min(deadline, startedAt + LONGEST_MILLIS);
+  }
+
+  void ended() {
+    running--;
+  }
+
+  /** A task that failed gives an empty sample. The job's maps will show what is wrong. */
+  void reported(KeySample sample, long taskBytes) {
+    finished++;
+    if (2 * finished >= tasks()) {
+      deadline = Math.min(deadline, 2 * office.now() - startedAt);
+    }
+    if (sample.getKeysCount() > 0) {
+      // A generator has no input to say how much of its task the sample was.
+      double scale = sample.getInputBytes() == 0 ? 1 : (double) taskBytes / sample.getInputBytes();
+      double emitted = scale * sample.getEmittedBytes();
+      inputBytes += sample.getInputBytes() == 0 ? 0 : taskBytes;
+      emittedBytes += emitted;
+      sample.getKeysList().stream()
+          .filter(key -> key.getPartition() >= 0 && key.getPartition() < job.spec.getReducers())
+          .forEach(key -> weights.merge(key, emitted / sample.getKeysCount(), Double::sum));
+    }
+  }
+
+  /** Bytes of shuffle for each byte of input. */
+  OptionalDouble expansion() {
+    return inputBytes == 0 ? OptionalDouble.empty() : OptionalDouble.of(emittedBytes / inputBytes);
+  }
+
+  List<Boundary> boundaries() {
+    double least = LEAST_RANGE_BYTES * inputBytes / Math.max(1, job.story.inputBytes());
+    double share = Math.max(emittedBytes / Math.max(1, job.shuffle.wantedRanges()), least);
+    return quantiles(weights, job.spec.getReducers(), share);
+  }
+
+  /** Cuts each partition, between keys, into equal ranges of about {@code share}. */
+  static List<Boundary> quantiles(
+      NavigableMap<Boundary, Double> weights, int partitions, double share) {
+    double[] sizes = new double[partitions];
+    weights.forEach((key, weight) -> sizes[key.getPartition()] += weight);
+    List<Boundary> chosen = new ArrayList<>();
+    int partition = -1;
+    double below = 0;
+    long passed = 0;
+    for (Map.Entry<Boundary, Double> key : weights.entrySet()) {
+      if (key.getKey().getPartition() != partition) {
+        partition = key.getKey().getPartition();
+        below = 0;
+        passed = 0;
+      }
+      long ranges = Math.round(sizes[partition] / share);
+      double middle = (below + key.getValue() / 2) / sizes[partition];
+      long reached = Math.min(ranges - 1, (long) (ranges * middle));
+      if (reached > passed && below > 0) {
+        chosen.add(key.getKey());
+      }
+      passed = Math.max(passed, reached);
+      below += key.getValue();
+    }
+    return chosen;
+  }
+
+  private int tasks() {
+    return job.shuffle.wantedRanges() == 0
+        ? 0
+        : Math.min(Math.clamp(office.slots(), 1, MOST_TASKS), job.splits.count());
+  }
+}

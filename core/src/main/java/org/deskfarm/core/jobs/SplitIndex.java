@@ -1,0 +1,205 @@
+package org.deskfarm.core.jobs;
+
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.TaskName;
+
+/**
+ * Where a job's pending splits are: which peers hold them, and which floors have them in reach. It
+ * is a cache of the catalogue, renewed by a survey that goes round in small steps. So a split is
+ * checked again before it is handed out.
+ */
+final class SplitIndex {
+  // A split's entry: the bits of the floors where a holder is present, and these two.
+  private static final int SURVEYED = 1 << Office.FLOOR_BITS;
+  private static final int READABLE = SURVEYED << 1;
+
+  /** In a peer's list, the bits above these count the split's other holders on the same floor. */
+  private static final int SPLIT_BITS = 29;
+
+  private static final int MOST_RIVALS = 3;
+
+  /** Passing a split that isn't pending costs this much less than looking one up. */
+  private static final int SKIPS_PER_LOOKUP = 32;
+
+  private static final long RESURVEY_MILLIS = 1_000;
+
+  /** Pending splits by their floors, as one round of the survey found them. */
+  private static final class Round {
+    final Map<String, IntArrayList> held = new HashMap<>();
+    final Set<String> sorted = new HashSet<>();
+    final Int2IntMap countByReach = new Int2IntAVLTreeMap();
+  }
+
+  private final Job job;
+  private final Office office;
+  private final short[] entries;
+  private final IntSet stranded = new IntLinkedOpenHashSet();
+
+  /** The survey goes in steps of this, so that any part of a round is spread over the input. */
+  private final long stride;
+
+  private Round current = new Round();
+  private Round next = current;
+  private int cursor;
+  private boolean stale = true;
+  private long surveyedAt;
+
+  SplitIndex(Job job, Office office) {
+    this.job = job;
+    this.office = office;
+    entries = new short[job.splits.count()];
+    BigInteger count = BigInteger.valueOf(entries.length);
+    stride =
+        LongStream.iterate((long) (entries.length * 0.618) | 1, step -> step + 1)
+            .filter(step -> BigInteger.valueOf(step).gcd(count).equals(BigInteger.ONE))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** Whether every split has been looked up at least once. */
+  boolean complete() {
+    return !current.equals(next);
+  }
+
+  /** A peer has come or gone, or splits have gone back to the backlog. */
+  void invalidate() {
+    stale = true;
+  }
+
+  /** Looks up at most {@code budget} splits, and returns how many it did. */
+  int survey(Backlog backlog, int budget) {
+    if (cursor == 0 && !stale && office.now() - surveyedAt < RESURVEY_MILLIS) {
+      return 0;
+    }
+    stale &= cursor > 0;
+    long work = 0;
+    for (; cursor < entries.length && work < (long) budget * SKIPS_PER_LOOKUP; cursor++) {
+      int split = (int) (cursor * stride % entries.length);
+      work++;
+      if (backlog.pending(split) != 0) {
+        work += SKIPS_PER_LOOKUP;
+        enter(split, next);
+      }
+    }
+    next.sorted.clear();
+    if (cursor == entries.length) {
+      cursor = 0;
+      surveyedAt = office.now();
+      current = next;
+      next = new Round();
+      stranded.removeIf((int split) -> backlog.pending(split) == 0);
+    }
+    return (int) (work / SKIPS_PER_LOOKUP);
+  }
+
+  /** Those of these splits that are pending again shouldn't wait for the survey. */
+  void returned(TaskName task, Backlog backlog) {
+    for (int split : task.getSplitsList()) {
+      if (backlog.takeReturned(split)) {
+        enter(split, current);
+        stale = true;
+      }
+    }
+  }
+
+  /** The floors that have the split, or -1 if it can't be read or has yet to be looked up. */
+  int reach(int split) {
+    return (entries[split] & READABLE) == 0 ? -1 : entries[split] & (SURVEYED - 1);
+  }
+
+  /** About how many pending splits have a reach that passes the test. */
+  int count(IntPredicate reach) {
+    int count = 0;
+    for (Int2IntMap.Entry entry : current.countByReach.int2IntEntrySet()) {
+      count += reach.test(entry.getIntKey()) ? entry.getIntValue() : 0;
+    }
+    return count;
+  }
+
+  /**
+   * The pending splits that a peer holds, those with the fewest other holders on its floor first.
+   */
+  IntList heldBy(String peer, Backlog backlog) {
+    IntArrayList listed = current.held.getOrDefault(peer, new IntArrayList());
+    listed.removeIf((int entry) -> backlog.pending(split(entry)) == 0);
+    if (current.sorted.add(peer)) {
+      listed.unstableSort(null);
+    }
+    return IntArrayList.toList(listed.intStream().map(SplitIndex::split));
+  }
+
+  /** Splits that can be neither read nor rebuilt. */
+  IntSet stranded() {
+    return stranded;
+  }
+
+  /** Asks the catalogue afresh, and keeps the answer. Returns {@link #reach}. */
+  int check(int split) {
+    note(split, holders(split), readable(split));
+    return reach(split);
+  }
+
+  boolean readable(int split) {
+    return Tasks.objects(job.splits.chunks(split)).stream().allMatch(office.store::readable);
+  }
+
+  List<Session> holders(int split) {
+    return job.splits.bytes(split) == 0
+        ? List.of()
+        : office.store.presentHolders(job.splits.object(split));
+  }
+
+  boolean onFloor(int split, String floor) {
+    return job.splits.bytes(split) == 0
+        || holders(split).stream().anyMatch(holder -> holder.floor().equals(floor));
+  }
+
+  private void enter(int split, Round round) {
+    List<Session> holders = holders(split);
+    // Only a split that has given trouble is worth the look at the other chunks that it needs.
+    note(split, holders, (!holders.isEmpty() && !stranded.contains(split)) || readable(split));
+    round.countByReach.mergeInt(reach(split), 1, Integer::sum);
+    for (Session holder : holders) {
+      int rivals = -1;
+      for (Session other : holders) {
+        rivals += other.floor().equals(holder.floor()) ? 1 : 0;
+      }
+      round
+          .held
+          .computeIfAbsent(holder.name(), _ -> new IntArrayList())
+          .add(Math.min(rivals, MOST_RIVALS) << SPLIT_BITS | split);
+    }
+  }
+
+  private void note(int split, List<Session> holders, boolean readable) {
+    // A split with nothing to read is at home on every floor.
+    int floors = job.splits.bytes(split) == 0 ? SURVEYED - 1 : 0;
+    for (Session holder : holders) {
+      floors |= office.floorBit(holder.floor());
+    }
+    entries[split] = (short) (floors | SURVEYED | (readable ? READABLE : 0));
+    if (readable) {
+      stranded.remove(split);
+    } else {
+      stranded.add(split);
+    }
+  }
+
+  private static int split(int entry) {
+    return entry & ((1 << SPLIT_BITS) - 1);
+  }
+}

@@ -1,0 +1,43 @@
+package org.deskfarm.core.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BandSharesTest {
+  private static final long ROOMY = 1L << 50;
+
+  @Test
+  void withAFastTrunkSharesFollowTheSlots() {
+    assertThat(shares(1e12, false, floor(60, 1), floor(20, 1))).containsExactly(0.75, 0.25);
+  }
+
+  @Test
+  void aSlowTrunkSendsAnImpureJobToTheFloorWithMoreOfItsInput() {
+    assertThat(shares(1e6, false, floor(44, 0.9), floor(44, 1))).containsExactly(0, 1);
+  }
+
+  @Test
+  void aPureJobFillsBothDirectionsOfASlowTrunkAlike() {
+    double[] shares = shares(1e6, true, floor(44, 0.9), floor(44, 0.7));
+
+    assertThat(shares[0]).isCloseTo(0.75, within(0.02));
+  }
+
+  @Test
+  void aFloorGetsNoMoreThanItsDisksCanTake() {
+    var cramped = new BandShares.Floor("cramped", 44, 40_000_000_000L, 1);
+
+    assertThat(shares(1e12, true, cramped, floor(44, 1))[0]).isBetween(0.15, 0.2);
+  }
+
+  private static double[] shares(double trunk, boolean pure, BandShares.Floor... floors) {
+    return new BandShares(List.of(floors), 400e9, 50e9, trunk, pure).best();
+  }
+
+  private static BandShares.Floor floor(int slots, double reach) {
+    return new BandShares.Floor("floor", slots, ROOMY, reach);
+  }
+}

@@ -1,0 +1,67 @@
+package org.deskfarm.transfer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Extent;
+
+/**
+ * Brings pieces of sorted runs into scratch files, from the holders that its caller chooses.
+ * Several threads may read at once. Interrupting one of them closes the files.
+ */
+public final class RunReader implements Closeable {
+  private final Holders holders;
+  private final ScratchDestination files;
+
+  RunReader(Holders holders, Function<Piece, Path> fileOf) {
+    this.holders = holders;
+    files = new ScratchDestination(fileOf, holders.local());
+  }
+
+  /**
+   * Pieces of objects that this peer holds are left where they are.
+   *
+   * @param arrived hears of each object of which all pieces are here
+   * @throws BulkStream.Broken if the holder fails; any other exception is this peer's own fault
+   */
+  public void read(
+      Contact holder,
+      Map<Long, List<Piece>> wanted,
+      LongConsumer progress,
+      BiConsumer<Long, Map<Piece, Extent>> arrived)
+      throws IOException, InterruptedException {
+    Map<Long, List<Piece>> remote = new LinkedHashMap<>();
+    for (Map.Entry<Long, List<Piece>> object : wanted.entrySet()) {
+      Map<Piece, Extent> local = files.local(object.getKey(), object.getValue());
+      if (!local.isEmpty()) {
+        arrived.accept(object.getKey(), local);
+      } else if (!holders.isSelf(holder)) {
+        remote.put(object.getKey(), object.getValue());
+      }
+    }
+    try {
+      new HolderRead<>(holders, holder, files, progress).run(remote, false, arrived);
+    } catch (DamagedObjectException e) {
+      holders.reportDamage(holder, e);
+    }
+  }
+
+  /** No read may be writing to the file. */
+  public void delete(Path file) throws IOException {
+    files.delete(file);
+  }
+
+  /** Deletes the files. */
+  @Override
+  public void close() throws IOException {
+    files.close();
+  }
+}
