@@ -17,16 +17,15 @@ import java.time.LocalDate;
  * }</pre>
  */
 public abstract class Output {
-  private static final int BUFFER_BYTES = 64 << 10;
+  /** Small, since what waits here has no checksum yet. */
+  private static final int BUFFER_BYTES = 8 << 10;
+
   private static final int MAX_DIGITS = 20;
   private static final long WORD_LIMIT = 100_000_000;
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long ZEROS = 0x3030303030303030L;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
-  /** The four digits of each number below 10,000, one to a byte. */
-  private static final int[] FOURS = fours();
 
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int size;
@@ -206,7 +205,7 @@ public abstract class Output {
     if (size > BUFFER_BYTES - Long.BYTES) {
       flush();
     }
-    long digits = (long) FOURS[number / 10_000] << Integer.SIZE | FOURS[number % 10_000];
+    long digits = eightDigits(number);
     int count = Math.max(atLeast, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE);
     WORDS.set(buffer, size, (digits | ZEROS) << (Long.SIZE - Byte.SIZE * count));
     size += count;
@@ -252,11 +251,15 @@ public abstract class Output {
     return false;
   }
 
-  private static int[] fours() {
-    int[] fours = new int[10_000];
-    for (int i = 1; i < fours.length; i++) {
-      fours[i] = fours[i / 10] << Byte.SIZE | i % 10;
-    }
-    return fours;
+  /**
+   * One digit to a byte. Each step halves every lane, dividing by multiplying. There is no table,
+   * in which one flipped bit would spoil every later task.
+   */
+  private static long eightDigits(int number) {
+    long fours = (long) (number / 10_000) << Integer.SIZE | (number % 10_000);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x7f_0000007fL;
+    long twos = hundreds << Short.SIZE | (fours - 100 * hundreds);
+    long tens = ((twos * 103) >>> 10) & 0x000f_000f_000f_000fL;
+    return tens << Byte.SIZE | (twos - 10 * tens);
   }
 }

@@ -8,9 +8,11 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Serial;
 import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Table;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +68,14 @@ public final class TableRows implements Row {
   }
 
   public boolean next() {
-    return ++row < rows;
+    if (++row < rows) {
+      return true;
+    } else if (!table.isIntact()) {
+      throw new TaskException(
+          Blame.CORRUPTION,
+          "Rows of " + file() + " changed in this PC's memory, which may be faulty.");
+    }
+    return false;
   }
 
   @Override

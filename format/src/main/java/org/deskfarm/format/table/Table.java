@@ -3,6 +3,7 @@ package org.deskfarm.format.table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.scan.Words;
@@ -32,6 +33,8 @@ public final class Table {
 
   private final List<TableColumn> columns = new ArrayList<>();
   private byte[] stored = {};
+  private int storedSize;
+  private int storedChecksum;
   private ByteBuffer innerLines = ByteBuffer.allocate(0);
   private long[] lineOffsets = {};
   private boolean hasLineOffsets;
@@ -55,6 +58,8 @@ public final class Table {
   }
 
   public void load(int size, int textLength) {
+    storedSize = size;
+    storedChecksum = checksum();
     ByteBuffer in = ByteBuffer.wrap(stored, 0, size);
     MalformedException.unless(size >= HEADER_BYTES, CUT_SHORT);
     byte version = in.get();
@@ -150,6 +155,21 @@ public final class Table {
     for (int row = 0; row < rows; row++) {
       at = spellRow(fields, row, into, at, offset + textLength - SHORT_FIELD);
     }
+  }
+
+  /**
+   * Whether the stored bytes, and the numbers that have been decoded from them, are as they were. A
+   * job's code can reach neither, so only the PC's memory can have changed them.
+   */
+  public boolean isIntact() {
+    return storedChecksum == checksum()
+        && columns.subList(0, columnCount).stream().allMatch(TableColumn::isIntact);
+  }
+
+  private int checksum() {
+    var crc = new CRC32C();
+    crc.update(stored, 0, storedSize);
+    return (int) crc.getValue();
   }
 
   /** A column is about to unpack this much text. */

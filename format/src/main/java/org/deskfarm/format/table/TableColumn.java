@@ -30,6 +30,7 @@ public final class TableColumn {
   private byte kind;
   private @Nullable Numeral numeral;
   private boolean hasValues;
+  private long sumOfValues;
   private boolean hasCells;
 
   TableColumn(Table table) {
@@ -89,10 +90,23 @@ public final class TableColumn {
     return cells;
   }
 
+  boolean isIntact() {
+    return !hasValues || sumOfValues == sum();
+  }
+
+  private long sum() {
+    long sum = 0;
+    for (int row = 0; row < rows; row++) {
+      sum += values[row];
+    }
+    return sum;
+  }
+
   private long[] values() {
     if (!hasValues) {
       values = atLeast(values, rows);
       ColumnCodec.read(stored, rows, values);
+      sumOfValues = sum();
       hasValues = true;
     }
     return values;

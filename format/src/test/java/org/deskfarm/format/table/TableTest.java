@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -56,6 +57,19 @@ class TableTest {
   void aTableEndsBeforeAnIrregularRow(String row) {
     String regular = rows(i -> i + ",x");
     assertThat(roundTrip(regular + row + "\n" + regular)).isEqualTo(regular.length());
+  }
+
+  @Test
+  void aBitThatFlipsWhileATableIsInUseIsNoticed() {
+    roundTrip(rows(i -> i + ",x"));
+    long[] numbers = Objects.requireNonNull(table.column(0).numbers());
+    assertThat(table.isIntact()).isTrue();
+
+    numbers[ROWS - 1] ^= 1L << 36;
+    assertThat(table.isIntact()).isFalse();
+    numbers[ROWS - 1] ^= 1L << 36;
+    table.buffer(0)[writer.size() - 1] ^= 1;
+    assertThat(table.isIntact()).isFalse();
   }
 
   @Test
