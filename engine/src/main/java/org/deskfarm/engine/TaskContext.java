@@ -3,6 +3,7 @@ package org.deskfarm.engine;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.deskfarm.format.CounterLimits;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /**
@@ -12,13 +13,11 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
  * not for each record. They hold off the time-out, and they are where a cancelled task stops.
  */
 public final class TaskContext {
-  /** Counters reach the coordinator's log, so a job can't have one for each key. */
-  public static final int MAX_COUNTERS = 1000;
-
   private static final int MAX_TEXT_LENGTH = 256;
 
   private final long memoryBytes;
   private final Map<String, Long> counters = new TreeMap<>();
+  private final CounterLimits limits = new CounterLimits();
   private final AtomicBoolean showedLife = new AtomicBoolean();
   private volatile double progress;
   private volatile boolean reportsOwnProgress;
@@ -88,13 +87,17 @@ public final class TaskContext {
 
   /** As {@link #alive}, and adds to a counter. Takes a lock: add up first in a hot loop. */
   public void count(String name, long amount) {
+    // The hash keeps apart long names that differ only in their ends.
+    String kept =
+        name.length() <= MAX_TEXT_LENGTH
+            ? name
+            : "%s...%08x".formatted(shortened(name), name.hashCode());
     synchronized (counters) {
-      counters.merge(shortened(name), amount, Long::sum);
-      if (counters.size() > MAX_COUNTERS) {
-        throw new TaskException(
-            Blame.PROGRAM,
-            "A task may have " + MAX_COUNTERS + " counters, and '" + name + "' is one more.");
+      String objection = limits.admit(kept);
+      if (objection != null) {
+        throw new TaskException(Blame.PROGRAM, objection);
       }
+      counters.merge(kept, amount, Long::sum);
     }
     alive();
   }

@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.Chunk;
@@ -73,6 +74,10 @@ final class Story {
 
   long shuffleBytes() {
     return status.getFiguresOrBuilder().getShuffleBytes();
+  }
+
+  Set<String> counterNames() {
+    return status.getFiguresOrBuilder().getCountersMap().keySet();
   }
 
   List<AttemptLog> logs() {
@@ -191,8 +196,7 @@ final class Story {
       figures.setOutputBytes(figures.getOutputBytes() + sign * size);
       figures.setOutputRecords(figures.getOutputRecords() + sign * output.getOutputRecords());
     }
-    output
-        .getCountersMap()
+    Counters.of(output, counterNames())
         .forEach(
             (name, amount) ->
                 figures.putCounters(name, figures.getCountersOrDefault(name, 0) + sign * amount));
