@@ -1,6 +1,7 @@
 package org.deskfarm.api;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,14 @@ public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
     while (group.next()) {
       schema.write(group, out);
     }
+  }
+
+  /**
+   * The names of the output's columns, which are kept with it, so that it can be read as CSV. The
+   * job itself writes no header. Called after {@link #setUp}; none by default.
+   */
+  public List<String> outputColumns() {
+    return List.of();
   }
 
   /** Called after a map's last record. */

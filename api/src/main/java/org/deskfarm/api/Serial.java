@@ -49,7 +49,7 @@ public final class Serial {
     int start = id.offset();
     if (id.length() != prefix.length + digits
         || !Arrays.equals(prefix, 0, prefix.length, id.bytes(), start, start + prefix.length)) {
-      throw bad(id);
+      return parsePadded(id);
     }
     long number = 0;
     for (int i = prefix.length; i < id.length(); i++) {
@@ -60,6 +60,15 @@ public final class Serial {
       number = 10 * number + digit;
     }
     return number;
+  }
+
+  /** Fixed-width exports pad an id with spaces. */
+  private long parsePadded(Text id) {
+    Text bare = Text.of(id.toString().strip());
+    if (bare.length() == id.length()) {
+      throw bad(id);
+    }
+    return parse(bare);
   }
 
   private BadRecordException bad(Text id) {

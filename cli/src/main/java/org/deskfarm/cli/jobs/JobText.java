@@ -73,6 +73,16 @@ final class JobText {
         + " out";
   }
 
+  /** Empty if the job reads all that its input folders hold, litter aside. */
+  static String leftOut(JobStatus job) {
+    int more = job.getLeftOutTotal() - job.getLeftOutCount();
+    return job.getLeftOutTotal() == 0
+        ? ""
+        : "left out of the input, as hidden or a shortcut: %s%s. Name a file in --input to read it."
+            .formatted(
+                String.join(", ", job.getLeftOutList()), more > 0 ? " and " + more + " more" : "");
+  }
+
   static String counters(Map<String, Long> counters) {
     var table = new Table("llr");
     new TreeMap<>(counters).forEach((name, value) -> table.row("counter", name, value));

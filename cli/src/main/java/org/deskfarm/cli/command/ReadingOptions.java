@@ -1,0 +1,128 @@
+package org.deskfarm.cli.command;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.Quoting;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options that say how to read a file, for every command that takes them. */
+public final class ReadingOptions {
+  /** The only ones that mean something for lines. */
+  private static final List<String> FOR_LINES = List.of("--encoding", "--skip-rows");
+
+  @Spec private @Nullable CommandSpec own;
+
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Such as windows-1252; bytes means none. Default: UTF-8.")
+  private String encoding = "";
+
+  @Option(
+      names = "--skip-rows",
+      paramLabel = "N",
+      description = "Leave out this many title rows at the top of each file.")
+  private int skipRows;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "C",
+      description = "Between CSV fields, such as ; or tab. Default: as in the header.")
+  private String delimiter = "";
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "RULE",
+      description = "How a quote is written in a field: doubled, backslash, or none for as it is.")
+  private String quotes = "";
+
+  @Option(
+      names = "--columns",
+      paramLabel = "A,B",
+      description = "The files have no header, and these are their columns.")
+  private @Nullable String columns;
+
+  @Option(names = "--has-header", description = "The first row is a header, however it looks.")
+  private boolean hasHeader;
+
+  @Option(names = "--short-rows", description = "Rows may leave off empty fields at their end.")
+  private boolean shortRows;
+
+  @Option(
+      names = "--skip-prefix",
+      paramLabel = "TEXT",
+      description = "Leave out rows that start so, such as totals or comments. May be repeated.")
+  private List<String> skipPrefixes = new ArrayList<>();
+
+  @Option(names = "--date-format", paramLabel = "PATTERN", description = "Such as dd/MM/yyyy.")
+  private String dateFormat = "";
+
+  @Option(
+      names = "--first-year",
+      paramLabel = "YEAR",
+      description = "The earliest that a two-digit year can be.")
+  private int firstYear;
+
+  @Option(
+      names = "--decimal-mark",
+      paramLabel = "C",
+      description = "A point or a comma; the other then groups thousands.")
+  private String decimalMark = "";
+
+  /** The names of the options that were given. */
+  public List<String> given() {
+    var parsed = Objects.requireNonNull(command).commandLine().getParseResult();
+    return Objects.requireNonNull(own).options().stream()
+        .map(OptionSpec::longestName)
+        .filter(parsed::hasMatchedOption)
+        .toList();
+  }
+
+  /** Those that were given, and mean nothing unless the files are read as CSV. */
+  public List<String> givenForCsv() {
+    return given().stream().filter(name -> !FOR_LINES.contains(name)).toList();
+  }
+
+  /**
+   * The options as readers expect them.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  public TextOptions checked() {
+    return TextOptionsCheck.checked(
+        TextOptions.newBuilder()
+            .setEncoding(encoding)
+            .setSkipRows(skipRows)
+            .setDelimiter(delimiter)
+            .setQuoting(quoting())
+            .addAllColumns(columns == null ? List.of() : ColumnNames.listed("--columns", columns))
+            .setHasHeader(hasHeader)
+            .setShortRows(shortRows)
+            .addAllSkipPrefixes(skipPrefixes)
+            .setDateFormat(dateFormat)
+            .setFirstYear(firstYear)
+            .setDecimalMark(decimalMark)
+            .build());
+  }
+
+  private Quoting quoting() {
+    return switch (quotes) {
+      case "" -> Quoting.UNDECLARED;
+      case "doubled" -> Quoting.DOUBLED;
+      case "backslash" -> Quoting.BACKSLASH;
+      case "none" -> Quoting.UNQUOTED;
+      default -> throw new IllegalArgumentException("--quotes must be doubled, backslash or none.");
+    };
+  }
+}

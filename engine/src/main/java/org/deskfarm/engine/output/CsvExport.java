@@ -1,0 +1,115 @@
+package org.deskfarm.engine.output;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Output;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.Readers;
+import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TextOptions;
+
+/**
+ * Writes the rows of many files as one RFC 4180 file. The first header gives the columns, and every
+ * other file must have the same ones, in any order.
+ */
+public final class CsvExport {
+  private final Readers readers;
+  private final Lines out;
+  private List<String> names = List.of();
+  private String firstFile = "";
+
+  public CsvExport(TextOptions options, OutputStream stream) {
+    readers = new Readers(RecordKind.CSV_ROWS, options);
+    out = new Lines(stream);
+  }
+
+  /**
+   * Writes a file's rows.
+   *
+   * @throws TaskException if the file is malformed, or doesn't fit those before it
+   */
+  public void add(Source source) throws IOException {
+    try (RowReader rows = readers.rows(source, names.stream().map(Column::named).toList())) {
+      if (names.isEmpty() && rows.fieldCount() > 0) {
+        names = rows.columnNames();
+        firstFile = source.path();
+        IntStream.range(0, names.size()).forEach(i -> write(Text.of(names.get(i)), i));
+      }
+      int[] places = rows.fieldCount() == 0 ? new int[0] : placesIn(rows);
+      while (rows.next()) {
+        try {
+          for (int field = 0; field < places.length; field++) {
+            write(rows.plainField(places[field]), field);
+          }
+        } catch (BadRecordException e) {
+          throw rows.blame(e);
+        }
+      }
+    }
+  }
+
+  public void finish() {
+    out.finish();
+  }
+
+  private int[] placesIn(RowReader rows) {
+    List<String> wanted = ColumnNames.withoutLayout(names);
+    List<String> found = ColumnNames.withoutLayout(rows.columnNames());
+    if (found.equals(wanted)) {
+      return IntStream.range(0, found.size()).toArray();
+    }
+    int[] places =
+        wanted.stream().mapToInt(found::indexOf).filter(i -> i >= 0).distinct().toArray();
+    if (places.length != wanted.size() || places.length != found.size()) {
+      throw new TaskException(
+          Blame.INPUT,
+          "%s has the header %s, but %s has %s; one table needs the same columns in each file"
+              .formatted(
+                  rows.file(),
+                  BadRecordException.quote(String.join(",", rows.columnNames())),
+                  firstFile,
+                  BadRecordException.quote(String.join(",", names))));
+    }
+    return places;
+  }
+
+  private void write(Text value, int field) {
+    out.appendCsv(value);
+    if (field < names.size() - 1) {
+      out.comma();
+    } else {
+      out.endLine();
+    }
+  }
+
+  private static final class Lines extends Output {
+    private final OutputStream stream;
+
+    Lines(OutputStream stream) {
+      this.stream = stream;
+    }
+
+    void finish() {
+      flush();
+    }
+
+    @Override
+    protected void deliver(byte[] bytes, int offset, int length) {
+      try {
+        stream.write(bytes, offset, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
