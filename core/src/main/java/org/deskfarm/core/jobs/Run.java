@@ -252,6 +252,7 @@ final class Run implements Winners.Listener {
               .setTask(attempt.task)
               .setPeer(hand.name())
               .setAlone(office.hasOneHand())
+              .setNeedsSecondOpinion(true)
               .setResult(done.getResult());
       append(JobRecord.newBuilder().setFailed(setback), () -> {});
       oustIfWrittenWrong(done.getResult().getFailure());

@@ -40,13 +40,12 @@ final class Strikes {
     TaskFailure.Blame blame = setback.getResult().getFailure().getBlame();
     Map<String, Integer> peers = of(Tasks.key(setback.getTask()));
     peers.merge(setback.getPeer(), weight(blame), Integer::sum);
-    int most = blame == TaskFailure.Blame.INPUT || setback.getAlone() ? LIMIT : LIMIT / 2;
+    boolean believed = blame == TaskFailure.Blame.INPUT && !setback.getNeedsSecondOpinion();
+    int most = believed || setback.getAlone() ? LIMIT : LIMIT / 2;
     return peers.values().stream().mapToInt(weight -> Math.min(weight, most)).sum() >= LIMIT;
   }
 
-  /**
-   * Four failures of the code, 20 of hosts or 50 accidents end a job; bad input ends it at once.
-   */
+  /** Four failures of the code, 20 of hosts, 50 accidents or bad input on two PCs end a job. */
   private static int weight(TaskFailure.Blame blame) {
     return switch (blame) {
       case INPUT -> LIMIT;

@@ -29,6 +29,7 @@ final class ModelAttempt {
   final TaskName name;
   final long startedAt;
   Stage stage = Stage.FETCHING;
+  BitFlip flip = BitFlip.NONE;
 
   private final ModelWork work;
   private final Office office;
@@ -133,12 +134,17 @@ final class ModelAttempt {
       fail(TaskFailure.Blame.HOST, "this PC has no interpreter");
     } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
       fail(TaskFailure.Blame.PROGRAM, "this PC is broken");
-    } else if (code.kind() == Code.Kind.BROKEN && name.getSplitsList().contains(0)) {
+    } else if (code.kind() == Code.Kind.BROKEN
+        && flip == BitFlip.NONE
+        && name.getSplitsList().contains(0)) {
       fail(TaskFailure.Blame.PROGRAM, "the code is broken");
     } else if (step < STEPS) {
       after(done.getTimes().getRunMillis() / STEPS, () -> compute(step + 1));
+    } else if (flip.failure().isPresent()) {
+      done.getResultBuilder().setFailure(flip.failure().orElseThrow());
+      close("fails", done);
     } else {
-      var engine = new ModelEngine(task, office.contents, loop.random());
+      var engine = new ModelEngine(flip.distort(task), office.contents, loop.random());
       TaskOutput output =
           task.hasReduce()
               ? engine.reduce(name.getRange() - order.getBand().getFirstRange(), pieces)
