@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.RecordedChange;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
@@ -87,6 +88,17 @@ public final class Access {
   /** Starts to copy the peer's data elsewhere. */
   public void drain(String peer) throws IOException, InterruptedException {
     ask(AccessRequest.newBuilder().setDrain(peer));
+  }
+
+  /** Stops a peer from computing, and has its work for running jobs done again. */
+  public void quarantine(String peer, String reason) throws IOException, InterruptedException {
+    var change = QuarantineChange.newBuilder().setPeer(peer).setReason(reason);
+    ask(AccessRequest.newBuilder().setQuarantine(change));
+  }
+
+  public void clearQuarantine(String peer) throws IOException, InterruptedException {
+    var change = QuarantineChange.newBuilder().setPeer(peer).setClear(true);
+    ask(AccessRequest.newBuilder().setQuarantine(change));
   }
 
   /** How many of the peer's objects don't yet have three copies on peers that stay. */

@@ -41,6 +41,10 @@ final class Metrics {
     var metrics = new Metrics(true);
     metrics.addPeers(status.getPeersList());
     metrics.gauge("seats", "Seats of the coordinator.", status.getSeatsCount());
+    metrics.gauge(
+        "quarantined_peers",
+        "PCs that computed wrongly and await an administrator.",
+        status.getQuarantinedCount());
     metrics.addStore(status, census);
     metrics.addJobs(jobs);
     return metrics.text();

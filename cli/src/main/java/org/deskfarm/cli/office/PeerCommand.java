@@ -101,6 +101,28 @@ public final class PeerCommand extends AccessCommand {
     terminal().result(name + " is safe to wipe.");
   }
 
+  @Command(
+      name = "quarantine",
+      description =
+          "Stop a peer from computing, and redo its work for running jobs. It keeps its data.")
+  void quarantine(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              defaultValue = "an administrator asked for it",
+              description = "Shown by `status`.")
+          String reason)
+      throws IOException, InterruptedException {
+    withAccess(access -> access.quarantine(name, reason));
+  }
+
+  @Command(name = "clear", description = "End a peer's quarantine, once its PC has been repaired.")
+  void clear(@Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    withAccess(access -> access.clearQuarantine(name));
+  }
+
   @Command(name = "revoke", description = "Shut a peer out at once. Its copies count as lost.")
   void revoke(
       @Parameters(paramLabel = "NAME") String name,

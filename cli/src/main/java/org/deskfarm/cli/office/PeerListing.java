@@ -58,7 +58,8 @@ record PeerListing(ClusterStatus status, List<Holder> admitted) {
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("name", contact.getName());
     boolean reported = contact.getPort() != 0;
-    String state = info.getDraining() ? "draining" : StatusText.state(peer);
+    String state = StatusText.quarantined(status, peer) ? "quarantined" : StatusText.state(peer);
+    state = info.getDraining() ? "draining" : state;
     fields.put("state", reported ? state : "joined");
     fields.put("floor", contact.getFloor());
     fields.put("switch", info.getSwitchName());

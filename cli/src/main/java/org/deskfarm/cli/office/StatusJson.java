@@ -1,11 +1,14 @@
 package org.deskfarm.cli.office;
 
 import com.google.gson.JsonObject;
+import java.time.Instant;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.core.seats.RollCall;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.QuarantinedPeer;
 
 /** The cluster, described for scripts, which depend on these names. */
 public final class StatusJson {
@@ -25,6 +28,7 @@ public final class StatusJson {
     json.addProperty("repair_backlog", status.getRepairBacklog());
     json.addProperty("objects", status.getObjects());
     json.addProperty("running_jobs", status.getRunningJobs());
+    json.add("quarantined", JsonOption.array(status.getQuarantinedList(), StatusJson::of));
     json.add("peers", JsonOption.array(status.getPeersList(), StatusJson::of));
     return json;
   }
@@ -51,6 +55,22 @@ public final class StatusJson {
     json.addProperty("running_attempts", peer.getRunningAttempts());
     json.addProperty("used_bytes", peer.getDisk().getUsedBytes());
     json.addProperty("free_bytes", peer.getDisk().getFreeBytes());
+    return json;
+  }
+
+  private static JsonObject of(QuarantinedPeer peer) {
+    var json = new JsonObject();
+    json.addProperty("name", peer.getPeer());
+    json.addProperty("reason", peer.getReason());
+    json.addProperty("since", Instant.ofEpochMilli(peer.getSinceMillis()).toString());
+    json.add("outputs", JsonOption.array(peer.getOutputsList(), StatusJson::of));
+    return json;
+  }
+
+  private static JsonObject of(CommittedOutput output) {
+    var json = new JsonObject();
+    json.addProperty("job", output.getJob());
+    json.addProperty("path", output.getPath());
     return json;
   }
 }

@@ -9,11 +9,15 @@ import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.seats.RollCall;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.QuarantinedPeer;
 
 /** The cluster, described for people. */
 final class StatusText {
+  private static final int OUTPUTS_NAMED = 8;
+
   private StatusText() {}
 
   static String of(ClusterStatus status, boolean everyPeer) {
@@ -49,6 +53,13 @@ final class StatusText {
             + " copied, "
             + Units.count(status.getRepairBacklog(), "object")
             + " waiting");
+    for (QuarantinedPeer peer : status.getQuarantinedList()) {
+      table.row(
+          "quarantined",
+          "%s, since %s: %s"
+              .formatted(peer.getPeer(), Units.date(peer.getSinceMillis()), peer.getReason()));
+      table.row("", outputs(peer.getOutputsList()));
+    }
     return table + (everyPeer ? "\n" + peers(status) : "");
   }
 
@@ -67,13 +78,32 @@ final class StatusText {
         + " of the seats are back and have chosen a leader";
   }
 
+  private static String outputs(List<CommittedOutput> outputs) {
+    if (outputs.isEmpty()) {
+      return "it worked on no committed output";
+    }
+    List<String> latest =
+        outputs.reversed().stream()
+            .limit(OUTPUTS_NAMED)
+            .map(output -> output.getPath() + " (job " + output.getJob() + ")")
+            .toList();
+    int more = outputs.size() - latest.size();
+    return "it worked on "
+        + names(latest)
+        + (more > 0 ? " and " + more + " more, which --json lists" : "");
+  }
+
+  static boolean quarantined(ClusterStatus status, PeerStatus peer) {
+    return status.getQuarantinedList().stream().anyMatch(held -> held.getPeer().equals(name(peer)));
+  }
+
   private static Table peers(ClusterStatus status) {
     var table = new Table("lllrrrr");
     table.row("PEER", "STATE", "FLOOR", "SLOTS", "ATTEMPTS", "USED", "FREE");
     for (PeerStatus peer : status.getPeersList()) {
       table.row(
           name(peer),
-          state(peer),
+          state(peer) + (quarantined(status, peer) ? ", quarantined" : ""),
           peer.getInfo().getContact().getFloor(),
           peer.getInfo().getSlots(),
           peer.getRunningAttempts(),

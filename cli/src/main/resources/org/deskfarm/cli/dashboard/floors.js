@@ -3,7 +3,8 @@
 import {byId, bytes, count, element, naturally, number} from './text.js';
 
 const LABELLED_UP_TO = 64;
-const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', away: 'away', lost: 'lost'};
+const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', away: 'away', lost: 'lost',
+  quarantined: 'quarantined'};
 
 const tiles = new Map();
 const tallies = new Map();
@@ -11,6 +12,7 @@ let office = null;
 let plan = '';
 
 function stateOf(peer) {
+  if (office.quarantined.some(held => held.name === peer.name)) return 'quarantined';
   if (peer.state !== 'present') return peer.state;
   if (peer.slots === 0) return 'busy';
   return peer.running_attempts > 0 ? 'working' : 'free';

@@ -66,9 +66,23 @@ async function readOffice() {
     `${count(office.running_jobs, 'job')} sharing ${count(sum(here, peer => peer.slots), 'slot')}`);
   showFigure('repair', '', count(office.repair_backlog, 'object'),
     `${bytes(office.repair_bytes)} repaired so far`);
+  showQuarantine(office.quarantined);
   showFloors(office);
   jobs = office.jobs.toSorted((a, b) => (b.state === 'running') - (a.state === 'running') || b.id - a.id);
   showJobs();
+}
+
+function showQuarantine(peers) {
+  byId('quarantine').hidden = peers.length === 0;
+  byId('quarantine').lastElementChild.replaceChildren(...peers.flatMap(peer => {
+    const latest = peer.outputs.toReversed().slice(0, NAMED).map(output => `${output.path} (job ${output.job})`);
+    const more = peer.outputs.length > NAMED ? ` and ${number(peer.outputs.length - NAMED)} more` : '';
+    return [
+      element('p', 'warn', `PC ${peer.name}, since ${new Date(peer.since).toLocaleString()}: ${peer.reason}.`),
+      element('p', 'note', `It worked on ${latest.join(', ') || 'no committed output'}${more}. `
+        + `Once it is repaired, run: deskfarm peer clear ${peer.name}`),
+    ];
+  }));
 }
 
 const chosenJob = () => jobs.find(job => job.id === picked) ?? jobs[0];

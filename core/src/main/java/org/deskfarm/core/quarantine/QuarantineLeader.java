@@ -13,6 +13,7 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Departures;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
@@ -106,6 +107,10 @@ public final class QuarantineLeader {
           }
           call.answer(reply.toBuilder());
         });
+  }
+
+  public void describe(ClusterStatus.Builder status) {
+    status.addAllQuarantined(quarantine.all());
   }
 
   private boolean holds(String peer) {
