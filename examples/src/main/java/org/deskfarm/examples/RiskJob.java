@@ -1,5 +1,6 @@
 package org.deskfarm.examples;
 
+import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.CsvJob;
@@ -14,11 +15,7 @@ import org.deskfarm.api.Row;
 import org.deskfarm.api.Serial;
 
 /**
- * The nightly risk job. From claim transactions, it writes one line for each policy and loss year:
- *
- * <pre>
- * policy_id,loss_year,claims,transactions,paid_cents,reserve_cents,largest_incurred_cents,ceded_cents,txn_id_sum
- * </pre>
+ * The nightly risk job. From claim transactions, it writes one line for each policy and loss year.
  *
  * <p>A claim's reserve is that of its latest transaction, by date and then by id. Its incurred
  * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
@@ -54,6 +51,20 @@ public final class RiskJob extends CsvJob implements IndependentKeys, PureMap {
   private long ceded;
 
   private final ExactSum claimIncurred = new ExactSum("a claim's incurred amount");
+
+  @Override
+  public List<String> outputColumns() {
+    return List.of(
+        "policy_id",
+        "loss_year",
+        "claims",
+        "transactions",
+        "paid_cents",
+        "reserve_cents",
+        "largest_incurred_cents",
+        "ceded_cents",
+        "txn_id_sum");
+  }
 
   @Override
   public void map(Row row, Emitter out) {

@@ -1,5 +1,6 @@
 package org.deskfarm.cli.jobs;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.time.Instant;
 import java.util.TreeMap;
@@ -33,6 +34,10 @@ public final class JobJson {
     json.addProperty("reducers_done", job.getReducersDone());
     json.addProperty("ranges", job.getRanges());
     json.addProperty("ranges_done", job.getRangesDone());
+    var leftOut = new JsonArray();
+    job.getLeftOutList().forEach(leftOut::add);
+    json.add("left_out", leftOut);
+    json.addProperty("left_out_total", job.getLeftOutTotal());
     json.addProperty("input_bytes", job.getInputBytes());
     json.addProperty("input_records", figures.getInputRecords());
     json.addProperty("output_bytes", figures.getOutputBytes());

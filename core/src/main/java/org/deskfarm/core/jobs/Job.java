@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.text.JoinedFile;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
@@ -39,6 +40,7 @@ final class Job {
   private final JobStorage storage;
   private final List<Integer> leases;
   private final Strikes strikes;
+  private final InputAgreement agreement;
   private long leaseHolder;
 
   Job(JobImage image, Story story, JobStorage storage) {
@@ -48,6 +50,8 @@ final class Job {
     splits = new JobInput(storage.input(story.id()), spec, image.getSliceBytes());
     shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
     winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashesList());
+    agreement = new InputAgreement(spec.getProgram().getRecords());
+    var _ = agreement.add(image.getInputTraits());
     for (Winner winner : image.getWinnersList()) {
       winners.add(winner.toBuilder().setOutput(LegacyRanges.withRuns(winner.getOutput())).build());
     }
@@ -60,6 +64,7 @@ final class Job {
     return story
         .image()
         .setSpec(spec)
+        .setInputTraits(agreement.traits())
         .setSliceBytes(splits.sliceBytes())
         .addAllLeases(leases)
         .setLeaseHolder(leaseHolder)
@@ -120,6 +125,11 @@ final class Job {
     Winner winner = asWinner(victory);
     if (!stored(winner, done) || !winners.admits(winner, victory.getReplaces())) {
       story.discarded(done.getTimes().getRunMillis());
+      return;
+    }
+    String disagreement = agreement.add(done.getResult().getOutput().getInputTraits());
+    if (disagreement != null) {
+      end(JobState.FAILED, disagreement, time);
       return;
     }
     Purpose purpose = winner.getOutput().getRunsCount() > 0 ? Purpose.MAP_OUTPUT : Purpose.FILE;
@@ -213,7 +223,8 @@ final class Job {
     return Winner.newBuilder()
         .setAttempt(done.getAttempt())
         .setTask(done.getTask())
-        .setOutput(LegacyRanges.withRuns(done.getResult().getOutput()))
+        .setOutput(
+            LegacyRanges.withRuns(done.getResult().getOutput()).toBuilder().clearInputTraits())
         .setMillis(done.getTimes().getRunMillis())
         .setPeer(victory.getPeer())
         .setLocalInputBytes(victory.getLocalInputBytes())

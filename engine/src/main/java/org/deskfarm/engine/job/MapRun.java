@@ -2,6 +2,7 @@ package org.deskfarm.engine.job;
 
 import java.io.IOException;
 import java.util.List;
+import org.deskfarm.api.Column;
 import org.deskfarm.api.Combiner;
 import org.deskfarm.api.CsvJob;
 import org.deskfarm.api.GeneratorJob;
@@ -10,6 +11,7 @@ import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.LineReader;
+import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RecordReader;
 import org.deskfarm.engine.input.RowReader;
 import org.deskfarm.engine.input.SampleShare;
@@ -17,8 +19,8 @@ import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.input.TableRows;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
 import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.TaskOutput;
-import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,8 @@ final class MapRun {
   private final LoadedJob loaded;
   private final Workload workload;
   private final TaskContext context;
-  private final TextOptions options;
+  private final Readers readers;
+  private final List<Column> columns;
   private final List<SampleShare> shares;
   private final boolean threads;
 
@@ -44,7 +47,9 @@ final class MapRun {
     this.loaded = loaded;
     this.workload = workload;
     this.context = context;
-    options = workload.getTask().getProgram().getText();
+    Program program = workload.getTask().getProgram();
+    readers = new Readers(program.getRecords(), program.getText());
+    columns = NamedColumns.of(loaded.job);
     threads = PartOutput.mayHaveThreads(workload);
     keptRows = KeptRecords.mayKeepRows(loaded.job) ? new KeptRecords() : null;
     shares = SampleShare.of(workload.getTask().getMap(), Source.ofSplits(workload));
@@ -52,7 +57,7 @@ final class MapRun {
 
   TaskOutput.Builder run() {
     TaskOutput.Builder result = workload.getTask().getReducers() == 0 ? toOutput() : toShuffle();
-    return result.setInputRecords(inputRecords);
+    return result.setInputRecords(inputRecords).setInputTraits(readers.traits());
   }
 
   private TaskOutput.Builder toOutput() {
@@ -127,7 +132,7 @@ final class MapRun {
   }
 
   private void mapLines(LineJob job, SampleShare share, RecordEmitter out) throws IOException {
-    try (LineReader line = new LineReader(share.source(), options)) {
+    try (LineReader line = readers.lines(share.source())) {
       while (share.wantsMore() && line.next()) {
         share.addRecord(line);
         count(line);
@@ -142,7 +147,7 @@ final class MapRun {
   }
 
   private void mapRows(CsvJob job, SampleShare share, RecordEmitter out) throws IOException {
-    try (RowReader reader = new RowReader(share.source(), options)) {
+    try (RowReader reader = readers.rows(share.source(), columns)) {
       while (share.wantsMore()) {
         TableRows table = reader.nextTable();
         if (table != null) {
