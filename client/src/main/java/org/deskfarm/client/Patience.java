@@ -28,7 +28,10 @@ public final class Patience {
       try {
         return call.run();
       } catch (Refused refused) {
-        if (refused.reason() != Refusal.Reason.UNAVAILABLE || !patience.pause()) {
+        boolean mayPass =
+            refused.reason() == Refusal.Reason.UNAVAILABLE
+                || refused.reason() == Refusal.Reason.FULL;
+        if (!mayPass || !patience.pause()) {
           throw refused;
         }
       }

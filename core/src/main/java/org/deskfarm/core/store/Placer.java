@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.FULL;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
@@ -26,12 +27,17 @@ final class Placer {
   /** A nearly full disk still gets this share of what the emptiest one gets. */
   private static final double LEAST_WEIGHT = 0.05;
 
+  /** A writer that is refused asks again well within this time. */
+  private static final long REFUSING_MILLIS = 3_000;
+
   private final Loop loop;
   private final Peers peers;
   private final Members members;
   final Depots depots;
   final Balance balance;
   final Headroom headroom;
+  private String lastRefusal = "";
+  private long refusingUntil = Long.MIN_VALUE;
 
   Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
     this.depots = depots;
@@ -58,6 +64,11 @@ final class Placer {
       placements.addPlacements(inPassingOrder(targets(request, holders), floor));
     }
     return placements.build();
+  }
+
+  /** Why writes are being refused; empty if none has been lately. */
+  String writeRefusal() {
+    return loop.now() < refusingUntil ? lastRefusal : "";
   }
 
   /**
@@ -128,7 +139,10 @@ final class Placer {
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
       Member target = choose(request.getSize(), eligible, rank, load);
       if (target == null) {
-        throw refusal(request, avoid);
+        Refused refusal = refusal(request, avoid);
+        lastRefusal = refusal.toMessage().getMessage();
+        refusingUntil = loop.now() + REFUSING_MILLIS;
+        throw refusal;
       }
       charge(target, load);
       spread.add(target.peer);
@@ -182,11 +196,12 @@ final class Placer {
     List<Member> present = members.everyReconciled();
     long full = present.stream().filter(member -> member.freeBytes() <= request.getSize()).count();
     long avoided = present.stream().filter(member -> avoid.contains(member.name())).count();
-    if (full > 0 && present.size() >= COPIES) {
+    boolean forRoom = full > 0 && present.size() >= COPIES;
+    if (forRoom) {
       headroom.refused(request.getSize());
     }
     return new Refused(
-        UNAVAILABLE,
+        forRoom ? FULL : UNAVAILABLE,
         "three copies need three peers, but "
             + present.size()
             + " of "

@@ -210,7 +210,7 @@ final class Clerk implements AutoCloseable {
           switch (refused.reason()) {
             case NOT_FOUND -> Answer.NOT_FOUND;
             case EXISTS -> Answer.EXISTS;
-            case UNAVAILABLE -> new Answer(Answer.Kind.FAILED, refused.toString());
+            case UNAVAILABLE, FULL -> new Answer(Answer.Kind.FAILED, refused.toString());
             default ->
                 refused.toMessage().getMessage().contains("the job's own input")
                     ? Answer.OVERLAP
