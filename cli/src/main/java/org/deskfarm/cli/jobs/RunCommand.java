@@ -2,9 +2,11 @@ package org.deskfarm.cli.jobs;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.client.JavaJob;
 import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +39,19 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
 
   @Override
   public Integer call() throws IOException, InterruptedException, InvalidJobException {
-    JavaJob program = program();
+    try (Shipping shipping = newShipping()) {
+      try {
+        for (String file : files) {
+          shipping.add(file, false);
+        }
+      } catch (IllegalArgumentException e) {
+        throw usage(String.valueOf(e.getMessage()));
+      }
+      return run(program(shipping.files()));
+    }
+  }
+
+  private int run(JavaJob program) throws IOException, InterruptedException {
     SubmitJob job = complete(program.toSubmit());
     if (program.shape().takesInput()) {
       require(!inputs.isEmpty(), "--input is missing");
@@ -52,13 +66,17 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
     return submit(job);
   }
 
-  private JavaJob program() throws IOException, InvalidJobException {
+  private JavaJob program(List<ShippedFile> shipped) throws IOException, InvalidJobException {
     if (example == null && jar != null && className != null) {
-      return JavaJob.inspect(jar, className, parameters());
+      require(
+          shipped.stream().noneMatch(file -> file.getName().equals(JavaJob.JAR)),
+          "a task knows the job's own jar as " + JavaJob.JAR + "; rename the other with FILE#NAME");
+      return JavaJob.inspect(jar, shipped, className, parameters());
     }
     require(
         "risk".equals(example) && jar == null && className == null,
         "name the job: either `risk`, or both --jar and --class");
+    require(shipped.isEmpty(), "the risk job reads no --files");
     return Examples.risk(parameters());
   }
 }

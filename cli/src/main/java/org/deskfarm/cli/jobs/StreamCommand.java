@@ -1,23 +1,24 @@
 package org.deskfarm.cli.jobs;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.File;
 import java.io.IOException;
-import java.math.BigInteger;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.engine.stream.CommandWords;
+import org.deskfarm.engine.stream.HadoopNames;
+import org.deskfarm.engine.stream.HadoopSettings;
+import org.deskfarm.engine.stream.SplitRule;
 import org.deskfarm.engine.stream.StreamingSettings;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
-import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
@@ -29,22 +30,25 @@ import picocli.CommandLine.Option;
     name = "stream",
     description = {
       "Run scripts written for Hadoop Streaming, and wait for the commit.",
-      "Commands are split into words, and never given to a shell."
+      "Commands are split into words, and never given to a shell. Hadoop's own spellings, such as"
+          + " -file and -numReduceTasks, work too."
     },
+    preprocessor = HadoopOptions.class,
     customSynopsis = {
       "deskfarm stream --mapper CMD [--combiner CMD] [--reducer CMD]",
       "         [--files A,B] --input REMOTE --output REMOTE [OPTIONS]"
     })
 public final class StreamCommand extends SubmitCommand implements Callable<Integer> {
+  private static final String IDENTITY = "org.apache.hadoop.mapred.lib.IdentityMapper";
+  private static final long USUAL_SAMPLE = 100_000;
   private static final int MANY_FILES = 1_000;
   private static final long SMALL_FILE_BYTES = 1_000_000;
 
   @Option(
       names = "--mapper",
-      required = true,
       paramLabel = "CMD",
       description = "Reads input lines, and writes key<TAB>value lines.")
-  private String mapper = "";
+  private @Nullable String mapper;
 
   @Option(names = "--combiner", paramLabel = "CMD", description = "Shrinks a map's sorted output.")
   private @Nullable String combiner;
@@ -53,21 +57,15 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
       names = "--reducer",
       paramLabel = "CMD",
       description =
-          "Reads lines sorted by key. Without one they are only sorted; NONE means maps only.")
+          "Reads lines sorted by key. Without one they are only sorted. NONE means maps only, and"
+              + " aggregate is Hadoop's built-in.")
   private @Nullable String reducer;
-
-  @Option(
-      names = "--files",
-      split = ",",
-      paramLabel = "FILE[#NAME]",
-      description = "Local files to put in each task's working folder.")
-  private List<String> files = new ArrayList<>();
 
   @Option(
       names = "--archives",
       split = ",",
       paramLabel = "FILE[#NAME]",
-      description = "Local zip or tar files to unpack there, each into a folder.")
+      description = "Zip or tar files to unpack there, each into a folder.")
   private List<String> archives = new ArrayList<>();
 
   @Option(
@@ -93,6 +91,41 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
       paramLabel = "CLASS",
       description = "As in Hadoop: KeyFieldBasedPartitioner, with its -D options.")
   private @Nullable String partitioner;
+
+  @Option(
+      names = "--independent-keys",
+      description =
+          "The reducer keeps nothing from one key to the next, so many PCs may share a partition.")
+  private boolean independentKeys;
+
+  @Option(
+      names = "--pure-map",
+      description =
+          "What the mapper writes for a line depends only on that line, its file's name, shipped"
+              + " files and settings. Each floor may then map the input for itself.")
+  private boolean pureMap;
+
+  @Option(
+      names = "--lines-per-map",
+      paramLabel = "N",
+      description = "Run a task for every N lines of input, as for a list of scenarios.")
+  private @Nullable Integer linesPerMap;
+
+  @Option(
+      names = "--inputformat",
+      paramLabel = "CLASS",
+      description = "As in Hadoop: KeyValueTextInputFormat, NLineInputFormat and others.")
+  private @Nullable String inputFormat;
+
+  @Option(names = "--outputformat", hidden = true)
+  private @Nullable String outputFormat;
+
+  @Option(names = "--io", hidden = true)
+  private @Nullable String lineFormat;
+
+  @SuppressWarnings("UnusedVariable") // It only makes Hadoop's client log more.
+  @Option(names = "--verbose", hidden = true)
+  private boolean verbose;
 
   @Option(
       names = "--combine-files",
@@ -123,26 +156,88 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
       names = "--sample",
       paramLabel = "N",
       description = "With --local: read this many records. Default: 100000.")
-  private long sample = 100_000;
+  private @Nullable Long sample;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(!inputs.isEmpty(), "--input is missing");
-    SubmitJob.Builder draft = Jobs.newSubmit(mapper).addAllShipped(shipped());
-    Map<String, String> settings = settings();
-    draft
-        .getProgramBuilder()
-        .setStreaming(checked(this::commands))
-        .setRecords(csv || csvColumns != null ? RecordKind.CSV_ROWS : RecordKind.LINES)
-        .putAllParameters(settings);
-    applyJobSettings(settings, draft);
-    SubmitJob job = complete(draft);
-    checked(() -> validated(job.getProgram()));
-    if (local) {
-      require(sample > 0, "--sample must be at least 1");
-      return LocalTrial.run(terminal(), job, sample);
+    require(
+        mapper != null || String.valueOf(inputFormat).endsWith("KeyValueTextInputFormat"),
+        "--mapper is missing");
+    require(local || sample == null, "--sample needs --local");
+    require(sample == null || sample > 0, "--sample must be at least 1");
+    inputs = inputs.stream().flatMap(this::paths).toList();
+    output = HadoopPaths.inStore(output);
+    try (Shipping shipping = newShipping()) {
+      SubmitJob job;
+      try {
+        job = job(shipping);
+      } catch (IllegalArgumentException e) {
+        throw usage(String.valueOf(e.getMessage()));
+      }
+      StreamingProgram commands = job.getProgram().getStreaming();
+      if (job.hasReducers()
+          && job.getReducers() == 0
+          && commands.getReducerCount() + commands.getCombinerCount() > 0) {
+        terminal().message("With 0 reducers only the mapper runs: no combiner, and no reducer.");
+      }
+      return local
+          ? LocalTrial.run(terminal(), job, requireNonNullElse(sample, USUAL_SAMPLE))
+          : submit(job);
     }
-    return submit(job);
+  }
+
+  private Stream<String> paths(String list) {
+    return local && new File(list).exists() ? Stream.of(list) : HadoopPaths.split(list).stream();
+  }
+
+  private SubmitJob job(Shipping shipping) throws IOException, InterruptedException {
+    Map<String, String> parameters = settings();
+    var settings = new HadoopSettings(parameters);
+    for (String file : withCached(files, settings.text(HadoopNames.CACHE_FILES, ""))) {
+      shipping.add(file, false);
+    }
+    for (String archive : withCached(archives, settings.text(HadoopNames.CACHE_ARCHIVES, ""))) {
+      shipping.add(archive, true);
+    }
+    // Some of Hadoop's settings are other spellings of options, which win over them.
+    SubmitJob.Builder draft =
+        Jobs.newSubmit(settings.text(HadoopNames.JOB_NAME, requireNonNullElse(mapper, "stream")))
+            .setReducers("NONE".equals(reducer) ? 0 : settings.number(HadoopNames.REDUCES, 1, 0))
+            .setMaps(settings.number(HadoopNames.MAPS, 0, 0));
+    Program.Builder program = draft.getProgramBuilder();
+    program
+        .setStreaming(commands(shipping))
+        .setRecords(csv || csvColumns != null ? RecordKind.CSV_ROWS : RecordKind.LINES)
+        .setTimeoutMillis(settings.number(HadoopNames.TIMEOUT, (int) program.getTimeoutMillis(), 0))
+        .putAllParameters(parameters);
+    SubmitJob.Builder job = complete(draft.addAllShipped(shipping.files())).toBuilder();
+    if ("NONE".equals(reducer)) {
+      job.setReducers(0);
+    }
+    StreamingSettings.validate(job.getProgram());
+    SplitRule rule = SplitRule.of(settings, program.getRecords(), job.getMaps());
+    return job.setWholeFileBytes(rule.wholeFileBytes())
+        .setLargestSplitBytes(rule.largestSplitBytes())
+        .setMapPerSplit(rule.largestSplitBytes() > 0 || rule.linesPerMap() > 0)
+        .setPureMap(pureMap)
+        .setIndependentKeys(settings.flag(StreamingSettings.INDEPENDENT_KEYS, false))
+        .build();
+  }
+
+  /** The files that Hadoop's distributed cache is given are in HDFS. */
+  private static List<String> withCached(List<String> named, String cached) {
+    Stream<String> stored =
+        Pattern.compile(",")
+            .splitAsStream(cached)
+            .filter(path -> !path.isEmpty())
+            .map(path -> path.startsWith("file:") ? path : "store:" + path);
+    return Stream.concat(named.stream(), stored).toList();
+  }
+
+  @Override
+  boolean reducersWereChosen() {
+    return super.reducersWereChosen() || new HadoopSettings(settings()).has(HadoopNames.REDUCES);
   }
 
   /** Sharing can't be the default: a script that skips each file's header would keep the rest. */
@@ -155,33 +250,43 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
             .formatted(count);
   }
 
-  private static Program validated(Program program) {
-    StreamingSettings.validate(program);
-    return program;
-  }
-
-  private StreamingProgram commands() {
-    var commands = StreamingProgram.newBuilder().addAllMapper(CommandWords.split(mapper));
+  private StreamingProgram commands(Shipping shipping) throws IOException, InterruptedException {
+    var commands = StreamingProgram.newBuilder();
+    commands.addAllMapper(
+        shipping.forTask(CommandWords.split(requireNonNullElse(mapper, IDENTITY))));
     if (combiner != null) {
-      commands.addAllCombiner(CommandWords.split(combiner));
+      commands.addAllCombiner(shipping.forTask(CommandWords.split(combiner)));
     }
     if (reducer != null && !reducer.equals("NONE")) {
-      commands.addAllReducer(CommandWords.split(reducer));
+      commands.addAllReducer(shipping.forTask(CommandWords.split(reducer)));
     }
     return commands.putAllEnvironment(assignments("--cmdenv", environment)).build();
   }
 
   /** Some options are short spellings of Hadoop's settings. */
   private Map<String, String> settings() {
+    require(
+        Stream.of(inputFormat != null, combineFiles, linesPerMap != null).filter(is -> is).count()
+            < 2,
+        "give only one of --inputformat, --combine-files and --lines-per-map");
     Map<String, String> settings = parameters();
     putGiven(settings, "stream.num.map.output.key.fields", keyFields);
     putGiven(settings, "num.key.fields.for.partition", partitionFields);
-    putGiven(settings, "mapreduce.job.partitioner.class", partitioner);
-    putGiven(
-        settings,
-        "mapreduce.job.inputformat.class",
-        combineFiles ? "CombineTextInputFormat" : null);
+    putGiven(settings, HadoopNames.PARTITIONER, partitioner);
+    putGiven(settings, HadoopNames.OUTPUT_FORMAT, outputFormat);
+    putGiven(settings, HadoopNames.INPUT_FORMAT, inputFormat);
+    putGiven(settings, HadoopNames.INPUT_FORMAT, combineFiles ? "CombineTextInputFormat" : null);
+    putGiven(settings, HadoopNames.INPUT_FORMAT, linesPerMap != null ? "NLineInputFormat" : null);
+    putGiven(settings, HadoopNames.LINES_PER_MAP, linesPerMap);
     putGiven(settings, "stream.csv.columns", csvColumns);
+    putGiven(settings, StreamingSettings.INDEPENDENT_KEYS, independentKeys ? "true" : null);
+    for (String side : List.of("map.input", "map.output", "reduce.input", "reduce.output")) {
+      putGiven(settings, "stream." + side, lineFormat);
+    }
+    // Hadoop hides each line's key from the mapper only under its default format.
+    if (inputFormat != null && !inputFormat.matches("(.*\\.)?TextInputFormat")) {
+      settings.putIfAbsent(HadoopNames.IGNORE_KEY, "false");
+    }
     return settings;
   }
 
@@ -189,64 +294,5 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     if (value != null) {
       settings.put(name, value.toString());
     }
-  }
-
-  /** And some of Hadoop's settings are other spellings of options, which win over them. */
-  private void applyJobSettings(Map<String, String> settings, SubmitJob.Builder job) {
-    settings.forEach(
-        (name, value) -> {
-          switch (name) {
-            case "mapreduce.job.reduces", "mapred.reduce.tasks" ->
-                job.setReducers(number(name, value));
-            case "mapreduce.job.maps", "mapred.map.tasks" -> job.setMaps(number(name, value));
-            case "mapreduce.job.name", "mapred.job.name" -> job.setName(value);
-            case "mapreduce.task.timeout", "mapred.task.timeout" ->
-                job.getProgramBuilder().setTimeoutMillis(number(name, value));
-            case "mapreduce.input.fileinputformat.split.minsize", "mapred.min.split.size" ->
-                job.setWholeFileBytes(bytes(name, value));
-            default -> {}
-          }
-        });
-    if ("NONE".equals(reducer)) {
-      job.setReducers(0);
-    }
-  }
-
-  private int number(String name, String value) {
-    require(value.matches("\\d{1,9}"), name + " should be a whole number, not '" + value + "'");
-    return Integer.parseInt(value);
-  }
-
-  /** Hadoop's users often give the largest number that there is. */
-  private long bytes(String name, String value) {
-    require(value.matches("\\d+"), name + " should be a number of bytes, not '" + value + "'");
-    return new BigInteger(value).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
-  }
-
-  private List<ShippedFile> shipped() throws IOException {
-    List<ShippedFile> shipped = new ArrayList<>();
-    for (String file : files) {
-      shipped.add(shipped(file).build());
-    }
-    for (String archive : archives) {
-      shipped.add(shipped(archive).setArchive(true).build());
-    }
-    Set<String> names = new HashSet<>();
-    for (ShippedFile file : shipped) {
-      require(
-          names.add(file.getName()),
-          "two shipped files are called " + file.getName() + "; rename one with FILE#NAME");
-    }
-    return shipped;
-  }
-
-  private static ShippedFile.Builder shipped(String argument) throws IOException {
-    int mark = Files.exists(Path.of(argument)) ? -1 : argument.lastIndexOf('#');
-    Path path = Path.of(mark < 0 ? argument : argument.substring(0, mark)).toAbsolutePath();
-    if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
-      throw new IOException(path + " is not a file; to ship a folder, zip it and use --archives");
-    }
-    String name = mark < 0 ? String.valueOf(path.getFileName()) : argument.substring(mark + 1);
-    return ShippedFile.newBuilder().setName(name).setPath(path.toString());
   }
 }

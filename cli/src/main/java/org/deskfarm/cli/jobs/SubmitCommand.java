@@ -10,6 +10,7 @@ import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Progress;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -25,6 +26,9 @@ import picocli.CommandLine.TypeConversionException;
 /** What {@code run} and {@code stream} have in common: their options, and submitting. */
 abstract class SubmitCommand extends Subcommand {
   private static final long LEAST_MEMORY = 32_000_000;
+
+  /** From this much input on, a single reducer is likely to be most of a job's time. */
+  private static final long MUCH_FOR_ONE_REDUCER = 100_000_000;
 
   @Option(
       names = "--input",
@@ -44,8 +48,11 @@ abstract class SubmitCommand extends Subcommand {
   @Option(
       names = "--reducers",
       paramLabel = "R",
-      description = "Exactly this many part files; 0 means maps only.")
-  private @Nullable Integer reducers;
+      description =
+          "Exactly this many part files; 0 means maps only, and auto as many as the input and the"
+              + " slots call for. Default: 1 for scripts and for jobs with finishReduce, else"
+              + " auto.")
+  private @Nullable String reducers;
 
   @Option(names = "--maps", paramLabel = "M", description = "Aim for this many maps.")
   private @Nullable Integer maps;
@@ -55,6 +62,14 @@ abstract class SubmitCommand extends Subcommand {
       paramLabel = "NAME=VALUE",
       description = "A parameter for the job, or a Hadoop setting. May be repeated.")
   private List<String> parameters = new ArrayList<>();
+
+  @Option(
+      names = "--files",
+      split = ",",
+      paramLabel = "FILE[#NAME]",
+      description =
+          "Files or folders to put in each task's working folder. store:PATH names a stored one.")
+  List<String> files = new ArrayList<>();
 
   @Option(
       names = "--memory",
@@ -141,8 +156,7 @@ abstract class SubmitCommand extends Subcommand {
       job.setName(name);
     }
     if (reducers != null) {
-      require(reducers >= 0, "--reducers can't be negative");
-      job.setReducers(reducers);
+      applyReducers(reducers, job);
     }
     if (maps != null) {
       require(maps > 0, "--maps must be at least 1");
@@ -157,6 +171,31 @@ abstract class SubmitCommand extends Subcommand {
       program.setTimeoutMillis(taskTimeout.toMillis());
     }
     return job.build();
+  }
+
+  /** A job that has no reduce stage keeps its 0 under auto. */
+  private void applyReducers(String given, SubmitJob.Builder job) {
+    if (!given.equals("auto")) {
+      require(!given.matches("-\\d+"), "--reducers can't be negative");
+      require(given.matches("\\d{1,9}"), "--reducers takes a number or auto, not '" + given + "'");
+      job.setReducers(Integer.parseInt(given));
+    } else if (job.getReducers() > 0) {
+      job.clearReducers();
+    }
+  }
+
+  boolean reducersWereChosen() {
+    return reducers != null;
+  }
+
+  /** Connects only if a stored file is named. */
+  final Shipping newShipping() {
+    return new Shipping(
+        (remote, local) -> {
+          try (Cluster cluster = connect()) {
+            cluster.store().get(remote, local, Progress.IGNORED);
+          }
+        });
   }
 
   private TextOptions textOptions() {
@@ -179,6 +218,15 @@ abstract class SubmitCommand extends Subcommand {
     waiting.prepare();
     try (Cluster cluster = connect()) {
       JobStatus submitted = cluster.jobs().submit(job);
+      if (job.getReducers() == 1
+          && !reducersWereChosen()
+          && !job.getIndependentKeys()
+          && submitted.getInputBytes() >= MUCH_FOR_ONE_REDUCER) {
+        terminal()
+            .message(
+                "This job has one reducer, as in Hadoop, which may be slow. If the reducer needn't"
+                    + " see every key, --reducers auto shares the work.");
+      }
       if (detach) {
         waiting.printId(terminal(), submitted);
         return ExitStatus.DONE;

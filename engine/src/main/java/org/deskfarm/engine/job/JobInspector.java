@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.isolation.JobCode;
 import org.deskfarm.engine.isolation.JobLoader;
@@ -39,10 +40,21 @@ public final class JobInspector {
   public static Inspection inspect(
       Path jar, String className, Map<String, String> parameters, Provider files)
       throws InvalidJobException {
+    return inspect(jar, List.of(), className, parameters, files);
+  }
+
+  /** The same for a job with more jars, which {@code files} provides too. */
+  public static Inspection inspect(
+      Path jar,
+      List<Path> libraries,
+      String className,
+      Map<String, String> parameters,
+      Provider files)
+      throws InvalidJobException {
     if (!Files.isRegularFile(jar)) {
       throw new InvalidJobException("There is no jar at " + jar + ".", null);
     }
-    try (JobCode code = new JobCode(List.of(jar));
+    try (JobCode code = new JobCode(Stream.concat(Stream.of(jar), libraries.stream()).toList());
         JobLoader loader = code.newLoader()) {
       requireClass(jar, className);
       Reach reach = code.reachFrom(className);

@@ -8,7 +8,16 @@ import org.deskfarm.format.wire.RecordKind;
  *
  * @param hasReducer false if the job can only run with no reducers
  * @param independentKeys the reducer keeps no state between keys, so a partition may be split
+ * @param finishesReduces it may write lines at the end of each reducer
+ * @param evenPartitions each group is hashed to a partition by itself
+ * @param pureMap what a record gives depends on no other record
  */
 public record JobShape(
-    RecordKind records, boolean takesInput, boolean hasReducer, boolean independentKeys)
+    RecordKind records,
+    boolean takesInput,
+    boolean hasReducer,
+    boolean independentKeys,
+    boolean finishesReduces,
+    boolean evenPartitions,
+    boolean pureMap)
     implements Serializable {}

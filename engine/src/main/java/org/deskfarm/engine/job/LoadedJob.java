@@ -10,6 +10,7 @@ import org.deskfarm.api.GeneratorJob;
 import org.deskfarm.api.IndependentKeys;
 import org.deskfarm.api.Job;
 import org.deskfarm.api.Output;
+import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Schema;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskContext;
@@ -50,7 +51,10 @@ final class LoadedJob extends Environment {
         job instanceof CsvJob ? RecordKind.CSV_ROWS : RecordKind.LINES,
         !(job instanceof GeneratorJob),
         schema.size() > 0,
-        job instanceof IndependentKeys && !finishesReduces());
+        job instanceof IndependentKeys && !finishesReduces(),
+        finishesReduces(),
+        schema.partitionFields() == schema.groupFields(),
+        job instanceof PureMap);
   }
 
   /** What {@code finishReduce} writes would come once for each range, not once for each part. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
@@ -35,12 +36,14 @@ final class Archive {
 
   private final String name;
   private final Path root;
+  private final Inventory inventory;
   private final TaskContext context;
   private final byte[] buffer = new byte[1 << 16];
   private long bytes;
   private int entries;
 
-  Archive(String name, Path root, TaskContext context) throws IOException {
+  Archive(String name, Path root, Inventory inventory, TaskContext context) throws IOException {
+    this.inventory = inventory;
     this.name = name;
     this.root = root.toRealPath();
     this.context = context;
@@ -127,9 +130,12 @@ final class Archive {
 
   private void makeLink(Path path, String target) {
     onDisk(() -> Files.createSymbolicLink(vacated(path), Path.of(target)));
+    inventory.addLink(path, Path.of(target));
   }
 
   private void makeFile(Path path, InputStream content) throws IOException {
+    var checksum = new CRC32C();
+    long bytesBefore = bytes;
     try (OutputStream out =
         onDisk(() -> Files.newOutputStream(vacated(path), StandardOpenOption.CREATE_NEW))) {
       for (int read = content.read(buffer); read >= 0; read = content.read(buffer)) {
@@ -138,6 +144,7 @@ final class Archive {
           throw refusal("it unpacks to more than " + MAX_BYTES / 1_000_000_000 + " GB");
         }
         int length = read;
+        checksum.update(buffer, 0, length);
         onDisk(
             () -> {
               out.write(buffer, 0, length);
@@ -146,6 +153,7 @@ final class Archive {
         context.alive();
       }
     }
+    inventory.addFile(path, bytes - bytesBefore, checksum.getValue());
     path.toFile().setExecutable(true);
     path.toFile().setReadOnly();
   }

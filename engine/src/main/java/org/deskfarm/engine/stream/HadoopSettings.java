@@ -37,6 +37,7 @@ public final class HadoopSettings {
           HadoopNames.INPUT_KEY_SEPARATOR,
           HadoopNames.LEAST_SPLIT,
           HadoopNames.LARGEST_SPLIT,
+          StreamingSettings.INDEPENDENT_KEYS,
           StreamingSettings.CSV_COLUMNS,
           StreamingSettings.UNREAD_INPUT_FAILS,
           "stream.non.zero.exit.is.failure",
@@ -175,7 +176,7 @@ public final class HadoopSettings {
     return new BigInteger(value).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
   }
 
-  boolean flag(String name, boolean otherwise) {
+  public boolean flag(String name, boolean otherwise) {
     String value = text(name, Boolean.toString(otherwise)).strip();
     if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
       throw new IllegalArgumentException(name + " should be true or false, not '" + value + "'.");

@@ -2,8 +2,11 @@ package org.deskfarm.engine.stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A part of a key, as sort(1) and Hadoop write it: {@code -k2,3}, {@code -k1.1,1.4}, {@code
@@ -60,6 +63,29 @@ record KeyPart(
 
   private static int number(Matcher key, int group, int otherwise) {
     return key.group(group) == null ? otherwise : Integer.parseInt(key.group(group));
+  }
+
+  /** This part field by field, each in the order that {@code sortBy} gives that field. */
+  Stream<KeyPart> orderedAs(List<KeyPart> sortBy) {
+    int last = Math.max(firstField, lastField);
+    return IntStream.rangeClosed(firstField, last)
+        .mapToObj(
+            field -> {
+              Optional<KeyPart> order =
+                  sortBy.stream().filter(part -> part.covers(field)).findFirst();
+              return new KeyPart(
+                  field,
+                  field == firstField ? firstCharacter : 1,
+                  field == last ? lastField : field,
+                  field == last ? lastCharacter : 0,
+                  order.filter(part -> part.numeric && part.firstField == field).isPresent(),
+                  order.filter(KeyPart::reversed).isPresent());
+            });
+  }
+
+  private boolean covers(int field) {
+    return field == firstField
+        || (!numeric && field > firstField && (lastField == 0 || field <= lastField));
   }
 
   /** Where this part of a key starts; the key's end if it has no such part. */

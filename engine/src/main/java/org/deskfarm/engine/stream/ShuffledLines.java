@@ -4,29 +4,38 @@ import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.engine.shuffle.Layout;
 import org.deskfarm.engine.shuffle.RecordCursor;
 import org.deskfarm.engine.shuffle.RecordSink;
 import org.deskfarm.engine.stream.StreamingSettings.KeyValueSplit;
 
-/** Lines into the shuffle and out of it. A record is a key and a value, after any sort key. */
+/** Lines into the shuffle and out of it. A record is a key and a value, after any sort keys. */
 final class ShuffledLines {
-  private static final int SORT_KEY = 0;
-
   private final StreamingSettings settings;
+
+  /** The parts of the key that each leading field is made of. */
+  private final List<List<KeyPart>> sortFields;
+
   private final int keyField;
   private final int valueField;
 
   ShuffledLines(StreamingSettings settings) {
     this.settings = settings;
-    keyField = settings.sortBy.isEmpty() ? 0 : 1;
+    sortFields =
+        Stream.of(settings.groupBy, settings.sortBy)
+            .filter(parts -> !parts.isEmpty())
+            .distinct()
+            .toList();
+    keyField = sortFields.size();
     valueField = keyField + 1;
   }
 
   Layout layout() {
-    return new Layout(
-        keyField == 0 ? List.of(TEXT, TEXT) : List.of(TEXT, TEXT, TEXT), 0, valueField);
+    int groupFields = settings.groupBy.isEmpty() ? valueField : 1;
+    return new Layout(Collections.nCopies(valueField + 1, TEXT), 0, groupFields, valueField);
   }
 
   /** Takes a mapper's lines. */
@@ -81,7 +90,10 @@ final class ShuffledLines {
 
   private final class Emitter {
     private final RecordSink sink;
-    private final SortKey sortKey = new SortKey(settings.sortBy, settings.keyFields);
+    private final SortKey[] sortKeys =
+        sortFields.stream()
+            .map(parts -> new SortKey(parts, settings.keyFields))
+            .toArray(SortKey[]::new);
 
     Emitter(RecordSink sink) {
       this.sink = sink;
@@ -94,9 +106,10 @@ final class ShuffledLines {
 
     void emit(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd)
         throws IOException {
-      if (keyField != SORT_KEY) {
+      for (int field = 0; field < sortKeys.length; field++) {
+        SortKey sortKey = sortKeys[field];
         sortKey.set(key, keyStart, keyEnd);
-        sink.setText(SORT_KEY, sortKey.bytes(), 0, sortKey.length());
+        sink.setText(field, sortKey.bytes(), 0, sortKey.length());
       }
       sink.setText(keyField, key, keyStart, keyEnd - keyStart);
       sink.setText(valueField, value, valueStart, valueEnd - valueStart);

@@ -11,6 +11,8 @@ import org.deskfarm.format.wire.StreamingProgram;
 
 /** A Streaming job's commands, and the Hadoop settings that it gave as parameters. */
 public final class StreamingSettings {
+  public static final String INDEPENDENT_KEYS = "stream.independent.keys";
+
   static final String CSV_COLUMNS = "stream.csv.columns";
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
@@ -45,6 +47,12 @@ public final class StreamingSettings {
 
   /** Empty for plain byte order. */
   final List<KeyPart> sortBy;
+
+  /**
+   * If a partition may be cut into ranges, the parts of a key that are sorted by first, and that no
+   * cut divides. Empty if that is the whole key, or if there are no cuts.
+   */
+  final List<KeyPart> groupBy;
 
   /** Empty for all of them, in the file's order. */
   final List<String> csvColumns;
@@ -101,6 +109,7 @@ public final class StreamingSettings {
             ? List.of(new KeyPart(1, 1, leadingFields, 0, false, false))
             : parts(HadoopNames.PARTITIONER_OPTIONS);
     sortBy = parts(HadoopNames.COMPARATOR_OPTIONS);
+    groupBy = given.flag(INDEPENDENT_KEYS, false) ? groupParts() : List.of();
     // Hadoop would ignore the options, which can't be what was meant.
     require(
         sortBy.isEmpty() || given.has(HadoopNames.COMPARATOR),
@@ -170,6 +179,13 @@ public final class StreamingSettings {
     String separator = given.separator("stream.map.output.field.separator");
     return separator.equals(given.separator("stream.reduce.input.field.separator"))
         && separator.equals(given.separator("stream.reduce.output.field.separator"));
+  }
+
+  /** What the partitioner or the comparator takes for one key must reach one reducer process. */
+  private List<KeyPart> groupParts() {
+    return partitionBy.isEmpty()
+        ? sortBy
+        : partitionBy.stream().flatMap(part -> part.orderedAs(sortBy)).toList();
   }
 
   private List<KeyPart> parts(String name) {

@@ -23,7 +23,11 @@ final class TaskRunner {
 
   TaskOutput run(Workload workload, TaskContext context, LogTail log)
       throws IOException, InterruptedException {
-    Path shipped = code.folder(workload, context);
+    return code.use(workload, context, shipped -> run(workload, shipped, context, log));
+  }
+
+  private TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)
+      throws IOException {
     return workload.getTask().getProgram().hasJava()
         ? isolator.run(
             workload.getTask(), shipped, loader -> JavaTasks.run(workload, loader, context))

@@ -11,9 +11,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
@@ -23,37 +27,100 @@ import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.Workload;
 
-/** A worker's cache of unsealed shipped files, by their digests. It goes with the worker. */
+/**
+ * A worker's cache of unsealed shipped files, by their digests. It goes with the worker. The files
+ * are checked before each task, and again before its result counts.
+ */
 final class UnpackedCode {
+  /** A task, given the folder that holds its files under their names. */
+  interface User<T> {
+    T run(Path folder) throws IOException;
+  }
+
+  private static final class Copy {
+    final Inventory inventory;
+    int users;
+
+    Copy(Inventory inventory) {
+      this.inventory = inventory;
+    }
+  }
+
   private final Path root;
-  private final Map<List<String>, Path> folders = new HashMap<>();
+  private final Map<List<String>, Copy> copies = new HashMap<>();
   private boolean unpacking;
 
   UnpackedCode(Path root) {
     this.root = root;
   }
 
-  /** The folder that holds the task's files under their names. */
-  Path folder(Workload workload, TaskContext context) throws IOException, InterruptedException {
+  <T> T use(Workload workload, TaskContext context, User<T> task)
+      throws IOException, InterruptedException {
     List<String> code = Tenant.code(workload.getTask());
+    Copy copy = takeIntact(code, workload, context);
+    try {
+      T result;
+      try {
+        result = task.run(copy.inventory.folder());
+      } catch (IOException | RuntimeException | LinkageError failure) {
+        // It may only have failed because a file was changed.
+        requireUnchanged(code, copy, context);
+        throw failure;
+      }
+      requireUnchanged(code, copy, context);
+      return result;
+    } finally {
+      giveBack(copy);
+    }
+  }
+
+  private Copy takeIntact(List<String> code, Workload workload, TaskContext context)
+      throws IOException, InterruptedException {
+    Copy copy = take(code, workload, context);
+    boolean intact = false;
+    try {
+      intact = copy.inventory.changed(context).isEmpty() && !copy.inventory.hasAdditions();
+      if (!intact) {
+        retire(code, copy);
+      }
+    } finally {
+      if (!intact) {
+        giveBack(copy);
+      }
+    }
+    return intact ? copy : take(code, workload, context);
+  }
+
+  private void requireUnchanged(List<String> code, Copy copy, TaskContext context) {
+    Optional<Path> changed = copy.inventory.changed(context);
+    if (changed.isPresent()) {
+      retire(code, copy);
+      throw ShippedFiles.changed(changed.get());
+    }
+  }
+
+  private Copy take(List<String> code, Workload workload, TaskContext context)
+      throws IOException, InterruptedException {
     synchronized (this) {
       // Waiting for another task to unpack a large archive is not a hang.
-      while (unpacking && !folders.containsKey(code)) {
+      while (unpacking && !copies.containsKey(code)) {
         wait(200);
         context.alive();
       }
-      Path known = folders.get(code);
+      Copy known = copies.get(code);
       if (known != null) {
+        known.users++;
         return known;
       }
       unpacking = true;
     }
     try {
-      Path folder = unpack(workload, context);
+      var copy = new Copy(unpack(workload, context));
       synchronized (this) {
-        folders.put(code, folder);
+        copy.users++;
+        copies.put(code, copy);
       }
-      return folder;
+      return copy;
     } finally {
       synchronized (this) {
         unpacking = false;
@@ -62,32 +129,54 @@ final class UnpackedCode {
     }
   }
 
-  private Path unpack(Workload workload, TaskContext context) throws IOException {
-    Path folder = Files.createTempDirectory(root, ".shipped-");
+  private synchronized void retire(List<String> code, Copy copy) {
+    copies.remove(code, copy);
+  }
+
+  private synchronized void giveBack(Copy copy) {
+    if (--copy.users == 0 && !copies.containsValue(copy)) {
+      Folders.delete(copy.inventory.folder());
+    }
+  }
+
+  private Inventory unpack(Workload workload, TaskContext context) throws IOException {
+    var inventory =
+        new Inventory(Files.createTempDirectory(Files.createDirectories(root), ".shipped-"));
     try {
       for (ShippedFile file : workload.getTask().getShippedList()) {
-        Path content = Files.createTempFile(folder, ".content-", "");
-        unseal(file, workload.getShippedList(), content, context);
-        ShippedFiles.install(file, content, folder, context);
+        Path content = Files.createTempFile(inventory.folder(), ".content-", "");
+        unseal(file, workload.getShippedList(), content, inventory, context);
+        ShippedFiles.install(file, content, inventory, context);
       }
-      return folder;
+      Optional<Path> changed = inventory.changed(context);
+      if (changed.isPresent()) {
+        throw ShippedFiles.changed(changed.get());
+      }
+      return inventory;
     } catch (IOException | RuntimeException e) {
-      Folders.delete(folder);
+      Folders.delete(inventory.folder());
       throw e;
     }
   }
 
-  private static void unseal(ShippedFile file, List<Extent> extents, Path to, TaskContext context)
+  private static void unseal(
+      ShippedFile file, List<Extent> extents, Path to, Inventory inventory, TaskContext context)
       throws IOException {
     MessageDigest digest = sha256();
+    var checksum = new CRC32C();
+    long size = 0;
     byte[] key = file.getManifest().getKey().toByteArray();
     try (ExtentFiles files = new ExtentFiles();
-        OutputStream out = new DigestOutputStream(Files.newOutputStream(to), digest)) {
+        OutputStream out =
+            new DigestOutputStream(
+                new CheckedOutputStream(Files.newOutputStream(to), checksum), digest)) {
       for (Chunk chunk : file.getManifest().getChunksList()) {
-        files.open(extentOf(chunk, extents), key, Cut.BODY_SECTION).asStream().transferTo(out);
+        size +=
+            files.open(extentOf(chunk, extents), key, Cut.BODY_SECTION).asStream().transferTo(out);
         context.alive();
       }
     }
+    inventory.addFile(to, size, checksum.getValue());
     if (!HexFormat.of().formatHex(digest.digest()).equals(file.getDigest())) {
       throw new TaskException(
           Blame.INPUT,

@@ -69,9 +69,9 @@ class JobInspectorTest {
   @Test
   void tellsAJobsShape() throws Exception {
     assertThat(inspect(jar, "acme.Jobs$Totals", Map.of()))
-        .isEqualTo(new JobShape(RecordKind.CSV_ROWS, true, true, true));
+        .isEqualTo(new JobShape(RecordKind.CSV_ROWS, true, true, true, false, true, false));
     assertThat(inspect(jar, "acme.Jobs$Dice", Map.of()))
-        .isEqualTo(new JobShape(RecordKind.LINES, false, false, false));
+        .isEqualTo(new JobShape(RecordKind.LINES, false, false, false, false, true, false));
   }
 
   @ParameterizedTest

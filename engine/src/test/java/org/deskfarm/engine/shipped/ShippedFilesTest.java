@@ -58,6 +58,26 @@ class ShippedFilesTest {
         .hasMessageContaining("can't be read");
   }
 
+  @Test
+  void theInventoryNoticesAChangeToAnyEntryOfAnArchive() throws IOException {
+    var context = new TaskContext(0);
+    var inventory = new Inventory(Files.createDirectory(folder.resolve("installed")));
+    Path content = Files.write(folder.resolve("content"), tar("alias", "a.txt", "a.txt"));
+    inventory.addAsItIs(content);
+    var archive = ShippedFile.newBuilder().setName("lib").setArchive(true).build();
+    ShippedFiles.install(archive, content, inventory, context);
+    Path lib = inventory.folder().resolve("lib");
+    Files.createFile(Files.createDirectory(lib.resolve("__pycache__")).resolve("a.pyc"));
+    assertThat(inventory.changed(context)).isEmpty();
+    assertThat(inventory.hasAdditions()).isFalse();
+
+    Files.delete(lib.resolve("a.txt"));
+    Files.writeString(lib.resolve("a.txt"), "dates");
+    assertThat(inventory.changed(context)).contains(Path.of("lib/a.txt"));
+    Files.delete(lib.resolve("alias"));
+    assertThat(inventory.changed(context)).contains(Path.of("lib/alias"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", ".", "..", "../a", "a/b", "a\\b", "c:a"})
   void aNameThatIsAPathIsRefused(String name) {

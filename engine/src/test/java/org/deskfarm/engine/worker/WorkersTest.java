@@ -19,6 +19,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.assertj.core.api.ThrowingConsumer;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Extent;
@@ -262,6 +263,45 @@ class WorkersTest {
     assertBlames(silent.result.get(), Blame.PROGRAM, "--task-timeout");
     awaitEnd(silent.processes.getLast());
     assertThat(output(run(script("echo $PPID")))).isEqualTo(silent.processes.getFirst().toString());
+  }
+
+  @Test
+  void aShippedFileThatChangedBetweenTasksIsUnpackedAgain() throws Exception {
+    List<ThrowingConsumer<Path>> mishaps =
+        List.of(
+            Files::delete,
+            rates -> Files.writeString(rates, ""),
+            rates -> Files.writeString(rates.resolveSibling("extra"), "x"),
+            rates -> {
+              var modified = Files.getLastModifiedTime(rates);
+              Files.setLastModifiedTime(Files.writeString(rates, "9%"), modified);
+            });
+    String look = "echo $(ls) $(cat rates.txt)";
+    assertThat(output(run(script(look)))).isEqualTo("job.jar rates.txt 4%");
+    for (ThrowingConsumer<Path> mishap : mishaps) {
+      mishap.accept(unpackedRates());
+      assertThat(output(run(script(look)))).isEqualTo("job.jar rates.txt 4%");
+    }
+  }
+
+  @Test
+  void aResultDoesNotCountIfAShippedFileChangedWhileTheTaskRan() throws Exception {
+    output(run(script("true")));
+    assertThat(output(run(script("chmod 700 " + unpackedRates() + "; echo ok")))).isEqualTo("ok");
+    for (int status : List.of(0, 1)) {
+      TaskResult result = run(script(": >" + unpackedRates() + "; exit " + status));
+      assertBlames(result, Blame.HOST, "rates.txt was changed");
+      assertThat(output(run(script("cat rates.txt")))).isEqualTo("4%");
+    }
+  }
+
+  /** The worker's one copy. */
+  private Path unpackedRates() throws IOException {
+    try (var files = Files.walk(folder.resolve("workers"))) {
+      List<Path> copies = files.filter(file -> file.endsWith("rates.txt")).toList();
+      assertThat(copies).hasSize(1);
+      return copies.getFirst();
+    }
   }
 
   /** A task on another thread that has reported its processes. */

@@ -1,0 +1,161 @@
+package org.deskfarm.cli.jobs;
+
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.wire.ShippedFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the files that travel with a job, as local files. A stored one is fetched, so the job has
+ * it as it was at submit. Methods throw IllegalArgumentException with a message for the user.
+ */
+final class Shipping implements AutoCloseable {
+  /** Copies a stored file or folder to a new local path. */
+  interface Fetcher {
+    void fetch(String remote, Path local) throws IOException, InterruptedException;
+  }
+
+  private static final String STORE = "store:";
+
+  /** Equal folders must give equal archives, whose digest is part of what a token stands for. */
+  private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+
+  private final Fetcher fetcher;
+  private final Map<String, ShippedFile> byName = new LinkedHashMap<>();
+  private final Map<Path, String> namesBySource = new HashMap<>();
+  private @Nullable Path scratch;
+
+  Shipping(Fetcher fetcher) {
+    this.fetcher = fetcher;
+  }
+
+  /** Takes a local path, a file: URI or a stored path, and then perhaps #NAME. */
+  void add(String argument, boolean archive) throws IOException, InterruptedException {
+    int mark = new File(argument).exists() ? -1 : argument.lastIndexOf('#');
+    Path source = local(mark < 0 ? argument : argument.substring(0, mark));
+    String name = mark < 0 ? String.valueOf(source.getFileName()) : argument.substring(mark + 1);
+    BasicFileAttributes kind = Files.readAttributes(source, BasicFileAttributes.class);
+    if (!kind.isDirectory() && !kind.isRegularFile()) {
+      throw new IOException(source + " is neither a file nor a folder");
+    }
+    if (name.equals(namesBySource.put(source.toRealPath(), name))) {
+      return;
+    }
+    var file =
+        ShippedFile.newBuilder()
+            .setName(name)
+            .setPath((kind.isDirectory() ? zip(source) : source).toString())
+            .setArchive(archive || kind.isDirectory());
+    if (byName.put(name, file.build()) != null) {
+      throw new IllegalArgumentException(
+          "two shipped files are called " + name + "; rename one with FILE#NAME");
+    }
+  }
+
+  List<ShippedFile> files() {
+    return List.copyOf(byName.values());
+  }
+
+  /**
+   * The command as a task must run it, in the folder where shipped files have no path. A script
+   * that is named by a relative path is shipped if it wasn't.
+   */
+  List<String> forTask(List<String> command) throws IOException, InterruptedException {
+    List<String> words = new ArrayList<>();
+    for (String word : command) {
+      File file = new File(word);
+      boolean isProgram = words.isEmpty() && !file.isAbsolute();
+      if (isInTaskFolder(word)) {
+        words.add(word);
+      } else if ((isProgram || file.getParent() != null) && shippedName(file) != null) {
+        words.add(Objects.requireNonNull(shippedName(file)));
+      } else if (isProgram && !file.exists() && byName.containsKey(file.getName())) {
+        words.add(file.getName());
+      } else if (isProgram && file.isFile() && (file.getParent() != null || word.contains("."))) {
+        add(word, false);
+        words.add(file.getName());
+      } else {
+        words.add(word);
+      }
+    }
+    return words;
+  }
+
+  private boolean isInTaskFolder(String word) {
+    return byName.containsKey(word.replaceFirst("^\\./", "").replaceFirst("(?s)/.*", ""));
+  }
+
+  private @Nullable String shippedName(File file) throws IOException {
+    return file.isFile() ? namesBySource.get(file.toPath().toRealPath()) : null;
+  }
+
+  private Path local(String path) throws IOException, InterruptedException {
+    if (path.startsWith(STORE) || HadoopPaths.isInHdfs(path)) {
+      String remote = HadoopPaths.inStore(path.replaceFirst("^" + STORE, ""));
+      String name = new File(remote).getName();
+      if (name.isEmpty()) {
+        throw new IllegalArgumentException("'" + path + "' names no stored file");
+      }
+      Path copy = Files.createTempDirectory(scratch(), "stored-").resolve(name);
+      fetcher.fetch(remote, copy);
+      return copy;
+    }
+    Path local = path.startsWith("file:/") ? Path.of(URI.create(path)) : Path.of(path);
+    return local.toAbsolutePath().normalize();
+  }
+
+  private Path zip(Path folder) throws IOException {
+    List<Path> entries;
+    try (Stream<Path> walk = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      entries = walk.skip(1).sorted().toList();
+    }
+    Path zip = Files.createTempFile(scratch(), "folder-", ".zip");
+    try (var out = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(zip)))) {
+      for (Path entry : entries) {
+        String name = folder.relativize(entry).toString().replace(File.separatorChar, '/');
+        boolean isFolder = Files.isDirectory(entry);
+        if (!isFolder && !Files.isRegularFile(entry)) {
+          throw new IOException(entry + " is neither a file nor a folder");
+        }
+        var header = new ZipEntry(isFolder ? name + "/" : name);
+        header.setTimeLocal(ENTRY_TIME);
+        out.putNextEntry(header);
+        if (!isFolder) {
+          Files.copy(entry, out);
+        }
+      }
+    }
+    return zip;
+  }
+
+  private Path scratch() throws IOException {
+    if (scratch == null) {
+      scratch = Files.createTempDirectory("deskfarm-ship-");
+    }
+    return scratch;
+  }
+
+  @Override
+  public void close() {
+    if (scratch != null) {
+      Folders.delete(scratch);
+    }
+  }
+}

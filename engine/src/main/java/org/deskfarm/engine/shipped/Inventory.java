@@ -1,0 +1,143 @@
+package org.deskfarm.engine.shipped;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.deskfarm.engine.TaskContext;
+
+/**
+ * What was written into a folder of shipped files. They lie there in the clear, where a virus
+ * scanner, a clean-up, a bad disk or a task can change them.
+ */
+public final class Inventory {
+  /** A check reads this much. Beyond it, it trusts a file whose size and times are unchanged. */
+  private static final long BYTES_ALWAYS_READ = 16 << 20;
+
+  /** A bad disk changes no time, so everything is read this often. */
+  private static final Duration FULL_CHECK_INTERVAL = Duration.ofMinutes(10);
+
+  private static final String MODIFIED = "lastModifiedTime";
+
+  private sealed interface Content {}
+
+  private record Bytes(long size, long checksum) implements Content {}
+
+  private record Link(Path target) implements Content {}
+
+  private final Path folder;
+  private final Map<Path, Content> written = new LinkedHashMap<>();
+  private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
+  private long lastFullCheckNanos = System.nanoTime();
+
+  public Inventory(Path folder) throws IOException {
+    this.folder = folder.toRealPath();
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** The checksum is a CRC-32C of the bytes as they were written, not as they were read back. */
+  public void addFile(Path file, long size, long checksum) {
+    written.put(file, new Bytes(size, checksum));
+  }
+
+  /** For a file that was not written here, and can only be taken as it is. */
+  void addAsItIs(Path file) throws IOException {
+    written.put(file, read(file));
+  }
+
+  void move(Path from, Path to) {
+    written.put(to, requireNonNull(written.remove(from)));
+  }
+
+  /** Takes a file off the list, and says whether it was still as it was written. */
+  boolean remove(Path file) {
+    return holds(file, requireNonNull(written.remove(file)), true);
+  }
+
+  void addLink(Path link, Path target) {
+    written.put(link, new Link(target));
+  }
+
+  /** The name of a file that is gone or differs, or that was written to since the last check. */
+  public synchronized Optional<Path> changed(TaskContext context) {
+    boolean full = System.nanoTime() - lastFullCheckNanos > FULL_CHECK_INTERVAL.toNanos();
+    long budget = full ? Long.MAX_VALUE : BYTES_ALWAYS_READ;
+    for (Map.Entry<Path, Content> entry : written.entrySet()) {
+      context.alive();
+      long size = entry.getValue() instanceof Bytes bytes ? bytes.size() : 0;
+      boolean read = size <= budget;
+      budget -= read ? size : 0;
+      if (!holds(entry.getKey(), entry.getValue(), read)) {
+        return Optional.of(folder.relativize(entry.getKey()));
+      }
+    }
+    if (full) {
+      lastFullCheckNanos = System.nanoTime();
+    }
+    return Optional.empty();
+  }
+
+  /** Whether a file has appeared. What Python compiles beside its sources changes no answer. */
+  public boolean hasAdditions() {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths.anyMatch(
+          path ->
+              !written.containsKey(path)
+                  && !path.resolveSibling("").endsWith("__pycache__")
+                  && !Files.isDirectory(path, NOFOLLOW_LINKS));
+    } catch (IOException | UncheckedIOException unreadable) {
+      return true;
+    }
+  }
+
+  private boolean holds(Path path, Content content, boolean read) {
+    try {
+      if (content instanceof Link(Path target)) {
+        return Files.readSymbolicLink(path).equals(target);
+      }
+      Map<String, Object> stamp = stamp(path);
+      Map<String, Object> earlier = stamps.get(path);
+      if (earlier != null && !Objects.equals(earlier.get(MODIFIED), stamp.get(MODIFIED))) {
+        return false;
+      }
+      boolean intact = (!read && stamp.equals(earlier)) || content.equals(read(path));
+      if (intact) {
+        stamps.put(path, stamp);
+      }
+      return intact;
+    } catch (IOException goneOrLocked) {
+      return false;
+    }
+  }
+
+  /** Unix's ctime can't be set back, as the time of modification can. */
+  private static Map<String, Object> stamp(Path file) throws IOException {
+    boolean unix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+    return Files.readAttributes(
+        file, (unix ? "unix:ctime,size," : "size,") + MODIFIED, NOFOLLOW_LINKS);
+  }
+
+  private static Bytes read(Path file) throws IOException {
+    var checksum = new CRC32C();
+    try (InputStream in = new CheckedInputStream(Files.newInputStream(file), checksum)) {
+      return new Bytes(in.transferTo(OutputStream.nullOutputStream()), checksum.getValue());
+    }
+  }
+}
