@@ -1,6 +1,7 @@
 """Checks answers with DuckDB, which shares no code with deskfarm."""
 
 import re
+import resource
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -48,6 +49,20 @@ def write(lines_sql: str, folder: Path, prefix: Sequence[str] = ()) -> float:
     timed = f"""SET preserve_insertion_order = false; SET VARIABLE began = now();
         COPY ({lines_sql}\n) TO '{folder}' ({options}); SELECT epoch(now()) - epoch(getvariable('began'))"""
     return float(query(timed, prefix))
+
+
+def write_with_cpu(lines_sql: str, folder: Path) -> tuple[float, float]:
+    """As write, and also returns the CPU seconds, less those of starting DuckDB."""
+
+    def used() -> float:
+        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return usage.ru_utime + usage.ru_stime
+
+    start = used()
+    query("SELECT 1")
+    middle = used()
+    seconds = write(lines_sql, folder)
+    return seconds, (used() - middle) - (middle - start)
 
 
 def lines_of(pattern: Path) -> str:

@@ -1,8 +1,8 @@
 package org.deskfarm.api;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A job that declares none has no reducers, and its maps write to {@link Emitter#output}.
  *
- * <p>Each task gets a new instance and uses it from one thread, so a job may keep state in its own
- * fields. Static fields may be shared with tasks that run at the same time.
+ * <p>Each task sees what a new process would, so a job may keep state in any of its fields.
  */
 public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
   final Schema schema = new Schema();
-  final Map<String, Counter> counters = new HashMap<>();
+  final Map<String, Counter> counters = new ConcurrentHashMap<>();
   @Nullable Environment environment;
 
   Job() {}

@@ -60,6 +60,7 @@ final class Run implements Winners.Listener {
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Set<Attempt> pastComputing = new HashSet<>();
   private final Set<Long> rerun = new LinkedHashSet<>();
+  private final Counters counters = new Counters();
   private final Tally.Builder tally = Tally.newBuilder();
   private long nextAttempt;
   private boolean awaitingLog;
@@ -230,11 +231,12 @@ final class Run implements Winners.Listener {
     }
   }
 
-  void done(Hand hand, AttemptDone done, boolean joining) {
-    Attempt attempt = find(done.getAttempt(), done.getTask(), hand, joining);
+  void done(Hand hand, AttemptDone report, boolean joining) {
+    Attempt attempt = find(report.getAttempt(), report.getTask(), hand, joining);
     if (attempt == null) {
       return;
     }
+    AttemptDone done = counters.admit(report, job.story.counterNames());
     if (attempt.task.getSample()) {
       planner.sampled(attempt, done.getResult().getOutput().getSample());
       attempt.reported = true;
