@@ -75,7 +75,7 @@ final class EngineBenchmark {
             .build();
     List<Workload> maps = workloads.maps(program, reducers);
     List<TaskOutput> outputs = runAll(maps);
-    List<MapOutput> shuffled = outputs.stream().map(TaskOutput::getMap).toList();
+    List<MapOutput> shuffled = outputs.stream().flatMap(map -> map.getRunsList().stream()).toList();
     List<Workload> reduces = new ArrayList<>();
     for (int partition = 0; partition < reducers; partition++) {
       reduces.add(workloads.reduce(program, reducers, partition, shuffled));
@@ -115,7 +115,7 @@ final class EngineBenchmark {
       System.out.printf("round %d", round);
       List<TaskOutput> outputs = timeShare("map", maps, peers, inputBytes, scratch);
       timeShare("reduce", reduces, peers, inputBytes, scratch);
-      long shuffled = outputs.stream().mapToLong(o -> o.getMap().getObject().getSize()).sum();
+      long shuffled = outputs.stream().mapToLong(TaskOutput::getEmittedBytes).sum();
       long records = outputs.stream().mapToLong(TaskOutput::getInputRecords).sum();
       System.out.printf("  shuffle %.2f bytes an input record%n", (double) shuffled / records);
       Folders.delete(scratch);

@@ -10,15 +10,12 @@ import org.deskfarm.format.wire.Boundary;
 
 /**
  * A job's partitions, cut at some boundaries into numbered ranges of keys that tile them. With no
- * boundaries, range p is partition p. It describes a job's reduces, and a map output's sections.
+ * boundaries, range p is partition p.
  */
 public final class KeyRanges {
   public static final Comparator<Boundary> ORDER =
       Comparator.comparingInt(Boundary::getPartition)
           .thenComparing(Boundary::getKey, ByteString.unsignedLexicographicalComparator());
-
-  /** A map that chooses its own boundaries cuts this many sections for each range of its job. */
-  public static final int SECTIONS_PER_RANGE = 4;
 
   private final List<Boundary> boundaries;
 
@@ -82,11 +79,5 @@ public final class KeyRanges {
   public int at(Boundary place) {
     int found = Collections.binarySearch(edges, place, ORDER);
     return found >= 0 ? found : -found - 2;
-  }
-
-  /** The range that holds what comes just before this place. */
-  public int before(Boundary place) {
-    int found = Collections.binarySearch(edges, place, ORDER);
-    return found >= 0 ? found - 1 : -found - 2;
   }
 }

@@ -122,7 +122,8 @@ public final class LocalJob {
     Map<String, Long> counters = new TreeMap<>();
     List<TaskOutput> outputs = runAll(maps(workloads, shape, program, partitions), counters);
     if (partitions > 0) {
-      List<MapOutput> shuffled = outputs.stream().map(TaskOutput::getMap).toList();
+      List<MapOutput> shuffled =
+          outputs.stream().flatMap(map -> map.getRunsList().stream()).toList();
       List<Workload> reduces = new ArrayList<>();
       for (int partition = 0; partition < partitions; partition++) {
         reduces.add(workloads.reduce(program, partitions, partition, shuffled));

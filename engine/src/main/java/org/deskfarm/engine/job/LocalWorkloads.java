@@ -15,6 +15,7 @@ import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Manifest;
@@ -71,20 +72,20 @@ public final class LocalWorkloads {
   /** One of the maps of a job that has no input. */
   public Workload generator(Program program, int reducers, int index, int generators)
       throws IOException {
-    MapTask.Builder map = MapTask.newBuilder().setIndex(index).setGenerators(generators);
+    MapTask.Builder map = mapTask(reducers, index).setGenerators(generators);
     return workload(task(program, reducers).setMap(map)).build();
   }
 
-  /** The reduce of one partition of these maps' outputs. */
-  public Workload reduce(Program program, int reducers, int partition, List<MapOutput> maps)
+  /** The reduce of one partition of these maps' runs. */
+  public Workload reduce(Program program, int reducers, int partition, List<MapOutput> runs)
       throws IOException {
     Workload.Builder workload =
         workload(
             task(program, reducers).setReduce(ReduceTask.newBuilder().setPartition(partition)));
-    for (MapOutput map : maps) {
-      long id = map.getObject().getId();
+    for (MapOutput run : runs) {
+      long id = run.getObject().getId();
       Extent extent = ObjectIndex.extent(id, outputFile(id), partition, 1);
-      workload.addExtents(extent.toBuilder().setSection(partition).setDigest(map.getDigest()));
+      workload.addExtents(extent.toBuilder().setSection(partition).setDigest(run.getDigest()));
     }
     return workload.build();
   }
@@ -111,13 +112,18 @@ public final class LocalWorkloads {
 
   private Workload map(Program program, int reducers, int index, Split split) throws IOException {
     Workload.Builder workload =
-        workload(
-            task(program, reducers).setMap(MapTask.newBuilder().setIndex(index).addSplits(split)));
+        workload(task(program, reducers).setMap(mapTask(reducers, index).addSplits(split)));
     for (Chunk chunk : split.getChunksList()) {
       long id = chunk.getObject().getId();
       workload.addExtents(ObjectIndex.extent(id, inputFile(id), Cut.HEAD_SECTION, 2));
     }
     return workload.build();
+  }
+
+  /** Each partition is one range, and they are all one band. */
+  private static MapTask.Builder mapTask(int reducers, int index) {
+    MapTask.Builder map = MapTask.newBuilder().setIndex(index);
+    return reducers == 0 ? map : map.addBands(Band.newBuilder().setRanges(reducers));
   }
 
   private Task.Builder task(Program program, int reducers) {

@@ -56,8 +56,9 @@ public final class WarmUp {
       workloads.put("warm-up", table(context), ChunkCutter.DEFAULT_CHUNK_SIZE);
       List<MapOutput> outputs = new ArrayList<>();
       for (int map = 0; map < MAPS; map++) {
-        outputs.add(
-            JavaTasks.run(workloads.maps(program, REDUCERS).getFirst(), loader, context).getMap());
+        outputs.addAll(
+            JavaTasks.run(workloads.maps(program, REDUCERS).getFirst(), loader, context)
+                .getRunsList());
       }
       for (int partition = 0; partition < REDUCERS; partition++) {
         JavaTasks.run(workloads.reduce(program, REDUCERS, partition, outputs), loader, context);

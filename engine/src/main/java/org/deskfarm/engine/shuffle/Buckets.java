@@ -2,39 +2,61 @@ package org.deskfarm.engine.shuffle;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
-import org.deskfarm.format.scan.Words;
 
 /**
  * Holds a map's records until it writes its runs: unsorted, at a fraction of their size, in a few
  * hundred buckets of consecutive sections. A bucket can then be sorted at once and near the cache,
  * so a record is sorted and encoded only once however many batches the map had.
  *
- * <p>A batch adds a segment to each bucket: a count, a base and a width for each column and for the
- * sections, those columns' bits, and the text. That packing is quick rather than small.
+ * <p>A batch adds a segment to each bucket: each column at one width for the whole batch, and then
+ * the text. That packing is quick rather than small.
  */
 final class Buckets {
   private static final int MOST_BUCKETS = 256;
   private static final int SEGMENT_ROWS = 1024;
   private static final int SEGMENT_TEXT_BYTES = 256 << 10;
-  private static final int COLUMN_HEADER_BYTES = Long.BYTES + 1;
 
-  /** An array's header, and its place in a queue. */
-  private static final int SEGMENT_OVERHEAD_BYTES = 24;
+  /** A segment's objects, and its place in a queue. */
+  private static final int SEGMENT_OVERHEAD_BYTES = 40;
+
+  /** How a batch's columns are packed. The rows' sections are the last. */
+  private static final class Packing {
+    final long[] bases;
+    final int[] widths;
+
+    Packing(int columns) {
+      bases = new long[columns];
+      widths = new int[columns];
+    }
+  }
+
+  private static final class Segment {
+    final Packing packing;
+    final int rows;
+    final byte[] bytes;
+
+    Segment(Packing packing, int rows, int textBytes) {
+      this.packing = packing;
+      this.rows = rows;
+      int size = textBytes + ColumnCodec.SLACK;
+      for (int width : packing.widths) {
+        size += Bits.nextByte(rows * width);
+      }
+      bytes = new byte[size];
+    }
+  }
 
   /** The sections of a bucket agree in all but this many low bits. */
   final int shift;
 
   private final int sections;
-  private final List<Deque<byte[]>> segments = new ArrayList<>();
+  private final List<Deque<Segment>> segments = new ArrayList<>();
   private final int[] rowCounts;
   private final CountingSort byBucket = new CountingSort();
-  private final long[] column = new long[SEGMENT_ROWS];
-  private byte[] packed = {};
   private long bytes;
 
   /** There are few enough buckets that a batch of this many rows gives each a fair segment. */
@@ -64,16 +86,27 @@ final class Buckets {
   void add(Rows rows, long[] rowSections) {
     moveDroppedLast(rowSections, rows.size);
     byBucket.sort(rowSections, rows.size, shift, count() + 1);
+    Packing packing = measure(rows);
+    List<Segment> added = new ArrayList<>();
     for (int bucket = 0; bucket < count(); bucket++) {
       for (int from = byBucket.start(bucket); from < byBucket.end(bucket); ) {
         int most = Math.min(byBucket.end(bucket) - from, SEGMENT_ROWS);
         int count = rows.rowsWithText(byBucket.order, from, most, SEGMENT_TEXT_BYTES);
-        byte[] segment = pack(rows, rowSections, from, count);
+        var segment = new Segment(packing, count, textBytes(rows, from, from + count));
+        added.add(segment);
         segments.get(bucket).add(segment);
         rowCounts[bucket] += count;
-        bytes += segment.length + SEGMENT_OVERHEAD_BYTES;
+        bytes += segment.bytes.length + SEGMENT_OVERHEAD_BYTES;
         from += count;
       }
+    }
+    // A column at a time, since its rows are read in no order and one column fits in the cache.
+    int[] filled = new int[added.size()];
+    for (int column = 0; column <= rows.width; column++) {
+      pack(column < rows.width ? rows.columns[column] : rowSections, column, added, filled);
+    }
+    if (rows.textSize > 0) {
+      packTexts(rows, added, filled);
     }
   }
 
@@ -87,9 +120,9 @@ final class Buckets {
     rows.reserveRows(Math.min(rowCounts[bucket], mostRows + SEGMENT_ROWS));
     long[] rowSections = spare.length < rows.capacity() ? new long[rows.capacity()] : spare;
     while (!isEmpty(bucket) && rows.size < mostRows && rows.textSize < mostTextBytes) {
-      byte[] segment = segments.get(bucket).remove();
-      bytes -= segment.length + SEGMENT_OVERHEAD_BYTES;
-      unpack(segment, rows, rowSections, bucket << shift);
+      Segment segment = segments.get(bucket).remove();
+      bytes -= segment.bytes.length + SEGMENT_OVERHEAD_BYTES;
+      unpack(segment, rows, rowSections);
     }
     rowCounts[bucket] -= rows.size;
     return rowSections;
@@ -103,65 +136,86 @@ final class Buckets {
     }
   }
 
-  private byte[] pack(Rows rows, long[] rowSections, int from, int count) {
-    int most = (rows.width + 1) * (COLUMN_HEADER_BYTES + count * Long.BYTES) + 2 * Long.BYTES;
-    if (packed.length < most) {
-      packed = new byte[2 * most];
-    }
-    Words.put(packed, 0, count);
-    int at = packColumn(rowSections, -1, from, count, Short.BYTES);
+  private Packing measure(Rows rows) {
+    var packing = new Packing(rows.width + 1);
     for (int field = 0; field < rows.width; field++) {
-      at = packColumn(rows.columns[field], rows.isText[field] ? 0xffffffffL : -1, from, count, at);
+      long[] cells = rows.columns[field];
+      if (rows.isText[field]) {
+        // Only the low bits of its cells are packed, which are the lengths.
+        packing.widths[field] = Bits.length(Rows.length(union(cells, rows.size)));
+      } else {
+        measure(cells, rows.size, packing, field);
+      }
     }
-    int textBytes = 0;
-    for (int i = from; i < from + count && rows.textFields.length > 0; i++) {
-      textBytes += rows.textLength(byBucket.order[i]);
-    }
-    byte[] segment = Arrays.copyOf(packed, at + textBytes + ColumnCodec.SLACK);
-    for (int i = from; i < from + count && textBytes > 0; i++) {
-      at = rows.copyTexts(byBucket.order[i], segment, at);
-    }
-    return segment;
+    packing.widths[rows.width] = shift;
+    return packing;
   }
 
-  private int packColumn(long[] cells, long mask, int from, int count, int at) {
-    int[] order = byBucket.order;
+  private static void measure(long[] cells, int count, Packing packing, int field) {
     long smallest = Long.MAX_VALUE;
     long largest = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      long value = cells[order[from + i]] & mask;
-      column[i] = value;
-      smallest = Math.min(smallest, value);
-      largest = Math.max(largest, value);
+    for (int row = 0; row < count; row++) {
+      smallest = Math.min(smallest, cells[row]);
+      largest = Math.max(largest, cells[row]);
     }
-    int width = Bits.width(largest - smallest);
-    Words.put(packed, at, smallest);
-    packed[at + Long.BYTES] = (byte) width;
-    int bit = (at + COLUMN_HEADER_BYTES) * Byte.SIZE;
-    return Bits.nextByte(Bits.write(column, 0, count, width, smallest, packed, bit));
+    packing.bases[field] = smallest;
+    packing.widths[field] = Bits.width(largest - smallest);
   }
 
-  private static void unpack(byte[] segment, Rows rows, long[] rowSections, int firstSection) {
-    int count = (short) Words.at(segment, 0);
-    int at = unpackColumn(segment, Short.BYTES, -firstSection, rowSections, rows.size, count);
-    for (long[] cells : rows.columns) {
-      at = unpackColumn(segment, at, 0, cells, rows.size, count);
+  private static long union(long[] cells, int count) {
+    long all = 0;
+    for (int row = 0; row < count; row++) {
+      all |= cells[row];
+    }
+    return all;
+  }
+
+  private int textBytes(Rows rows, int from, int to) {
+    int total = 0;
+    for (int i = from; i < to && rows.textSize > 0; i++) {
+      total += rows.textLength(byBucket.order[i]);
+    }
+    return total;
+  }
+
+  private void pack(long[] cells, int column, List<Segment> added, int[] filled) {
+    for (int i = 0, from = 0; i < filled.length; i++) {
+      Segment segment = added.get(i);
+      int width = segment.packing.widths[column];
+      long base = segment.packing.bases[column];
+      int to = from + segment.rows;
+      Bits.gather(cells, byBucket.order, from, to, width, base, segment.bytes, filled[i]);
+      filled[i] += Bits.nextByte(segment.rows * width);
+      from = to;
+    }
+  }
+
+  private void packTexts(Rows rows, List<Segment> added, int[] filled) {
+    for (int i = 0, next = 0; i < filled.length; i++) {
+      Segment segment = added.get(i);
+      for (int at = filled[i], end = next + segment.rows; next < end; next++) {
+        at = rows.copyTexts(byBucket.order[next], segment.bytes, at);
+      }
+    }
+  }
+
+  private static void unpack(Segment segment, Rows rows, long[] rowSections) {
+    int at = 0;
+    for (int column = 0; column <= rows.width; column++) {
+      long[] into = column < rows.width ? rows.columns[column] : rowSections;
+      int width = segment.packing.widths[column];
+      long base = segment.packing.bases[column];
+      Bits.read(
+          segment.bytes, at * Byte.SIZE, width, base, into, rows.size, rows.size + segment.rows);
+      at += Bits.nextByte(segment.rows * width);
     }
     if (rows.textFields.length > 0) {
-      rows.placeTexts(count);
-      int length = segment.length - ColumnCodec.SLACK - at;
+      rows.placeTexts(segment.rows);
+      int length = segment.bytes.length - ColumnCodec.SLACK - at;
       rows.reserveText(length);
-      System.arraycopy(segment, at, rows.text, rows.textSize, length);
+      System.arraycopy(segment.bytes, at, rows.text, rows.textSize, length);
       rows.textSize += length;
     }
-    rows.size += count;
-  }
-
-  private static int unpackColumn(
-      byte[] segment, int at, long added, long[] into, int from, int count) {
-    long base = Words.at(segment, at) + added;
-    int bit = (at + COLUMN_HEADER_BYTES) * Byte.SIZE;
-    return Bits.nextByte(
-        Bits.read(segment, bit, segment[at + Long.BYTES], base, into, from, from + count));
+    rows.size += segment.rows;
   }
 }

@@ -60,7 +60,7 @@ final class KeySampler implements MapResult {
     }
     int[] order = IntStream.range(0, rows.size).toArray();
     new RowSorter(rows).sort(order, 0, rows.size);
-    measurer.start(PieceHeader.of(0, rows, order, 0, rows.size));
+    measurer.start(PieceHeader.of(1, 0, rows, order, 0, rows.size));
     measurer.write(rows, order, 0, rows.size);
     measurer.end(measurer.hash());
   }

@@ -45,15 +45,15 @@ final class Merger {
   private boolean started;
   private long merged;
 
-  /** The pieces are all of this partition. */
-  Merger(Layout layout, int partition, List<PieceReader> pieces) throws IOException {
+  Merger(Layout layout, List<PieceReader> pieces) throws IOException {
     this.pieces = pieces.toArray(PieceReader[]::new);
     rows = new Rows(layout);
     sorter = new RowSorter(rows);
     places = new int[pieces.size()];
     lastRows = new int[pieces.size()];
     prefixes = new long[pieces.size()];
-    var all = new PieceHeader(partition, 0, 0);
+    PieceHeader first = pieces.isEmpty() ? new PieceHeader(1, 0, 0, 0) : pieces.getFirst().header;
+    var all = new PieceHeader(first.partitions(), first.partition(), 0, 0);
     int strips = 0;
     for (PieceReader piece : pieces) {
       all = all.plus(piece.header);
@@ -78,7 +78,7 @@ final class Merger {
 
   /** What a piece with strips of this size adds to a merge's memory. Text grows by doubling. */
   static long bytesFor(int stripRows, int fields, long stripTextBytes) {
-    long pooled = stripRows * 3L / 2 * (fields * Long.BYTES + 3 * Integer.BYTES);
+    long pooled = stripRows * 3L / 2 * ((fields + 1L) * Long.BYTES + 3 * Integer.BYTES);
     return pooled + (long) stripRows * RowSorter.BYTES_PER_ROW + 3 * stripTextBytes;
   }
 

@@ -4,14 +4,11 @@ package org.deskfarm.engine.shuffle;
  * Starts a piece: the records of one key range in one sorted run. It tells a reader how much memory
  * the piece needs, before any of it is decoded.
  *
- * @param partition or {@link #LOOSE}
+ * @param partitions how many the job has, or 1 if the records may be of any
  * @param largestText the most text in any one record
  */
-record PieceHeader(int partition, long rows, int largestText) {
+record PieceHeader(int partitions, int partition, long rows, int largestText) {
   static final int VERSION = 2;
-
-  /** In place of the partition of an early map's piece, which may reach beyond a range. */
-  static final int LOOSE = 1 << 30;
 
   /** A block's rows share their columns' headers. */
   static final int BLOCK_ROWS = 2048;
@@ -31,15 +28,16 @@ record PieceHeader(int partition, long rows, int largestText) {
 
   /** Describes this piece merged with another. */
   PieceHeader plus(PieceHeader other) {
-    return new PieceHeader(partition, rows + other.rows, Math.max(largestText, other.largestText));
+    return new PieceHeader(
+        partitions, partition, rows + other.rows, Math.max(largestText, other.largestText));
   }
 
   /** Of the rows that {@code order} lists from one position up to another. */
-  static PieceHeader of(int partition, Rows rows, int[] order, int from, int to) {
+  static PieceHeader of(int partitions, int partition, Rows rows, int[] order, int from, int to) {
     int largestText = 0;
     for (int i = from; i < to && rows.textFields.length > 0; i++) {
       largestText = Math.max(largestText, rows.textLength(order[i]));
     }
-    return new PieceHeader(partition, to - from, largestText);
+    return new PieceHeader(partitions, partition, to - from, largestText);
   }
 }

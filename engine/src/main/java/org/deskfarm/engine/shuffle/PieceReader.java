@@ -42,6 +42,7 @@ final class PieceReader {
   final PieceHeader header;
 
   private final Frames frames;
+  private final Partitioner partitioner;
   private final long[] columns;
   private final int stripRows;
   private byte[] frame = {};
@@ -60,8 +61,11 @@ final class PieceReader {
     header =
         new PieceHeader(
             (int) number(Integer.MAX_VALUE),
+            (int) number(Integer.MAX_VALUE),
             number(Long.MAX_VALUE),
             (int) number(RecordSink.MAX_RECORD_BYTES));
+    MalformedException.unless(header.partitions() > 0, "its job has no partitions");
+    partitioner = new Partitioner(layout, header.partitions());
     stripRows = header.stripRows();
     rowsLeft = header.rows();
     if (rowsLeft == 0) {
@@ -143,6 +147,7 @@ final class PieceReader {
     if (rows.textFields.length > 0) {
       readTexts(rows, count);
     }
+    partitioner.restore(rows, rows.size, rows.size + count, header.partition());
     rows.size += count;
     rowsLeftInBlock -= count;
     rowsLeft -= count;

@@ -25,19 +25,23 @@ final class PieceWriter {
 
   private static final int MOST_FIXED_BYTES = 32;
 
+  private final Layout layout;
   private final Frames frames;
   private final int frameBytes;
   private final Rows block;
   private final StripCodec[] codecs;
   private final long[] working = new long[PieceHeader.BLOCK_ROWS];
   private byte[] frame = new byte[MOST_FIXED_BYTES];
+  private Partitioner partitioner;
   private int size;
   private int stripRows;
   private long rowsLeft;
   private long hash;
 
   PieceWriter(Layout layout, Frames frames) {
+    this.layout = layout;
     this.frames = frames;
+    partitioner = new Partitioner(layout, 1);
     frameBytes = layout.hasText() ? TEXT_FRAME_BYTES : FRAME_BYTES;
     block = new Rows(layout);
     codecs = new StripCodec[layout.fields()];
@@ -45,10 +49,12 @@ final class PieceWriter {
   }
 
   void start(PieceHeader header) {
+    partitioner = new Partitioner(layout, header.partitions());
     stripRows = header.stripRows();
     rowsLeft = header.rows();
     hash = 0;
     putNumber(PieceHeader.VERSION);
+    putNumber(header.partitions());
     putNumber(header.partition());
     putNumber(header.rows());
     putNumber(header.largestText());
@@ -85,8 +91,7 @@ final class PieceWriter {
     reserve(MOST_FIXED_BYTES + block.width * StripCodec.MAX_HEADER_BYTES);
     putNumber(block.size);
     for (int field = 0; field < block.width; field++) {
-      long[] values = block.isText[field] ? lengths(field) : block.columns[field];
-      size = codecs[field].start(values, block.size, frame, size);
+      size = codecs[field].start(stored(field), block.size, frame, size);
     }
     for (int from = 0; from < block.size; ) {
       int most = Math.min(block.size - from, stripRows);
@@ -131,8 +136,12 @@ final class PieceWriter {
     }
   }
 
-  private long[] lengths(int field) {
+  /** A text's column is its lengths. */
+  private long[] stored(int field) {
     long[] cells = block.columns[field];
+    if (!block.isText[field]) {
+      return field == 0 ? partitioner.shorten(block, working) : cells;
+    }
     for (int row = 0; row < block.size; row++) {
       working[row] = cells[row] & 0xffffffffL;
     }

@@ -14,22 +14,12 @@ final class RangeScan {
   private final GroupKey key;
   private final byte[] from;
   private final byte[] to;
-  private final boolean loose;
-  private final Rows outside;
-  private long outsideCount;
-  private long outsideHash;
 
-  RangeScan(Layout layout, ReduceTask range, Merger merger, boolean loose) {
+  RangeScan(Layout layout, ReduceTask range, Merger merger) {
     this.merger = merger;
-    this.loose = loose;
     key = new GroupKey(layout);
     from = range.getFrom().toByteArray();
     to = range.getTo().toByteArray();
-    outside = new Rows(layout);
-  }
-
-  long outsideCount() {
-    return outsideCount;
   }
 
   /** Shows the next batch, or returns false if all is read and sound. */
@@ -37,29 +27,19 @@ final class RangeScan {
     MalformedException.unless(cursor.inOrder(), "its records are out of order");
     if (!merger.nextBatch()) {
       MalformedException.unless(
-          cursor.count() + outsideCount == merger.header().rows()
-              && cursor.hash() + outsideHash == merger.sealedHash(),
+          cursor.count() == merger.header().rows() && cursor.hash() == merger.sealedHash(),
           "its records are not those that were sealed");
       return false;
     }
-    int start = 0;
-    int end = merger.count;
-    while (start < end && key.of(merger.rows, merger.order[start]).isBelow(from)) {
-      leaveOut(start++);
-    }
-    while (start < end
-        && to.length > 0
-        && !key.of(merger.rows, merger.order[end - 1]).isBelow(to)) {
-      leaveOut(--end);
-    }
-    cursor.show(merger.order, start, end);
+    MalformedException.unless(
+        merger.count == 0 || (isInside(0) && isInside(merger.count - 1)),
+        "it has a key outside its range");
+    cursor.show(merger.order, 0, merger.count);
     return true;
   }
 
-  private void leaveOut(int position) {
-    MalformedException.unless(loose, "it has a key outside its range");
-    outside.gather(merger.rows, merger.order, position, 1);
-    outsideHash += RowHash.extend(RowHash.SEED, outside, 0, 0);
-    outsideCount++;
+  private boolean isInside(int position) {
+    key.of(merger.rows, merger.order[position]);
+    return !key.isBelow(from) && (to.length == 0 || key.isBelow(to));
   }
 }

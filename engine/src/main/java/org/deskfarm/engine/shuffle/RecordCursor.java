@@ -142,7 +142,9 @@ public final class RecordCursor {
 
   private void stepNumbers(long[] column, int rise) {
     for (int i = 1; i < block.size; i++) {
-      steps[i] = step(steps[i], Long.compare(column[i], column[i - 1]), rise);
+      long differs = column[i] ^ column[i - 1];
+      int mask = (int) ((differs | -differs) >> 63);
+      steps[i] = (steps[i] & ~mask) | (rise & mask) | -Rows.less(column[i], column[i - 1]);
     }
   }
 

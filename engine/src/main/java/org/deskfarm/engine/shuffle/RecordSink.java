@@ -43,7 +43,7 @@ public final class RecordSink {
 
   private final Rows rows;
   private final long[][] columns;
-  private final int partitionFields;
+  private final Partitioner partitioner;
   private final Router router;
   private final Limits limits;
   private final Receiver receiver;
@@ -81,7 +81,7 @@ public final class RecordSink {
     this.router = router;
     this.limits = limits;
     this.receiver = receiver;
-    partitionFields = layout.partitionFields();
+    partitioner = new Partitioner(layout, router.partitions());
     rows = new Rows(layout);
     columns = rows.columns;
     sums = new SectionSums(router.sections());
@@ -122,8 +122,8 @@ public final class RecordSink {
   }
 
   /**
-   * Ends the record, in the partition that Hadoop would choose for this hash of its key. A sink's
-   * records are ended either all this way or all the other.
+   * Ends the record, in the partition that Hadoop would choose for this hash of its key. It is for
+   * all the records of a layout that has no partition fields, or for none.
    */
   public void emit(int hash) {
     sections[open] = (hash & Integer.MAX_VALUE) % router.partitions();
@@ -163,7 +163,7 @@ public final class RecordSink {
   private void advance() {
     try {
       settle();
-      if (folder != null && !folder.isPaused()) {
+      if (folder != null && folding()) {
         folder.judge((double) usedBytes() / limits.foldingBytes);
       }
       if (usedBytes() >= limitBytes()) {
@@ -182,19 +182,18 @@ public final class RecordSink {
     int from = rows.size;
     int count = open - from;
     Arrays.fill(hashes, from, open, RowHash.SEED);
-    RowHash.extend(hashes, rows, from, open, 0, partitionFields);
-    if (!partitionsGiven) {
-      choosePartitions(from, open);
-    }
-    RowHash.extend(hashes, rows, from, open, partitionFields, rows.keyFields);
+    RowHash.extend(hashes, rows, from, open, 0, rows.keyFields);
     if (folder != null) {
       System.arraycopy(hashes, from, keyHashes, 0, count);
     }
     RowHash.extend(hashes, rows, from, open, rows.keyFields, rows.width);
+    if (!partitionsGiven) {
+      partitioner.choose(rows, from, open, sections);
+    }
     router.route(rows, sections, from, open);
     sums.add(hashes, sections, from, open);
     addToSplits(from);
-    if (folder != null && !folder.isPaused()) {
+    if (folder != null && folding()) {
       folder.take(count, keyHashes, textStarts, hashes, sections);
     } else {
       rows.size = open;
@@ -203,13 +202,6 @@ public final class RecordSink {
       }
     }
     settled += count;
-  }
-
-  private void choosePartitions(int from, int to) {
-    int partitions = router.partitions();
-    for (int row = from; row < to; row++) {
-      sections[row] = RowHash.partition(hashes[row], partitions);
-    }
   }
 
   private void addToSplits(int first) {

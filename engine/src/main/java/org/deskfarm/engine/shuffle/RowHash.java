@@ -25,6 +25,13 @@ final class RowHash {
     }
   }
 
+  /** Starts the hashes of some rows with a number of each, shifted right. */
+  static void start(long[] hashes, long[] column, int shift, int from, int to) {
+    for (int row = from; row < to; row++) {
+      hashes[row] = mix(SEED, column[row] >> shift);
+    }
+  }
+
   /** Carries on the hash of one row, from a field to its last. */
   static long extend(long start, Rows rows, int row, int firstField) {
     long hash = start;
@@ -52,10 +59,6 @@ final class RowHash {
 
   static long finish(long hash) {
     return ObjectIds.hash(hash);
-  }
-
-  static int partition(long hash, int partitions) {
-    return (int) (((finish(hash) >>> 32) * partitions) >>> 32);
   }
 
   private static void extendByNumbers(long[] hashes, long[] column, int from, int to) {

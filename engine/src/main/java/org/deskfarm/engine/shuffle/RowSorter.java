@@ -16,7 +16,11 @@ final class RowSorter {
   /** Working memory for each row that is sorted at once. */
   static final int BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
 
-  private static final int COMPARISON_LIMIT = 8;
+  private static final int COMPARISON_LIMIT = 24;
+
+  /** Four passes. The bits beyond would part few rows that these don't. */
+  private static final int MOST_RADIX_BITS = 44;
+
   private static final int TEXT_DIGIT_BYTES = 7;
 
   /** The low byte of a text's digit is how many bytes were left, or this if more digits follow. */
@@ -24,6 +28,7 @@ final class RowSorter {
 
   private final Rows rows;
   private final RadixSort radix = new RadixSort();
+  private final long[] few = new long[COMPARISON_LIMIT];
   private long[] words = new long[0];
   private long[] digits = new long[0];
   private int[] unsorted = new int[0];
@@ -82,7 +87,7 @@ final class RowSorter {
     int count = to - from;
     int positionBits = Bits.length(count - 1);
     System.arraycopy(order, from, unsorted, 0, count);
-    int keyBits = packKeys(count, Long.SIZE - positionBits);
+    int keyBits = packKeys(count, Math.min(MOST_RADIX_BITS, Long.SIZE - positionBits));
     if (keyBits == 0) {
       return;
     }
@@ -145,15 +150,11 @@ final class RowSorter {
     long high = Long.MIN_VALUE;
     int more = 0;
     for (int i = 0; i < count; i++) {
-      long cell = rows.cell(unsorted[i], field);
-      int left = Math.min(Rows.length(cell) - textOffset, MORE_TEXT);
-      long bytes = rows.word(Rows.offset(cell) + textOffset, Math.min(left, TEXT_DIGIT_BYTES));
-      // Flipping the top bit turns the bytes' unsigned order into the signed order of numbers.
-      long digit = (bytes | left) ^ Long.MIN_VALUE;
+      long digit = textDigit(rows.cell(unsorted[i], field), textOffset);
       digits[i] = digit;
       low = Math.min(low, digit);
       high = Math.max(high, digit);
-      more += left / MORE_TEXT;
+      more += ((int) digit & MORE_TEXT) / MORE_TEXT;
     }
     smallest = low;
     largest = high;
@@ -191,15 +192,52 @@ final class RowSorter {
     }
   }
 
+  /** Compares digits of the first field in which the rows may differ, and else whole rows. */
   private void insertionSort(int[] order, int from, int to) {
-    for (int i = from + 1; i < to; i++) {
-      int row = order[i];
+    int first = field;
+    while (first < rows.width && !loadFew(order, from, to, first)) {
+      first++;
+    }
+    for (int i = 1; i < to - from && first < rows.width; i++) {
+      int row = order[from + i];
+      long digit = few[i];
       int at = i;
-      while (at > from && rows.compare(order[at - 1], rows, row, field, rows.width) > 0) {
-        order[at] = order[at - 1];
+      while (at > 0
+          && (few[at - 1] > digit
+              || (few[at - 1] == digit
+                  && rows.compare(order[from + at - 1], rows, row, first, rows.width) > 0))) {
+        order[from + at] = order[from + at - 1];
+        few[at] = few[at - 1];
         at--;
       }
-      order[at] = row;
+      order[from + at] = row;
+      few[at] = digit;
     }
+  }
+
+  /** Returns false if the rows are all equal in this field. */
+  private boolean loadFew(int[] order, int from, int to, int loaded) {
+    long[] column = rows.columns[loaded];
+    long differences = 0;
+    if (rows.isText[loaded]) {
+      int offset = loaded == field ? textOffset : 0;
+      for (int i = from; i < to; i++) {
+        few[i - from] = textDigit(column[order[i]], offset);
+        differences |= (few[i - from] ^ few[0]) | (few[i - from] & MORE_TEXT);
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        few[i - from] = column[order[i]];
+        differences |= few[i - from] ^ few[0];
+      }
+    }
+    return differences != 0;
+  }
+
+  private long textDigit(long cell, int offset) {
+    int left = Math.min(Rows.length(cell) - offset, MORE_TEXT);
+    long bytes = rows.word(Rows.offset(cell) + offset, Math.min(left, TEXT_DIGIT_BYTES));
+    // Flipping the top bit turns the bytes' unsigned order into the signed order of numbers.
+    return (bytes | left) ^ Long.MIN_VALUE;
   }
 }

@@ -21,6 +21,8 @@ public final class Rows {
 
   int textSize;
 
+  private long[] spare = {};
+
   /** Empty, with room for one row. */
   public Rows(Layout layout) {
     width = layout.fields();
@@ -73,6 +75,14 @@ public final class Rows {
   public void clear() {
     size = 0;
     textSize = 0;
+  }
+
+  /** Working memory, with a cell for each row that there is room for. */
+  long[] spareColumn() {
+    if (spare.length < capacity()) {
+      spare = new long[capacity()];
+    }
+    return spare;
   }
 
   int capacity() {

@@ -52,7 +52,7 @@ final class SectionSorter {
       records = writeSorted(index, run.pieces);
       run.pieces.end(hash);
     } else {
-      var merger = new Merger(layout, router.partition(section), parts.set(index, List.of()));
+      var merger = new Merger(layout, parts.set(index, List.of()));
       merger.writeTo(run.pieces, context::alive);
       if (merger.sealedHash() != hash) {
         throw Faults.corruption("Records changed between being emitted and being sorted");
@@ -95,7 +95,7 @@ final class SectionSorter {
             layout,
             (bytes, from, length) -> frames.add(Arrays.copyOfRange(bytes, from, from + length)));
     for (int index = 0; index < parts.size(); index++) {
-      if (bySection.start(index) < bySection.end(index)) {
+      if (parts.get(index).isEmpty() || bySection.start(index) < bySection.end(index)) {
         writeSorted(index, writer);
         // The parts are checked together, when they are merged.
         writer.end(writer.hash());
@@ -110,7 +110,7 @@ final class SectionSorter {
     int to = bySection.end(index);
     int partition = router.partition((bucket << buckets.shift) + index);
     sorter.sort(bySection.order, from, to);
-    writer.start(PieceHeader.of(partition, rows, bySection.order, from, to));
+    writer.start(PieceHeader.of(router.partitions(), partition, rows, bySection.order, from, to));
     writer.write(rows, bySection.order, from, to);
     return to - from;
   }

@@ -49,7 +49,7 @@ public final class ShuffleReader implements AutoCloseable {
     checked(() -> opened.add(spills.merge(pieces, range.getPartition())));
     Merger merger = opened.getFirst();
     records = merger.header().rows();
-    var scan = new RangeScan(layout, range, merger, spills.sawLoose);
+    var scan = new RangeScan(layout, range, merger);
     return new RecordCursor(
         layout,
         merger.rows,
@@ -120,8 +120,8 @@ public final class ShuffleReader implements AutoCloseable {
   private void checkAlone(Piece piece) throws IOException {
     try {
       PieceReader reader = spills.open(piece, range.getPartition());
-      var merger = new Merger(layout, range.getPartition(), List.of(reader));
-      var scan = new RangeScan(layout, range, merger, spills.sawLoose);
+      var merger = new Merger(layout, List.of(reader));
+      var scan = new RangeScan(layout, range, merger);
       var cursor = new RecordCursor(layout, merger.rows, self -> next(scan, self));
       while (cursor.next()) {
         context.alive();

@@ -51,9 +51,7 @@ public final class ShuffleWriter {
     result =
         task.getSampleKeys() > 0
             ? new KeySampler(layout, workload.getTask())
-            : task.getBandsCount() == 0
-                ? new SingleOutput(layout, workload, memory, context)
-                : new Runs(layout, workload, memory, context);
+            : new Runs(layout, workload, memory, context);
     back =
         new RecordSink(
             layout,
@@ -119,7 +117,7 @@ public final class ShuffleWriter {
         });
     if (output.hasSample()) {
       output.getSampleBuilder().setInputBytes(inputBytes);
-    } else if (task.getBandsCount() > 0) {
+    } else {
       output.addAllSplitHashes(front.splitHashes(task.getSplitsCount()));
     }
     return output;

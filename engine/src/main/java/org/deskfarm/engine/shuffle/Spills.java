@@ -33,7 +33,6 @@ final class Spills implements AutoCloseable {
   private final TaskContext context;
   private final ExtentFiles files = new ExtentFiles();
   private final List<Path> written = new ArrayList<>();
-  boolean sawLoose;
 
   Spills(Layout layout, Path scratch, TaskContext context) {
     this.layout = layout;
@@ -59,20 +58,18 @@ final class Spills implements AutoCloseable {
           excess -= spilled.getLast().memoryBytes();
           used -= spilled.getLast().memoryBytes();
         }
-        waiting.add(spill(new Merger(layout, partition, spilled)));
+        waiting.add(spill(new Merger(layout, spilled)));
       }
       context.alive();
     }
-    return new Merger(layout, partition, List.copyOf(open));
+    return new Merger(layout, List.copyOf(open));
   }
 
   PieceReader open(Piece piece, int partition) throws IOException {
     var section = files.open(piece.extent(), piece.key().toByteArray(), piece.section());
     var reader = new PieceReader(layout, PieceReader.Frames.of(section));
-    boolean loose = reader.header.partition() == PieceHeader.LOOSE;
-    sawLoose |= loose;
     MalformedException.unless(
-        loose || reader.header.partition() == partition, "it belongs to another partition");
+        reader.header.partition() == partition, "it belongs to another partition");
     return reader;
   }
 

@@ -121,7 +121,7 @@ public final class LocalStreaming {
         throw new TaskException(Blame.INPUT, disagreement);
       }
       written += reducers == 0 ? output.getOutputRecords() : 0;
-      shuffled.add(output.getMap());
+      shuffled.addAll(output.getRunsList());
     }
     for (int partition = 0; partition < reducers; partition++) {
       Workload reduce = workloads.reduce(program, reducers, partition, shuffled);

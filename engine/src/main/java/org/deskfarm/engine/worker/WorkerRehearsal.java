@@ -73,7 +73,7 @@ public final class WorkerRehearsal {
   private void runJob(Program.Builder program) throws IOException {
     List<MapOutput> maps = new ArrayList<>();
     for (Workload map : workloads.maps(program.build(), REDUCERS)) {
-      maps.add(runTask(map).getMap());
+      maps.addAll(runTask(map).getRunsList());
     }
     for (int partition = 0; partition < REDUCERS; partition++) {
       runTask(workloads.reduce(program.build(), REDUCERS, partition, maps));

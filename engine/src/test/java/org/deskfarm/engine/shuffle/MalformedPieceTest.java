@@ -40,7 +40,7 @@ class MalformedPieceTest {
         new PieceWriter(
             LAYOUT,
             (bytes, from, length) -> sound = Arrays.copyOfRange(bytes, from, from + length));
-    writer.start(PieceHeader.of(0, rows, order, 0, ROWS));
+    writer.start(PieceHeader.of(1, 0, rows, order, 0, ROWS));
     writer.write(rows, order, 0, ROWS - 20);
     writer.write(rows, order, ROWS - 20, ROWS);
     writer.end(writer.hash());
@@ -61,7 +61,7 @@ class MalformedPieceTest {
   }
 
   private long mergeWithSound(byte[] piece) throws IOException {
-    var merger = new Merger(LAYOUT, 0, List.of(open(piece), open(sound)));
+    var merger = new Merger(LAYOUT, List.of(open(piece), open(sound)));
     long records = 0;
     while (merger.nextBatch()) {
       records += merger.count;

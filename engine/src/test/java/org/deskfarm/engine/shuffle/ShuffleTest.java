@@ -67,7 +67,7 @@ class ShuffleTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, 60);
+    return IntStream.range(0, 80);
   }
 
   @ParameterizedTest
@@ -83,7 +83,7 @@ class ShuffleTest {
     int keyFields = random.nextInt(types.size() + 1);
     int groupFields = random.nextInt(keyFields + 1);
     layout = new Layout(types, random.nextInt(groupFields + 1), groupFields, keyFields);
-    partitions = random.nextInt(1, 5);
+    partitions = random.nextInt(1, 10);
     memory = random.nextBoolean() ? AMPLE : 200_000;
     List<List<List<Object>>> maps = new ArrayList<>();
     for (int map = random.nextInt(1, 12); map > 0; map--) {
@@ -217,14 +217,15 @@ class ShuffleTest {
   /** Maps of one job may run on different builds, so these can never change. */
   @Test
   void partitionsAreTheSameEverywhere() {
-    Rows rows = new Rows(new Layout(List.of(TEXT, NUMBER), 2, 2));
+    var textFirst = new Layout(List.of(TEXT, NUMBER), 2, 2);
+    Rows rows = new Rows(textFirst);
     List<Integer> found = new ArrayList<>();
     for (String key : List.of("", "a", "café", "a key of more than eight bytes")) {
       rows.setText(0, 0, key.getBytes(ISO_8859_1), 0, key.length());
       rows.setNumber(0, 1, -key.length());
-      long[] hash = {RowHash.SEED};
-      RowHash.extend(hash, rows, 0, 1, 0, 2);
-      found.add(RowHash.partition(hash[0], 400));
+      long[] partition = new long[1];
+      new Partitioner(textFirst, 400).choose(rows, 0, 1, partition);
+      found.add((int) partition[0]);
     }
     assertThat(found).containsExactly(99, 242, 273, 247);
   }
@@ -524,7 +525,8 @@ class ShuffleTest {
   }
 
   private static Supplier<Object> texts(SplittableRandom random) {
-    String prefix = "p".repeat(random.nextBoolean() ? 0 : random.nextInt(20));
+    String prefix =
+        "p".repeat(List.of(0, 0, 0, random.nextInt(20), 95, 200).get(random.nextInt(6)));
     char[] alphabet = {0, 0xff, 0x7f, 0x80, 'a'};
     int letters = random.nextInt(1, alphabet.length + 1);
     int longest = 1 << random.nextInt(8);

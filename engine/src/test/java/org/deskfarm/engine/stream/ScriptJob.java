@@ -80,7 +80,7 @@ final class ScriptJob {
     List<MapOutput> maps = new ArrayList<>();
     for (Workload map : workloads.maps(program.build(), reducers)) {
       TaskOutput output = run(map);
-      maps.add(output.getMap());
+      maps.addAll(output.getRunsList());
       if (reducers == 0) {
         parts.add(text(output));
       }

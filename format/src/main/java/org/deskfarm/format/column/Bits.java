@@ -51,6 +51,24 @@ public final class Bits {
     return at * Byte.SIZE + filled;
   }
 
+  /** As {@link #write}, for the values that {@code order} lists, from a byte on. */
+  public static void gather(
+      long[] values, int[] order, int from, int to, int width, long base, byte[] bytes, int start) {
+    long mask = width == 0 ? 0 : -1L >>> -width;
+    long carries = width == Long.SIZE ? 0 : -1;
+    int at = start;
+    int filled = 0;
+    long open = 0;
+    for (int i = from; i < to && width > 0; i++) {
+      open |= ((values[order[i]] - base) & mask) << filled;
+      Words.put(bytes, at, open);
+      filled += width;
+      at += filled >>> 3;
+      open = (open >>> (filled & -Byte.SIZE)) & carries;
+      filled &= 7;
+    }
+  }
+
   /** Reads what {@link #write} wrote. */
   public static int read(
       byte[] bytes, int start, int width, long base, long[] values, int from, int to) {
