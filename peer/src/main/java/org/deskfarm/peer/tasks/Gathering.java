@@ -182,12 +182,16 @@ final class Gathering implements AutoCloseable {
     ExecutorService reads = Executors.newVirtualThreadPerTaskExecutor();
     try (reader;
         reads) {
+      lock.lock();
       try {
         while (true) {
           dispatch(reads);
+          var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
         }
       } catch (InterruptedException closed) {
         reads.shutdownNow();
+      } finally {
+        lock.unlock();
       }
     } catch (IOException e) {
       // What is left of the files goes with their folder.
@@ -195,8 +199,7 @@ final class Gathering implements AutoCloseable {
     Folders.delete(folder);
   }
 
-  private void dispatch(Executor reads) throws InterruptedException {
-    lock.lock();
+  private void dispatch(Executor reads) {
     try {
       Set<Path> needed =
           planner.rangesInUse().stream().map(this::fileOf).collect(Collectors.toSet());
@@ -211,12 +214,6 @@ final class Gathering implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       files.clear();
       fail(e);
-    } finally {
-      try {
-        var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
-      } finally {
-        lock.unlock();
-      }
     }
   }
 
