@@ -67,7 +67,10 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
 
   private TaskOutput sample(List<Row> rows) {
     long bytes = (long) rows.size() * Contents.RECORD_BYTES;
-    var sample = KeySample.newBuilder().setInputBytes(bytes).setEmittedBytes(bytes);
+    var sample =
+        KeySample.newBuilder()
+            .setInputBytes(task.getMap().getGenerators() > 0 ? 0 : bytes)
+            .setEmittedBytes(bytes);
     rows.stream().map(this::place).sorted(KeyRanges.ORDER).forEach(sample::addKeys);
     return TaskOutput.newBuilder().setSample(sample).build();
   }
