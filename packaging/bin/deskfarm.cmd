@@ -3,7 +3,8 @@ rem Runs the installed deskfarm on the Java runtime in its runtime folder.
 setlocal
 set "DESKFARM_HOME=%~dp0.."
 set "PEER_OPTIONS="
-if "%~1 %~2"=="peer run" set "PEER_OPTIONS=-Xms8m -Xmx2g -XX:MaxNewSize=64m -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30 -XX:-ShrinkHeapInSteps -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError -XX:+DisableAttachMechanism"
+if not defined DESKFARM_PEER_MEMORY set "DESKFARM_PEER_MEMORY=2g"
+if "%~1 %~2"=="peer run" set "PEER_OPTIONS=-Xms8m -Xmx%DESKFARM_PEER_MEMORY% -XX:MaxNewSize=64m -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30 -XX:-ShrinkHeapInSteps -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError -XX:+DisableAttachMechanism"
 
 rem Libraries unpack megabytes of DLLs, which can be deleted only after Java has ended.
 set TRIES=0

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonObject;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.deskfarm.format.ObjectIds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +26,33 @@ final class AbsenceIT {
       assertThat(farm.run("ls", "--timeout", 1).expect(3).err()).contains("did not answer");
 
       farm.up();
+
+      assertThat(farm.ok("cat", "/file").outFile()).hasSameBinaryContentAs(file);
+    }
+  }
+
+  @Test
+  void aResumedPutSendsAgainWhatOnlyAbsentPeersHad() throws Exception {
+    Path file = Samples.random(folder.resolve("file"), 20_000_000);
+    try (Farm farm = Farm.start(folder, 7)) {
+      Farm.eventually("five seats vote", () -> farm.status().getSeatsCount() == 5);
+      Deskfarm put = farm.begin("put", file, "/file", "--chunk-size", "10kB");
+      Farm.eventually("chunks arrive", () -> farm.status().getObjects() > 300);
+      put.process.destroyForcibly().waitFor();
+      List<String> seats = farm.status().getSeatsList();
+      List<Integer> gone =
+          LongStream.range(0, 300)
+              .mapToObj(chunk -> farm.holders(ObjectIds.first(1) + chunk))
+              .filter(
+                  holders -> holders.stream().filter(peer -> seats.contains("" + peer)).count() < 3)
+              .filter(holders -> holders.size() == 3)
+              .findFirst()
+              .orElseThrow();
+      for (int peer : gone) {
+        farm.peer(peer).crash();
+      }
+
+      farm.ok("put", file, "/file", "--chunk-size", "10kB", "--resume");
 
       assertThat(farm.ok("cat", "/file").outFile()).hasSameBinaryContentAs(file);
     }

@@ -54,6 +54,70 @@ final class FilesIT {
   }
 
   @Test
+  void aNameThatEndsInASlashIsAFolder() throws Exception {
+    Path may = Samples.text(folder.resolve("slash/may.csv"), "may");
+    farm.ok("put", may, "/slash/claims/");
+    farm.ok("mv", "/slash/claims/may.csv", "/slash/archive/");
+    farm.ok("mv", "/slash/archive", "/slash/claims/");
+    farm.ok("rm", "/slash/claims/archive/may.csv");
+    farm.ok("trash", "restore", "/slash/claims/archive/may.csv", "/slash/back/");
+    farm.ok("get", "/slash/back/may.csv", "slash/out/");
+
+    assertThat(folder.resolve("slash/out/may.csv")).hasContent("may");
+    assertThat(farm.refused("put", "slash", "/slash/claims/")).contains("exists");
+    farm.run("put", "slash", "/slash/claims/", "--replace").expect(2);
+  }
+
+  @Test
+  void aReplacedFileGoesToTheTrashUnlessItIsTheSame() throws Exception {
+    Path day = Samples.text(folder.resolve("day/claims.csv"), "old");
+    farm.ok("put", "day", "/swapped", "--replace");
+    assertThat(farm.ok("put", "day", "/swapped", "--replace").err()).contains("stored already");
+    var written = Files.getLastModifiedTime(day);
+    Files.setLastModifiedTime(Samples.text(day, "new"), written);
+    farm.ok("put", "day", "/swapped", "--replace");
+    farm.ok("trash", "restore", "/swapped", "/swapped-before");
+
+    assertThat(farm.ok("cat", "/swapped", "/swapped-before").out()).isEqualTo("newold");
+    farm.refused("trash", "restore", "/swapped", "/no-other");
+    assertThat(farm.refused("put", day, "/swapped", "--replace")).contains("is a folder");
+  }
+
+  @Test
+  void patternsAndAccentsMeanTheSameToEveryCommand() throws Exception {
+    Samples.text(folder.resolve("globs/2025/a.csv"), "1");
+    Samples.text(folder.resolve("globs/2026/a.csv"), "2");
+    Path other = Samples.text(folder.resolve("globs/2026/b.txt"), "3");
+    farm.ok("put", "globs", "/globs");
+    farm.ok("put", other, "/globs/He\u0301ro");
+
+    assertThat(farm.ok("cat", "/globs/H\u00e9ro").out()).isEqualTo("3");
+    assertThat(farm.ok("ls", "/globs/*/*.csv").out().lines()).hasSize(2);
+    farm.ok("get", "/globs/*/*.csv", "globbed");
+    assertThat(folder.resolve("globbed/2026").toFile().list()).containsExactly("a.csv");
+    assertThat(farm.refused("rm", "/globs/*")).contains("use -r");
+    farm.ok("rm", "/globs/*/*.csv");
+    assertThat(farm.ok("cat", "/globs").out()).isEqualTo("33");
+    assertThat(farm.refused("rm", "/globs/*/*.csv")).contains("matches nothing");
+  }
+
+  @Test
+  void aFolderOfMoreFilesThanOnePageHoldsIsListedReadAndCheckedWhole() throws Exception {
+    Path paged = folder.resolve("paged");
+    for (int i = 0; i < 12_000; i++) {
+      Samples.text(paged.resolve("%05d".formatted(i)), i + "\n");
+    }
+    farm.ok("put", paged, "/paged");
+
+    assertThat(farm.ok("ls", "/paged").out().lines()).hasSize(12_000);
+    assertThat(farm.ok("cat", "/paged").out().lines().map(Integer::valueOf))
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .hasSize(12_000);
+    assertThat(farm.ok("fsck", "/paged", "--quick", "--json").number("objects")).isEqualTo(12_000);
+  }
+
+  @Test
   void emptyThingsAreKept() throws Exception {
     farm.ok("put", Files.createDirectory(folder.resolve("hollow")), "/hollow");
     farm.ok("put", Files.createFile(folder.resolve("nothing")), "/nothing");

@@ -1,21 +1,16 @@
 package org.deskfarm.client;
 
 import java.io.IOException;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
-import org.deskfarm.core.env.Refused;
+import java.util.TreeMap;
+import org.deskfarm.core.store.NamePattern;
 import org.deskfarm.core.store.Paths;
-import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.core.store.Selection;
+import org.deskfarm.format.text.InputNames;
 
-/** Expands Hadoop's patterns, one name of a path at a time: *, ?, [a-c], [^a-c] and {a,b}. */
+/** Expands patterns over local files, by the rules that the store has for its own. */
 public final class Glob {
-  private static final Pattern SPECIAL = Pattern.compile("[*?\\[{]");
-
   /** A tree of names. */
   public interface Tree {
     /** The names in a folder; none if the path is a file's, or nobody's. */
@@ -29,7 +24,7 @@ public final class Glob {
       throws IOException, InterruptedException {
     List<String> paths = new ArrayList<>();
     for (String pattern : patterns) {
-      List<String> matches = SPECIAL.matcher(pattern).find() ? matches(pattern, tree) : List.of();
+      List<String> matches = NamePattern.isPattern(pattern) ? matches(pattern, tree) : List.of();
       paths.addAll(matches.isEmpty() ? List.of(pattern) : matches);
     }
     return paths;
@@ -40,7 +35,7 @@ public final class Glob {
     List<String> found = List.of("");
     boolean plainSoFar = true;
     for (String part : Paths.names(pattern)) {
-      plainSoFar &= !SPECIAL.matcher(part).find();
+      plainSoFar &= !NamePattern.isPattern(part);
       List<String> below = new ArrayList<>();
       for (String folder : found) {
         for (String name : plainSoFar ? List.of(part) : matching(part, tree.namesIn(folder))) {
@@ -52,21 +47,9 @@ public final class Glob {
     return found;
   }
 
-  /** A name such as "claims [final].csv" means itself. Hidden names are never matched. */
   private static List<String> matching(String part, List<String> names) {
-    if (names.contains(part)) {
-      return List.of(part);
-    }
-    try {
-      PathMatcher matcher =
-          FileSystems.getDefault().getPathMatcher("glob:" + part.replace("[^", "[!"));
-      return names.stream()
-          .filter(name -> !Paths.isHidden(name) && matcher.matches(Path.of(name)))
-          .sorted()
-          .toList();
-    } catch (PatternSyntaxException e) {
-      throw new Refused(
-          Refusal.Reason.INVALID, part + " is neither a name nor a pattern: " + e.getDescription());
-    }
+    var folder = new TreeMap<String, String>();
+    names.forEach(name -> folder.put(name, name));
+    return Selection.matching(part, folder, InputNames::isInput);
   }
 }

@@ -1,17 +1,17 @@
 package org.deskfarm.client;
 
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Refusal;
@@ -21,8 +21,10 @@ import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 
-/** The store's names. Each call is one request, which the coordinator may refuse. */
+/** The store's names. Each call sees them at one moment, and the coordinator may refuse it. */
 public final class Names {
+  private static final int MOST_TRIES = 20;
+
   private final Requests requests;
 
   Names(Requests requests) {
@@ -30,47 +32,34 @@ public final class Names {
   }
 
   public List<Entry> list(String path) throws Unreachable, InterruptedException {
-    var list = ListFiles.newBuilder().setPath(path);
-    return ask(StoreRequest.newBuilder().setList(list)).getListing().getEntriesList();
+    return list(ListFiles.newBuilder().setPath(path));
   }
 
-  /** The paths that these names or {@link Glob patterns} stand for now. */
-  List<String> expand(List<String> patterns) throws IOException, InterruptedException {
-    return Glob.expand(patterns, this::namesIn);
-  }
-
-  private List<String> namesIn(String folder) throws Unreachable, InterruptedException {
-    int depth = Paths.names(folder).size();
-    try {
-      return list(folder).stream()
-          .flatMap(entry -> Paths.names(entry.getPath()).stream().skip(depth))
-          .toList();
-    } catch (Refused refused) {
-      if (refused.reason() == Refusal.Reason.NOT_FOUND) {
-        return List.of();
-      }
-      throw refused;
-    }
+  private List<Entry> list(ListFiles.Builder list) throws Unreachable, InterruptedException {
+    return pages(StoreRequest.newBuilder().setList(list)).stream()
+        .flatMap(page -> page.getListing().getEntriesList().stream())
+        .toList();
   }
 
   public void move(String from, String to) throws Unreachable, InterruptedException {
-    ask(StoreRequest.newBuilder().setMove(Move.newBuilder().setFrom(from).setTo(to)));
+    var move = Move.newBuilder().setFrom(from).setTo(to).setToFolder(to.endsWith("/"));
+    ask(StoreRequest.newBuilder().setMove(move));
   }
 
   public void remove(String path, boolean recursive, boolean purge)
       throws Unreachable, InterruptedException {
     var remove = Remove.newBuilder().setPath(path).setRecursive(recursive).setPurge(purge);
-    ask(StoreRequest.newBuilder().setRemove(remove));
+    pages(StoreRequest.newBuilder().setRemove(remove));
   }
 
   public List<Entry> trash() throws Unreachable, InterruptedException {
-    var list = ListFiles.newBuilder().setPath("/").setTrash(true);
-    return ask(StoreRequest.newBuilder().setList(list)).getListing().getEntriesList();
+    return list(ListFiles.newBuilder().setPath("/").setTrash(true));
   }
 
   /** An empty {@code to} restores the old name. */
   public void restore(String path, String to) throws Unreachable, InterruptedException {
-    ask(StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath(path).setTo(to)));
+    var restore = Restore.newBuilder().setPath(path).setTo(to).setToFolder(to.endsWith("/"));
+    ask(StoreRequest.newBuilder().setRestore(restore));
   }
 
   /** Discards what was removed from this path or from under it. Live files are never touched. */
@@ -79,11 +68,51 @@ public final class Names {
   }
 
   public FsckReport fsck(String path) throws Unreachable, InterruptedException {
-    return ask(StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath(path))).getFsck();
+    var fsck = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath(path));
+    // Each page has the totals so far.
+    return pages(fsck).getLast().getFsck();
   }
 
   OpenedFiles open(String path) throws Unreachable, InterruptedException {
-    return ask(StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(path))).getOpened();
+    return open(List.of(path));
+  }
+
+  OpenedFiles open(List<String> paths) throws Unreachable, InterruptedException {
+    var open =
+        OpenFiles.newBuilder()
+            .setPath(paths.getFirst())
+            .addAllMorePaths(paths.subList(1, paths.size()));
+    var opened = OpenedFiles.newBuilder();
+    for (StoreReply reply : pages(StoreRequest.newBuilder().setOpen(open))) {
+      OpenedFiles.Builder page = reply.getOpened().toBuilder();
+      if (page.getContinued()) {
+        int last = opened.getFilesCount() - 1;
+        NamedFile.Builder file = opened.getFiles(last).toBuilder();
+        file.getManifestBuilder().addAllChunks(page.getFiles(0).getManifest().getChunksList());
+        opened.setFiles(last, file);
+        page.removeFiles(0).clearContinued();
+      }
+      opened.mergeFrom(page.build());
+    }
+    return opened.build();
+  }
+
+  /** The whole answer. Starts again if the leader lost its place, or the names changed under it. */
+  private List<StoreReply> pages(StoreRequest.Builder request)
+      throws Unreachable, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        List<StoreReply> pages = new ArrayList<>(List.of(ask(request)));
+        while (pages.getLast().hasMore()) {
+          pages.add(ask(StoreRequest.newBuilder().setNextPage(pages.getLast().getMore())));
+        }
+        return pages;
+      } catch (Refused refused) {
+        if (refused.reason() != Refusal.Reason.CHANGED || tries == MOST_TRIES) {
+          throw refused;
+        }
+      }
+    }
   }
 
   private StoreReply ask(StoreRequest.Builder request) throws Unreachable, InterruptedException {

@@ -2,22 +2,26 @@ package org.deskfarm.client;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.deskfarm.client.get.Download;
+import org.deskfarm.client.put.Comparison;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.Source;
 import org.deskfarm.client.put.Upload;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.CopyCheck.DamagedCopy;
@@ -37,12 +41,40 @@ public final class Store {
 
   public PutResult put(Source source, String remote, PutOptions options, Progress progress)
       throws IOException, InterruptedException {
+    if (options.replace()) {
+      Optional<PutResult> unchanged = unchanged(source, remote);
+      if (unchanged.isPresent()) {
+        return unchanged.get();
+      }
+    }
     return Upload.run(requests, transfers, source, remote, options, progress);
+  }
+
+  private Optional<PutResult> unchanged(Source source, String remote)
+      throws IOException, InterruptedException {
+    try {
+      OpenedFiles stored = names.open(remote);
+      return stored.getBase().equals(Paths.tidy(remote))
+          ? Comparison.unchanged(source, stored, transfers)
+          : Optional.empty();
+    } catch (Refused absent) {
+      return Optional.empty();
+    }
+  }
+
+  /** As `cp` reads a target that ends in a slash: a folder may become it, a file never does. */
+  public void getInto(String remote, Path folder, Progress progress)
+      throws IOException, InterruptedException {
+    OpenedFiles opened = names.open(remote);
+    List<String> base = Paths.names(opened.getBase());
+    boolean becomes = base.isEmpty() || (opened.getFolder() && !Files.exists(folder));
+    Path local = becomes ? folder : Download.below(folder, opened.getBase(), base.size() - 1);
+    new Download(transfers).toTree(opened, local, progress);
   }
 
   public void get(String remote, Path local, Progress progress)
       throws IOException, InterruptedException {
-    new Download(transfers).toTree(names.open(remote), remote, local, progress);
+    new Download(transfers).toTree(names.open(remote), local, progress);
   }
 
   /** Writes the header and then a folder's files, in name order, to one local file. */
@@ -90,12 +122,8 @@ public final class Store {
         .toList();
   }
 
-  /** Writes nothing unless every name exists. */
+  /** Writes nothing unless every name exists. All of them are read as of one moment. */
   public void cat(List<String> remotes, OutputStream out) throws IOException, InterruptedException {
-    List<NamedFile> files = new ArrayList<>();
-    for (String remote : names.expand(remotes)) {
-      files.addAll(names.open(remote).getFilesList());
-    }
-    new Download(transfers).toStream(files, out);
+    new Download(transfers).toStream(names.open(remotes).getFilesList(), out);
   }
 }

@@ -141,6 +141,7 @@ public final class Peer implements Closeable {
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
         .setSlots(slots)
+        .setMemoryBytes(Runtime.getRuntime().maxMemory())
         .setMayHoldSeat(config.mayHoldSeat())
         .setPortBitsPerSecond(config.portBitsPerSecond())
         .setTrunkBitsPerSecond(config.trunkBitsPerSecond())

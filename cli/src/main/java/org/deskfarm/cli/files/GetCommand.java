@@ -1,5 +1,6 @@
 package org.deskfarm.cli.files;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -17,14 +18,15 @@ import picocli.CommandLine.Parameters;
     name = "get",
     description = {"Copy a file or folder to this PC.", "It appears whole or not at all."})
 public final class GetCommand extends Subcommand implements Callable<Integer> {
-  @Parameters(index = "0", paramLabel = "REMOTE", description = "A file or folder in the store.")
+  @Parameters(index = "0", paramLabel = "REMOTE", description = "A file, a folder or a pattern.")
   private String remote = "";
 
   @Parameters(
       index = "1",
       paramLabel = "LOCAL",
-      description = "What it will be called. A name that exists is refused.")
-  private Path local = Path.of("");
+      description =
+          "What it will be called, or a folder and a slash. A name that exists is refused.")
+  private String typed = "";
 
   @Option(names = "--merge", description = "Join a folder's files into one, in name order.")
   private boolean merge;
@@ -37,13 +39,18 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    require(!local.toString().isEmpty(), "LOCAL is empty");
+    require(!typed.isEmpty(), "LOCAL is empty");
+    Path local = Path.of(typed);
+    boolean toFolder = typed.endsWith("/") || typed.endsWith(File.separator);
+    require(!(merge && toFolder), typed + " is a folder, and --merge needs a file's name");
     require(merge || header == null, "--header needs --merge");
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "get")) {
       if (merge) {
         String start = header == null ? "" : header + "\n";
         cluster.store().merge(remote, local, start.getBytes(StandardCharsets.UTF_8), progress);
+      } else if (toFolder) {
+        cluster.store().getInto(remote, local, progress);
       } else {
         cluster.store().get(remote, local, progress);
       }

@@ -15,7 +15,10 @@ import picocli.CommandLine.Parameters;
 /** {@code deskfarm ls}. */
 @Command(name = "ls", description = "List a folder, or describe a file.")
 public final class ListCommand extends Subcommand implements Callable<Integer> {
-  @Parameters(arity = "0..1", paramLabel = "REMOTE", description = "Default: /")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "REMOTE",
+      description = "A name or a pattern. Default: /")
   private String remote = "/";
 
   @Mixin private JsonOption format = new JsonOption();

@@ -17,7 +17,7 @@ public final class MoveCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "TO",
-      description = "What it will be called. A name that exists is refused.")
+      description = "What it will be called, or a folder and a slash to move it into.")
   private String to = "";
 
   @Override

@@ -8,6 +8,7 @@ import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.Source;
@@ -32,7 +33,7 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "REMOTE",
-      description = "What it will be called. A name that exists is refused.")
+      description = "What it will be called. A file goes into a REMOTE that ends in a slash.")
   private String remote = "";
 
   @Option(
@@ -46,29 +47,73 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       description = "Carry on an interrupted put, without sending again what arrived.")
   private boolean resume;
 
+  @Option(
+      names = "--replace",
+      description = "Swap what has the name for this, in one step. The old one goes to the trash.")
+  private boolean replace;
+
+  @Option(
+      names = "--links",
+      paramLabel = "follow|skip",
+      description = "For a link that leads to something else in the same put. Default: refuse it.")
+  private Links links = Links.REFUSE;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PutOptions options = checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume));
+    PutOptions options =
+        checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume)).replacing(replace);
     require(!local.isEmpty(), "LOCAL is empty");
-    Source source = local.equals("-") ? Source.of(System.in) : Source.of(Path.of(local));
+    Source source = local.equals("-") ? Source.of(System.in) : Source.of(Path.of(local), links);
     require(!resume || source.isRepeatable(), "--resume needs a file or folder, not a stream");
+    String target = target(source);
+    source
+        .skippedLinks()
+        .forEach(
+            link ->
+                terminal()
+                    .message("skipped the link " + link + ", whose files the put has already"));
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "put")) {
-      PutResult put = cluster.store().put(source, remote, options, progress);
-      String kept =
-          put.resumedBytes() == 0
-              ? ""
-              : "; " + Units.bytes(put.resumedBytes()) + " had already arrived";
+      PutResult put = cluster.store().put(source, target, options, progress);
       terminal()
           .message(
               "put "
-                  + remote
+                  + target
                   + ": "
                   + Units.count(put.files(), "file")
                   + ", "
                   + Units.bytes(put.bytes())
-                  + kept);
+                  + remark(put));
     }
     return ExitStatus.DONE;
+  }
+
+  /**
+   * A folder is never put into REMOTE, as `cp` would if REMOTE existed: repeating the command would
+   * then store its files twice.
+   */
+  private String target(Source source) {
+    if (!remote.endsWith("/")) {
+      return remote;
+    }
+    if (source.isFolder()) {
+      require(
+          !replace,
+          "--replace would swap out all of "
+              + remote
+              + "; leave off the slash if you mean that, or add the new folder's name");
+      return remote;
+    }
+    require(source.isRepeatable(), remote + " is a folder, and a stream needs a name in it");
+    return remote + Path.of(local).getFileName();
+  }
+
+  private static String remark(PutResult put) {
+    if (put.unchanged()) {
+      return "; the same is stored already, and stays";
+    }
+    return put.resumedBytes() == 0
+        ? ""
+        : "; " + Units.bytes(put.resumedBytes()) + " had already arrived";
   }
 }

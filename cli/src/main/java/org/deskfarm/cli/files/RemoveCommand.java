@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 /** {@code deskfarm rm}. */
 @Command(name = "rm", description = "Move a file or folder to the trash.")
 public final class RemoveCommand extends Subcommand implements Callable<Integer> {
-  @Parameters(paramLabel = "REMOTE", description = "A file or folder in the store.")
+  @Parameters(paramLabel = "REMOTE", description = "A file, a folder or a pattern.")
   private String remote = "";
 
   @Option(

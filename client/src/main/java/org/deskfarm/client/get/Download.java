@@ -38,12 +38,10 @@ public final class Download {
     this.transfers = transfers;
   }
 
-  /**
-   * Copies a file or a folder. {@code remote} is its name, which starts each of its files' paths.
-   */
-  public void toTree(OpenedFiles opened, String remote, Path local, Progress progress)
+  /** Copies a file or a folder. */
+  public void toTree(OpenedFiles opened, Path local, Progress progress)
       throws IOException, InterruptedException {
-    int depth = Paths.names(remote).size();
+    int depth = Paths.names(opened.getBase()).size();
     try (var draft = new Draft(local)) {
       if (opened.getFolder()) {
         Files.createDirectory(draft.path());
@@ -139,7 +137,7 @@ public final class Download {
   }
 
   /** The local path of a stored one, whose first {@code depth} names the root stands for. */
-  private static Path below(Path root, String stored, int depth) throws IOException {
+  public static Path below(Path root, String stored, int depth) throws IOException {
     Path path = root;
     List<String> names = Paths.names(stored);
     for (String name : names.subList(depth, names.size())) {

@@ -2,8 +2,9 @@ package org.deskfarm.client.put;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,7 +38,9 @@ final class Lease {
   private final int number;
   private final byte[] key;
   private final AtomicLong nextId;
-  private final Set<Place> arrived = new HashSet<>();
+
+  /** The chunks of the put that this one resumes, and their objects. */
+  private final Map<Place, Long> arrived = new HashMap<>();
 
   /** Bounded, so that uploads wait when the coordinator does. An empty entry ends it. */
   private final BlockingQueue<List<PutChunk>> unrecorded =
@@ -51,7 +54,13 @@ final class Lease {
     number = begun.getLease();
     key = begun.getKey().toByteArray();
     nextId = new AtomicLong(ObjectIds.first(number));
-    begun.getArrivedList().forEach(chunk -> arrived.add(place(chunk.getFile(), chunk.getChunk())));
+    begun
+        .getArrivedList()
+        .forEach(
+            chunk ->
+                arrived.put(
+                    place(chunk.getFile(), chunk.getChunk()),
+                    chunk.getChunk().getObject().getId()));
     holdsChunks = !arrived.isEmpty();
   }
 
@@ -63,9 +72,18 @@ final class Lease {
     return nextId.getAndIncrement();
   }
 
+  Set<Long> arrivedObjects() {
+    return Set.copyOf(arrived.values());
+  }
+
+  /** The chunks of all other objects will be sent again. */
+  void keepOnly(Set<Long> objects) {
+    arrived.values().retainAll(objects);
+  }
+
   /** Whether the put that this one resumes stored that chunk, with the same bytes. */
   boolean hasArrived(int file, Chunk chunk) {
-    return arrived.contains(place(file, chunk));
+    return arrived.containsKey(place(file, chunk));
   }
 
   /** Whether a later put would gain by resuming this one. */

@@ -1,4 +1,9 @@
 package org.deskfarm.client.put;
 
-/** What a put stored. {@code resumedBytes} of its bytes had arrived before it began. */
-public record PutResult(int files, long bytes, long resumedBytes) {}
+/**
+ * What a put stored.
+ *
+ * @param resumedBytes how many of its bytes had arrived before it began
+ * @param unchanged it was to replace the same content, and left that as it was
+ */
+public record PutResult(int files, long bytes, long resumedBytes, boolean unchanged) {}

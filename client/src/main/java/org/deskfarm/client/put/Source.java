@@ -5,23 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Paths;
+import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Refusal;
 
 /** What a put will send: a file, all that is under a folder, or a stream. */
@@ -29,24 +21,37 @@ public final class Source {
   final List<SourceFile> files;
   final List<String> emptyFolders;
 
-  private Source(List<SourceFile> files, List<String> emptyFolders) {
+  private final List<Path> skippedLinks;
+
+  private Source(List<SourceFile> files, List<String> emptyFolders, List<Path> skippedLinks) {
     this.files = files;
     this.emptyFolders = emptyFolders;
+    this.skippedLinks = skippedLinks;
   }
 
   public static Source of(InputStream stream) {
-    return new Source(List.of(new SourceFile.Piped(stream)), List.of());
+    return new Source(List.of(new SourceFile.Piped(stream)), List.of(), List.of());
+  }
+
+  public static Source of(Path path) throws IOException {
+    return of(path, Links.REFUSE);
   }
 
   /** Follows symbolic links. Whatever can't be stored is refused now, before a byte is sent. */
-  public static Source of(Path path) throws IOException {
+  public static Source of(Path path, Links links) throws IOException {
     if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
       return of(Files.newInputStream(path));
     }
-    var walk = new Walk(path);
-    Files.walkFileTree(path, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, walk);
-    walk.files.sort(Comparator.comparing(SourceFile::name));
-    return new Source(walk.files, List.copyOf(walk.emptyFolders));
+    var walk = new FolderWalk(path, links);
+    return new Source(walk.files, List.copyOf(walk.emptyFolders), List.copyOf(walk.skippedLinks));
+  }
+
+  public List<Path> skippedLinks() {
+    return skippedLinks;
+  }
+
+  public boolean isFolder() {
+    return files.size() != 1 || !files.getFirst().name().isEmpty();
   }
 
   /** Whether it can be read a second time, as resuming needs. */
@@ -64,6 +69,17 @@ public final class Source {
     emptyFolders.forEach(folder -> Paths.tidy(path + "/" + folder));
   }
 
+  /** A request that says about how much the put will add to the catalogue. */
+  BeginPut.Builder expectation(int chunkSize) {
+    return BeginPut.newBuilder()
+        .setFiles(files.size())
+        .setNameBytes(
+            files.stream()
+                .mapToLong(file -> file.name().length() - file.name().lastIndexOf('/'))
+                .sum())
+        .setChunks(files.stream().mapToLong(file -> Math.ceilDiv(file.size(), chunkSize)).sum());
+  }
+
   long bytes() {
     return files.stream().mapToLong(SourceFile::size).sum();
   }
@@ -76,46 +92,5 @@ public final class Source {
       digest.update(("\0" + file.name() + "\0" + file.stamp()).getBytes(UTF_8));
     }
     return ByteString.copyFrom(digest.digest());
-  }
-
-  private static final class Walk extends SimpleFileVisitor<Path> {
-    private final Path root;
-    final List<SourceFile> files = new ArrayList<>();
-    final SortedSet<String> emptyFolders = new TreeSet<>();
-
-    Walk(Path root) {
-      this.root = root;
-    }
-
-    @Override
-    public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes)
-        throws IOException {
-      emptyFolders.add(enter(folder));
-      return FileVisitResult.CONTINUE;
-    }
-
-    @Override
-    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-      if (!attributes.isRegularFile()) {
-        String kind = attributes.isSymbolicLink() ? "a broken link" : "a pipe, socket or device";
-        throw new IOException(file + " is " + kind + ", which can't be stored");
-      }
-      if (!Files.isReadable(file)) {
-        throw new AccessDeniedException(file.toString());
-      }
-      files.add(SourceFile.Regular.of(enter(file), file));
-      return FileVisitResult.CONTINUE;
-    }
-
-    /** Returns the name in the store, and notes that the folder above is not empty. */
-    private String enter(Path path) throws IOException {
-      Path relative = root.relativize(path);
-      String name = relative.toString().replace(root.getFileSystem().getSeparator(), "/");
-      if (!relative.equals(root.getFileSystem().getPath(name))) {
-        throw new IOException("the name of " + path + " is not valid UTF-8");
-      }
-      emptyFolders.remove(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
-      return name;
-    }
   }
 }

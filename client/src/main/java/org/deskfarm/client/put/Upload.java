@@ -1,5 +1,7 @@
 package org.deskfarm.client.put;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -80,14 +82,17 @@ public final class Upload {
       throws IOException, InterruptedException {
     source.requireStorableAt(path);
     BeginPut begin =
-        BeginPut.newBuilder()
+        source
+            .expectation(options.chunkSize())
             .setPath(path)
             .setKey(Secrets.newKey())
             .setResume(options.resume())
             .setFingerprint(source.fingerprint(options.chunkSize()))
             .setCode(options.code())
+            .setReplace(options.replace())
             .build();
     Lease lease = Patience.whileUnavailable(() -> new Lease(requests, begin));
+    lease.keepOnly(SoundCopies.of(lease.arrivedObjects(), COPIES, transfers));
     try {
       return new Upload(transfers, source, options, progress, lease).sendAndCommit();
     } catch (Unreachable e) {
@@ -106,7 +111,7 @@ public final class Upload {
   private PutResult sendAndCommit() throws IOException, InterruptedException {
     Crew.together(List.of(lease::recordChunks, this::sendAll));
     lease.commit(List.of(files), source.emptyFolders);
-    return new PutResult(files.length, doneBytes.get(), resumedBytes.get());
+    return new PutResult(files.length, doneBytes.get(), resumedBytes.get(), false);
   }
 
   private void sendAll() throws IOException, InterruptedException {

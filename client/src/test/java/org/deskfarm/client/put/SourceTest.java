@@ -22,11 +22,38 @@ final class SourceTest {
     Files.writeString(folder.resolve("z"), "12");
     Files.createSymbolicLink(folder.resolve("a/link"), folder.resolve("z"));
 
-    Source source = Source.of(folder);
+    Source source = Source.of(folder, Links.FOLLOW);
 
     assertThat(source.files).extracting(SourceFile::name).containsExactly("a/link", "z");
     assertThat(source.emptyFolders).containsExactly("a/b/hollow");
     assertThat(source.bytes()).isEqualTo(4);
+  }
+
+  @Test
+  void aLinkThatWouldStoreFilesTwiceIsRefusedOrSkipped() throws IOException {
+    Path put = Files.createDirectories(folder.resolve("put"));
+    Files.writeString(Files.createDirectories(put.resolve("may")).resolve("claims"), "1");
+    Path outside = Files.createDirectories(folder.resolve("outside"));
+    Files.writeString(outside.resolve("a"), "2");
+    Files.writeString(outside.resolve("b"), "3");
+    Files.createSymbolicLink(put.resolve("first"), outside.resolve("a"));
+    assertThat(Source.of(put).files)
+        .extracting(SourceFile::name)
+        .containsExactly("first", "may/claims");
+
+    Files.createSymbolicLink(put.resolve("second"), outside);
+    assertThatThrownBy(() -> Source.of(put)).hasMessageContainingAll("second", "first", "--links");
+    Files.createSymbolicLink(put.resolve("latest"), Path.of("may"));
+    assertThatThrownBy(() -> Source.of(put)).hasMessageContaining("latest");
+    assertThat(Source.of(put, Links.FOLLOW).files).hasSize(5);
+
+    Files.createSymbolicLink(put.resolve("may/up"), Path.of(".."));
+    Source skipping = Source.of(put, Links.SKIP);
+    assertThat(skipping.files)
+        .extracting(SourceFile::name)
+        .containsExactly("first", "may/claims", "second/b");
+    assertThat(skipping.emptyFolders).isEmpty();
+    assertThat(skipping.skippedLinks()).contains(put.resolve("latest"), put.resolve("may/up"));
   }
 
   @Test

@@ -76,6 +76,7 @@ final class Admission {
     if (jobs.running().size() >= MAX_RUNNING) {
       throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
     }
+    storage.checkRoom(input.files());
     admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
     var sizing =
         new Sizing(

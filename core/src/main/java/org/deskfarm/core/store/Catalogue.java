@@ -32,12 +32,15 @@ public final class Catalogue implements JobStorage {
   final Habits habits = new Habits(clock, peers);
   final ObjectTable objects = new ObjectTable(peers);
   final Holdings holdings = new Holdings(objects, peers, leases);
-  private final Trash trash = new Trash(clock, holdings);
-  final Namespace names = new Namespace(clock, trash);
   private final FrozenInputs inputs = new FrozenInputs(holdings);
+  private final Trash trash = new Trash(clock, holdings, inputs);
+  final Namespace names = new Namespace(clock, trash);
   private final Outputs outputs = new Outputs(clock, objects, holdings, names);
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
-  private final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
+  final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
+
+  /** Set while this seat leads. Applying a record never uses it. */
+  @Nullable MemoryLimit memoryLimit;
 
   public static Catalogue restore(List<ByteString> snapshot) {
     var in = new Snapshot.Reader(snapshot);
@@ -89,6 +92,22 @@ public final class Catalogue implements JobStorage {
     return objects.dataBytes();
   }
 
+  /** About how much memory a seat needs for all this. */
+  long footprint() {
+    return Footprint.RESERVE
+        + (long) objects.rows() * Footprint.OBJECT
+        + names.footprint()
+        + puts.footprint()
+        + inputs.footprint();
+  }
+
+  @Override
+  public void checkRoom(FileList input) {
+    if (memoryLimit != null) {
+      memoryLimit.check("this job", Footprint.ofJob(input));
+    }
+  }
+
   /** Sets the date that new files get. {@link #apply} does so itself. */
   public void setDate(long timeMillis) {
     clock.date = timeMillis;
@@ -101,6 +120,9 @@ public final class Catalogue implements JobStorage {
    */
   public Reply.Builder apply(StoreRecord record, Identity user, long timeMillis) {
     setDate(timeMillis);
+    if (record.hasRefusal()) {
+      throw new Refused(record.getRefusal().getReason(), record.getRefusal().getMessage());
+    }
     var reply = Reply.newBuilder();
     switch (record.getKindCase()) {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
@@ -139,7 +161,8 @@ public final class Catalogue implements JobStorage {
 
   @Override
   public void freezeInput(long job, FileList files) {
-    inputs.freeze(job, files);
+    // Protocol 1, whose reservations name no job, pinned all at once.
+    inputs.freeze(job, files, names.reservations.anyOf(job));
   }
 
   @Override
@@ -257,6 +280,7 @@ public final class Catalogue implements JobStorage {
     clock.elapsed += passed.getMillis();
     peers.timePassed(passed).forEach(holdings::lose);
     habits.timePassed(passed.getMillis(), objects.pinnedBytes());
+    inputs.step();
     trash.expire();
     code.expire();
     puts.expire();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.StoreReply;
 
 /** Answers {@code fsck}, from the catalogue and from who is present. It reads no object. */
 final class Checker {
@@ -27,41 +28,58 @@ final class Checker {
     table = catalogue.objects;
   }
 
-  FsckReport check(String typed) {
-    String top = Paths.tidy(typed);
-    var report = FsckReport.newBuilder();
-    var parityBuilt = new HashMap<Group, Boolean>();
-    List<Member> takers =
+  /** Each page has the totals so far. */
+  Pages.Answer check(String typed) {
+    return new Check(TreeWalk.files(catalogue.names.selection().matches(typed), (_, _) -> true));
+  }
+
+  private final class Check extends FilePages {
+    private final FsckReport.Builder report = FsckReport.newBuilder();
+    private final List<String> lesserProblems = new ArrayList<>();
+    private final Map<Group, Boolean> parityBuilt = new HashMap<>();
+    private final List<Member> takers =
         members.everyReconciled().stream().filter(member -> !member.failing()).toList();
-    var lesserProblems = new ArrayList<String>();
-    catalogue
-        .names
-        .get(top)
-        .forEachFile(
-            top,
-            (path, file) -> {
-              for (Chunk chunk : file.getChunksList()) {
-                long id = chunk.getObject().getId();
-                report.setObjects(report.getObjects() + 1);
-                if (unprotected(id, parityBuilt, takers)) {
-                  report.setUnprotected(report.getUnprotected() + 1);
-                }
-                if (table.copies(id) < COPIES) {
-                  report.setUnderReplicated(report.getUnderReplicated() + 1);
-                  if (lesserProblems.size() < PROBLEMS_SHOWN) {
-                    lesserProblems.add(
-                        where(path, chunk) + " has " + table.copies(id) + " of 3 copies");
-                  }
-                }
-                if (!locator.readable(id)) {
-                  unreadable(path, chunk, report);
-                }
-              }
-            });
-    lesserProblems.stream()
-        .limit(PROBLEMS_SHOWN - report.getProblemsCount())
-        .forEach(report::addProblems);
-    return report.build();
+
+    Check(FileList files) {
+      super(files);
+    }
+
+    @Override
+    void add(String path, PackedManifest manifest, int from, int to) {
+      for (Chunk chunk : manifest.chunks().subList(from, to)) {
+        // The file may have been purged since the first page.
+        if (table.contains(chunk.getObject().getId())) {
+          check(path, chunk);
+        }
+      }
+    }
+
+    private void check(String path, Chunk chunk) {
+      long id = chunk.getObject().getId();
+      report.setObjects(report.getObjects() + 1);
+      if (unprotected(id, parityBuilt, takers)) {
+        report.setUnprotected(report.getUnprotected() + 1);
+      }
+      if (table.copies(id) < COPIES) {
+        report.setUnderReplicated(report.getUnderReplicated() + 1);
+        if (lesserProblems.size() < PROBLEMS_SHOWN) {
+          lesserProblems.add(where(path, chunk) + " has " + table.copies(id) + " of 3 copies");
+        }
+      }
+      if (!locator.readable(id)) {
+        unreadable(path, chunk, report);
+      }
+    }
+
+    @Override
+    StoreReply.Builder page() {
+      parityBuilt.clear();
+      FsckReport.Builder soFar = report.clone();
+      lesserProblems.stream()
+          .limit(PROBLEMS_SHOWN - report.getProblemsCount())
+          .forEach(soFar::addProblems);
+      return StoreReply.newBuilder().setFsck(soFar);
+    }
   }
 
   private void unreadable(String path, Chunk chunk, FsckReport.Builder report) {

@@ -9,16 +9,22 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.InputFact;
+import org.deskfarm.format.wire.JobInputFact;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.StoreFact;
 
 /**
  * The files that each running job reads. A file's objects are pinned once, while any job reads it,
  * so they outlive the file's name.
+ *
+ * <p>Pinning millions of objects would stop the seat for too long, so it is done in steps as time
+ * passes. Until a file is pinned its name keeps it, and nothing is purged before all are pinned.
  */
 final class FrozenInputs {
   /** So that one fact fits in a part of a snapshot, even if every file was renamed. */
   private static final int FILES_PER_FACT = 3_000;
+
+  private static final int CHUNKS_PER_STEP = 100_000;
 
   /** Where a file starts, which no other file does. */
   private record Start(long object, int bodyStart) {
@@ -27,33 +33,83 @@ final class FrozenInputs {
     }
   }
 
+  private static final class Input {
+    final FileList files;
+    final boolean inSteps;
+    final long footprint;
+
+    /** How many of the files, the first, count this job among their readers. */
+    int pinned;
+
+    boolean ended;
+
+    Input(FileList files, boolean inSteps) {
+      this.files = files;
+      this.inSteps = inSteps;
+      footprint = Footprint.ofJob(files);
+    }
+  }
+
   private final Holdings holdings;
-  private final NavigableMap<Long, FileList> byJob = new TreeMap<>();
+  private final NavigableMap<Long, Input> byJob = new TreeMap<>();
 
   FrozenInputs(Holdings holdings) {
     this.holdings = holdings;
   }
 
   FileList of(long job) {
-    return requireNonNull(byJob.get(job));
+    return requireNonNull(byJob.get(job)).files;
   }
 
-  void freeze(long job, FileList files) {
-    for (int file = 0; file < files.count(); file++) {
-      if (files.node(file).readers++ == 0) {
-        files.manifest(file).forEachObject(holdings::pin);
-      }
-    }
-    byJob.put(job, files);
+  long footprint() {
+    return byJob.values().stream().mapToLong(input -> input.footprint).sum();
+  }
+
+  void freeze(long job, FileList files, boolean inSteps) {
+    var input = new Input(files, inSteps);
+    byJob.put(job, input);
+    advance(job, input, inSteps ? CHUNKS_PER_STEP : Long.MAX_VALUE);
   }
 
   void release(long job) {
-    FileList files = requireNonNull(byJob.remove(job));
-    for (int file = 0; file < files.count(); file++) {
-      if (--files.node(file).readers == 0) {
-        files.manifest(file).forEachObject(holdings::unpin);
+    Input input = requireNonNull(byJob.get(job));
+    input.ended = true;
+    advance(job, input, input.inSteps ? CHUNKS_PER_STEP : Long.MAX_VALUE);
+  }
+
+  /** The newest job goes first, since it often pins what an ended one is about to unpin. */
+  void step() {
+    long budget = CHUNKS_PER_STEP;
+    for (long job : List.copyOf(byJob.descendingKeySet())) {
+      budget = advance(job, requireNonNull(byJob.get(job)), budget);
+    }
+  }
+
+  /** To be called before any file loses its holds. */
+  void finishPinning() {
+    byJob.forEach(
+        (job, input) -> {
+          if (!input.ended) {
+            advance(job, input, Long.MAX_VALUE);
+          }
+        });
+  }
+
+  /** Pins or unpins whole files until the budget of chunks is spent, and returns what is left. */
+  private long advance(long job, Input input, long chunks) {
+    long budget = chunks;
+    while (budget > 0 && input.pinned != (input.ended ? 0 : input.files.count())) {
+      Node file = input.files.node(input.ended ? --input.pinned : input.pinned++);
+      boolean firstOrLast = input.ended ? --file.readers == 0 : file.readers++ == 0;
+      if (firstOrLast) {
+        file.packed().forEachObject(input.ended ? holdings::unpin : holdings::pin);
+        budget -= file.packed().chunkCount();
       }
     }
+    if (input.ended && input.pinned == 0) {
+      byJob.remove(job);
+    }
+    return budget;
   }
 
   /**
@@ -79,7 +135,7 @@ final class FrozenInputs {
               files.add(Paths.parent(file.getPath()), Paths.name(file.getPath()), node);
             }
           }
-          freeze(job, files.build());
+          freeze(job, files.build(), false);
           named.stream()
               .flatMap(file -> file.getManifest().getChunksList().stream())
               .forEach(chunk -> holdings.unpin(chunk.getObject().getId()));
@@ -89,13 +145,17 @@ final class FrozenInputs {
   /** Follows the tree and the trash, and names their files by number. */
   void save(Snapshot.Writer out) {
     byJob.forEach(
-        (job, files) -> {
+        (job, input) -> {
+          FileList files = input.files;
           for (int file = 0; file < files.count(); file++) {
             if (!out.has(files.node(file))) {
               files.node(file).saveNameless(files.name(file), out);
             }
           }
-          out.add(StoreFact.newBuilder().setInputOfJob(job));
+          var head = JobInputFact.newBuilder().setJob(job).setPinned(input.pinned);
+          out.add(
+              StoreFact.newBuilder()
+                  .setJobInput(head.setInSteps(input.inSteps).setEnded(input.ended)));
           for (int run = 0; run < files.runs(); run++) {
             for (int from = files.start(run); from < files.start(run + 1); from += FILES_PER_FACT) {
               int to = Math.min(files.start(run + 1), from + FILES_PER_FACT);
@@ -107,23 +167,26 @@ final class FrozenInputs {
   }
 
   void load(Snapshot.Reader in) {
-    while (in.at(StoreFact.KindCase.NAMELESS) || in.at(StoreFact.KindCase.INPUT_OF_JOB)) {
+    while (in.at(StoreFact.KindCase.NAMELESS) || in.at(StoreFact.KindCase.JOB_INPUT)) {
       while (in.at(StoreFact.KindCase.NAMELESS)) {
         Node.load(in.next().getNameless(), in);
       }
-      long job = in.next().getInputOfJob();
+      JobInputFact head = in.next().getJobInput();
       var files = new FileList.Builder();
       while (in.at(StoreFact.KindCase.INPUT)) {
         InputFact fact = in.next().getInput();
         int number = 0;
         for (int i = 0; i < fact.getFilesCount(); i++) {
           number += fact.getFiles(i);
-          Node node = in.file(number);
-          node.readers++;
-          files.add(fact.getFolder(), fact.getNamesOrDefault(i, in.name(number)), node);
+          files.add(fact.getFolder(), fact.getNamesOrDefault(i, in.name(number)), in.file(number));
         }
       }
-      byJob.put(job, files.build());
+      var input = new Input(files.build(), head.getInSteps());
+      input.ended = head.getEnded();
+      while (input.pinned < head.getPinned()) {
+        input.files.node(input.pinned++).readers++;
+      }
+      byJob.put(head.getJob(), input);
     }
   }
 

@@ -15,6 +15,8 @@ import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.NextPage;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreReply;
@@ -37,6 +39,7 @@ final class Inquiries {
   private final Locator locator;
   private final Placer placer;
   private final Checker checker;
+  private final Pages pages;
   private final List<Held> held = new ArrayList<>();
 
   Inquiries(
@@ -52,15 +55,20 @@ final class Inquiries {
     this.members = members;
     this.locator = locator;
     this.placer = placer;
+    pages = new Pages(loop);
     checker = new Checker(catalogue, members, locator, placer.balance);
   }
 
   void list(ListFiles request, Call call) {
-    call.read(() -> reply(StoreReply.newBuilder().setListing(catalogue.names.list(request))));
+    call.read(() -> pages.first(Reads.list(request, catalogue.names), call.caller()));
   }
 
-  void open(String path, Call call) {
-    call.read(() -> reply(StoreReply.newBuilder().setOpened(catalogue.names.open(path))));
+  void open(OpenFiles request, Call call) {
+    call.read(() -> pages.first(Reads.open(request, catalogue.names), call.caller()));
+  }
+
+  void nextPage(NextPage request, Call call) {
+    call.answer(pages.next(request, call.caller()));
   }
 
   void place(Place request, Call call) {
@@ -80,6 +88,7 @@ final class Inquiries {
   }
 
   void retryHeld() {
+    pages.expire();
     var waiting = List.copyOf(held);
     held.clear();
     for (Held request : waiting) {
@@ -130,7 +139,7 @@ final class Inquiries {
   private boolean tryFsck(Fsck request, Call call, boolean last) {
     boolean informed = last || everyoneCounts();
     if (informed) {
-      call.read(() -> reply(StoreReply.newBuilder().setFsck(checker.check(request.getPath()))));
+      call.read(() -> pages.first(checker.check(request.getPath()), call.caller()));
     }
     return informed;
   }

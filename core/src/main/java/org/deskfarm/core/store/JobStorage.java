@@ -28,6 +28,9 @@ public interface JobStorage {
    */
   FileList legacyInput(List<String> paths);
 
+  /** For the leader: refuses unless one more job with this input fits in every seat's memory. */
+  void checkRoom(FileList input);
+
   /** Keeps these files for a job, whatever becomes of their names, until {@link #releaseInput}. */
   void freezeInput(long job, FileList files);
 

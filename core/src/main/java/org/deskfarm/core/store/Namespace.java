@@ -1,22 +1,19 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
-import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
+import org.deskfarm.format.wire.Match;
 import org.deskfarm.format.wire.Move;
-import org.deskfarm.format.wire.NamedFile;
-import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
 import org.jspecify.annotations.Nullable;
@@ -42,36 +39,8 @@ final class Namespace {
     return node;
   }
 
-  Listing list(ListFiles request) {
-    String path = Paths.tidy(request.getPath());
-    if (request.getTrash()) {
-      return trash.list(path);
-    }
-    Node node = get(path);
-    var listing = Listing.newBuilder();
-    if (!node.isFolder()) {
-      listing.addEntries(node.toEntry(path));
-    }
-    node.children()
-        .forEach((name, child) -> listing.addEntries(child.toEntry(Paths.join(path, name))));
-    return listing.build();
-  }
-
-  OpenedFiles open(String typed) {
-    String path = Paths.tidy(typed);
-    Node top = get(path);
-    var files = new TreeMap<String, Node>();
-    var opened = OpenedFiles.newBuilder().setFolder(top.isFolder());
-    top.walk(
-        path,
-        (at, node) -> {
-          if (!node.isFolder()) {
-            files.put(at, node);
-          } else if (node.children().isEmpty()) {
-            opened.addEmptyFolders(at);
-          }
-        });
-    return opened.addAllFiles(named(files)).build();
+  Listing trashed(String path) {
+    return trash.list(path);
   }
 
   Selection selection() {
@@ -144,17 +113,30 @@ final class Namespace {
     attach(to, root.detach(Paths.names(from)), parentOwner, false);
   }
 
+  /** Removes all that was matched, or nothing. */
   void remove(Remove remove, Identity user) {
-    String path = Paths.tidy(remove.getPath());
-    Node node = removable(path, user);
-    if (!node.children().isEmpty() && !remove.getRecursive()) {
-      throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
+    for (Match match : remove.getMatchesList()) {
+      Node node = find(match.getPath());
+      if (node == null || node.createdMillis != match.getCreatedMillis()) {
+        throw new Refused(CHANGED, match.getPath() + " changed while it was being removed");
+      }
     }
-    root.detach(Paths.names(path));
-    if (remove.getPurge()) {
-      trash.destroy(node);
-    } else {
-      trash.add(path, node, false);
+    List<String> paths =
+        remove.getMatchesCount() == 0
+            ? List.of(Paths.tidy(remove.getPath()))
+            : remove.getMatchesList().stream().map(Match::getPath).toList();
+    for (String path : paths) {
+      if (!removable(path, user).children().isEmpty() && !remove.getRecursive()) {
+        throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
+      }
+    }
+    for (String path : paths) {
+      Node node = root.detach(Paths.names(path));
+      if (remove.getPurge()) {
+        trash.destroy(node);
+      } else {
+        trash.add(path, node, false);
+      }
     }
   }
 
@@ -174,6 +156,11 @@ final class Namespace {
 
   void emptyTrash(String typed, Identity user) {
     trashedBy(user, Paths.tidy(typed)).forEach(trash::purge);
+  }
+
+  /** About how much of a seat's memory the tree and the trash take. */
+  long footprint() {
+    return root.footprint() + trash.footprint();
   }
 
   void save(Snapshot.Writer out) {
@@ -244,16 +231,5 @@ final class Namespace {
 
   private Refused foreign(String path) {
     return new Refused(FORBIDDEN, path + " belongs to " + get(path).owner);
-  }
-
-  private static List<NamedFile> named(Map<String, Node> files) {
-    return files.entrySet().stream()
-        .map(
-            file ->
-                NamedFile.newBuilder()
-                    .setPath(file.getKey())
-                    .setManifest(file.getValue().manifest())
-                    .build())
-        .toList();
   }
 }

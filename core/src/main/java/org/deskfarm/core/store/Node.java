@@ -30,7 +30,7 @@ final class Node {
   final long createdMillis;
   @Nullable Origin origin;
 
-  /** How many running jobs read this file. */
+  /** How many jobs have pinned this file. */
   int readers;
 
   /** Only means something while a snapshot is written. */
@@ -39,12 +39,14 @@ final class Node {
   private final @Nullable PackedManifest manifest;
   private final NavigableMap<String, Node> children;
   private long size;
+  private long footprint;
 
   private Node(String owner, long createdMillis, @Nullable PackedManifest manifest) {
     this.owner = owner;
     this.createdMillis = createdMillis;
     this.manifest = manifest;
     size = manifest == null ? 0 : manifest.size();
+    footprint = Footprint.ofNode(manifest);
     children = manifest == null ? new TreeMap<>() : Collections.emptyNavigableMap();
   }
 
@@ -72,6 +74,11 @@ final class Node {
     return Collections.unmodifiableNavigableMap(children);
   }
 
+  /** About how much of a seat's memory this and all under it take. */
+  long footprint() {
+    return footprint;
+  }
+
   Node child(String name) {
     return requireNonNull(children.get(name));
   }
@@ -97,13 +104,23 @@ final class Node {
   void attach(List<String> names, Node node, String parentOwner, long date) {
     size += node.size;
     alter();
+    String name = names.getFirst();
     if (names.size() == 1) {
-      children.put(names.getFirst(), node);
-    } else {
-      children
-          .computeIfAbsent(names.getFirst(), _ -> folder(parentOwner, date))
-          .attach(names.subList(1, names.size()), node, parentOwner, date);
+      adopt(name, node);
+      return;
     }
+    if (!children.containsKey(name)) {
+      adopt(name, folder(parentOwner, date));
+    }
+    Node child = child(name);
+    footprint -= child.footprint;
+    child.attach(names.subList(1, names.size()), node, parentOwner, date);
+    footprint += child.footprint;
+  }
+
+  private void adopt(String name, Node child) {
+    children.put(name, child);
+    footprint += Footprint.ofName(name.length()) + child.footprint;
   }
 
   Node detach(List<String> names) {
@@ -112,6 +129,7 @@ final class Node {
             ? requireNonNull(children.remove(names.getFirst()))
             : requireNonNull(children.get(names.getFirst())).detach(names.subList(1, names.size()));
     size -= node.size;
+    footprint -= Footprint.ofName(names.getLast().length()) + node.footprint;
     alter();
     return node;
   }
@@ -219,7 +237,7 @@ final class Node {
     for (int i = 0; i < fact.getChildren(); i++) {
       NodeFact childFact = in.next().getNode();
       Node child = load(childFact, in);
-      node.children.put(childFact.getName(), child);
+      node.adopt(childFact.getName(), child);
       node.size += child.size;
     }
     return node;

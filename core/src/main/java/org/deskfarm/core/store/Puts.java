@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFact;
 import org.deskfarm.format.wire.StoreFact;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts in progress. A put doesn't reserve its name, so one that was interrupted never blocks its
@@ -157,6 +158,24 @@ final class Puts {
         empty(rival);
       }
     }
+  }
+
+  @Nullable Put find(int lease) {
+    return byLease.get(lease);
+  }
+
+  /** The most chunks that an unfinished put of this path has. */
+  int arrivedAt(String path) {
+    return byLease.values().stream()
+        .filter(put -> put.path().equals(path))
+        .mapToInt(put -> put.chunks.size())
+        .max()
+        .orElse(0);
+  }
+
+  long footprint() {
+    return byLease.values().stream().mapToLong(put -> put.chunks.size()).sum()
+        * Footprint.ARRIVED_CHUNK;
   }
 
   void abort(int lease, Identity user) {

@@ -21,6 +21,10 @@ final class Reservations {
     return requireNonNull(byPath.remove(path));
   }
 
+  boolean anyOf(long job) {
+    return byPath.values().stream().anyMatch(each -> each.getJob() == job);
+  }
+
   /** Refuses if this name is reserved, or one above or below it. */
   void checkFree(String path) {
     String below = byPath.ceilingKey(Paths.prefix(path));

@@ -85,6 +85,19 @@ public final class Selection {
     return found;
   }
 
+  /**
+   * One of a pattern's matches, up to the first name that was a wildcard's. A plain name's whole.
+   */
+  static String base(String typed, String match) {
+    List<String> parts = Paths.names(typed);
+    List<String> names = Paths.names(match);
+    int plain = 0;
+    while (plain < parts.size() && composed(parts.get(plain)).equals(composed(names.get(plain)))) {
+      plain++;
+    }
+    return Paths.ROOT + String.join("/", names.subList(0, plain));
+  }
+
   /** Whether a name or pattern would take in this path, or a folder above it, once it exists. */
   public static boolean covers(String typed, String path) {
     List<String> parts = Paths.names(typed);

@@ -45,6 +45,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   private final Placer placer;
   private final Inquiries inquiries;
   private final Custody custody;
+  private final Decisions decisions;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
@@ -69,6 +70,9 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
             locator,
             placer,
             () -> loop.execute(inquiries::retryHeld));
+    var memory = new MemoryLimit(catalogue, log);
+    decisions = new Decisions(catalogue, locator, memory);
+    catalogue.memoryLimit = memory;
     catalogue.holdings.watch(custody);
     tickedAt = loop.now();
   }
@@ -76,6 +80,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   /** Ends this spell of leading. */
   public void close() {
     catalogue.holdings.watch(null);
+    catalogue.memoryLimit = null;
     inquiries.close();
   }
 
@@ -84,7 +89,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     if (call.caller().role() == Identity.Role.PEER && !request.hasPlace() && !request.hasLocate()) {
       throw new Refused(FORBIDDEN, "a peer's credentials can't read or change files");
     }
-    var record = StoreRecord.newBuilder().setOwned(true);
+    var record = StoreRecord.newBuilder();
     switch (request.getKindCase()) {
       case BEGIN_PUT -> change(call, record.setBeginPut(request.getBeginPut()));
       case ADD_CHUNKS -> change(call, record.setAddChunks(request.getAddChunks()));
@@ -95,7 +100,8 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
       case LIST -> inquiries.list(request.getList(), call);
-      case OPEN -> inquiries.open(request.getOpen().getPath(), call);
+      case OPEN -> inquiries.open(request.getOpen(), call);
+      case NEXT_PAGE -> inquiries.nextPage(request.getNextPage(), call);
       case PLACE -> inquiries.place(request.getPlace(), call);
       case LOCATE -> inquiries.locate(request.getLocate(), call);
       case FSCK -> inquiries.fsck(request.getFsck(), call);
@@ -149,10 +155,12 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   public List<PeerInfo> candidates() {
     // Read once: a sort throws if its order changes under it.
     long now = loop.now();
+    long needed = catalogue.footprint();
     return roster.present().stream()
         .filter(session -> session.info().getMayHoldSeat())
         .sorted(
-            Comparator.comparing((Session session) -> session.quiet(now))
+            Comparator.comparing((Session session) -> !MemoryLimit.holds(session.info(), needed))
+                .thenComparing(session -> session.quiet(now))
                 .thenComparingDouble(this::absence))
         .map(Session::info)
         .toList();
@@ -275,7 +283,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     return peer == null ? 0 : peer.absence(catalogue.clock.elapsed);
   }
 
-  private static void change(Call call, StoreRecord.Builder record) {
-    call.change(LogRecord.newBuilder().setStore(record));
+  private void change(Call call, StoreRecord.Builder record) {
+    call.change(LogRecord.newBuilder().setStore(decisions.decide(record)));
   }
 }

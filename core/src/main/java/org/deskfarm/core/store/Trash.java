@@ -20,17 +20,21 @@ final class Trash {
 
   private final StoreClock clock;
   private final Holdings holdings;
+  private final FrozenInputs inputs;
 
   /** Oldest first. */
   private final Set<Item> items = new LinkedHashSet<>();
 
-  Trash(StoreClock clock, Holdings holdings) {
+  private long footprint;
+
+  Trash(StoreClock clock, Holdings holdings, FrozenInputs inputs) {
     this.clock = clock;
     this.holdings = holdings;
+    this.inputs = inputs;
   }
 
   void add(String path, Node node, boolean replaced) {
-    items.add(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
+    enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
     if (replaced) {
       var versions =
           items.stream().filter(item -> item.replaced && item.path.equals(path)).toList();
@@ -48,14 +52,20 @@ final class Trash {
   /** Takes an item out with its holds. */
   void take(Item item) {
     items.remove(item);
+    footprint -= Footprint.ofName(item.path.length()) + item.node.footprint();
+  }
+
+  long footprint() {
+    return footprint;
   }
 
   void purge(Item item) {
-    items.remove(item);
+    take(item);
     destroy(item.node);
   }
 
   void destroy(Node node) {
+    inputs.finishPinning();
     node.files().forEach(file -> file.packed().forEachObject(holdings::release));
   }
 
@@ -87,7 +97,12 @@ final class Trash {
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.TRASH)) {
       TrashFact fact = in.next().getTrash();
-      items.add(new Item(fact.getPath(), Node.load(in), fact.getExpires(), fact.getReplaced()));
+      enter(new Item(fact.getPath(), Node.load(in), fact.getExpires(), fact.getReplaced()));
     }
+  }
+
+  private void enter(Item item) {
+    items.add(item);
+    footprint += Footprint.ofName(item.path.length()) + item.node.footprint();
   }
 }

@@ -63,6 +63,7 @@ final class FakeOffice {
   final FakeLoop loop;
   final Catalogue catalogue = new Catalogue();
   final List<FakePeer> peers = new ArrayList<>();
+  final List<Contact> seats = new ArrayList<>();
   final List<Given> orders = new ArrayList<>();
   final Map<Long, byte[]> truth = new HashMap<>();
   Term term;
@@ -356,7 +357,7 @@ final class FakeOffice {
 
     @Override
     public Seating seating() {
-      return Seating.newBuilder().setSize(publishedSize).build();
+      return Seating.newBuilder().setSize(publishedSize).addAllSeats(seats).build();
     }
 
     @Override

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Restore;
@@ -47,7 +48,12 @@ class NamespaceTest {
     assertThat(IntStream.range(0, files.count()).mapToObj(files::path))
         .containsExactly(
             "/old/claims/_SUCCESS", "/old/claims/a.csv", "/old/claims/a/z", "/old/claims/b");
-    assertThat(catalogue.names.open("/in").getEmptyFoldersList()).containsExactly("/in");
+    assertThat(
+            Reads.open(OpenFiles.newBuilder().setPath("/in").build(), catalogue.names)
+                .next()
+                .getOpened()
+                .getEmptyFoldersList())
+        .containsExactly("/in");
   }
 
   @Test
@@ -162,9 +168,9 @@ class NamespaceTest {
   }
 
   private List<String> list(String path, boolean trash) {
-    return catalogue
-        .names
-        .list(ListFiles.newBuilder().setPath(path).setTrash(trash).build())
+    return Reads.list(ListFiles.newBuilder().setPath(path).setTrash(trash).build(), catalogue.names)
+        .next()
+        .getListing()
         .getEntriesList()
         .stream()
         .map(Entry::getPath)

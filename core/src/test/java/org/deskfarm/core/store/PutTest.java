@@ -139,7 +139,11 @@ class PutTest {
     large.commit(lease, 1);
     large.skip(CodeShelf.KEPT_MILLIS - 60_000);
     assertThat(large.copiesOnDisks()).isEqualTo(6);
-    assertThat(large.catalogue.names.list(ListFiles.getDefaultInstance()).getEntriesList())
+    assertThat(
+            Reads.list(ListFiles.getDefaultInstance(), large.catalogue.names)
+                .next()
+                .getListing()
+                .getEntriesList())
         .isEmpty();
     assertThatThrownBy(() -> large.begin(to(path).setCode(true))).hasMessageContaining("exists");
     assertThatThrownBy(() -> large.begin(to("/.code/bob/beef").setCode(true)))

@@ -15,6 +15,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,10 +119,9 @@ class StoreModelTest {
       office.skip(Trash.KEPT_MILLIS);
       office.run(120_000);
       var listed = new TreeMap<String, List<Long>>();
-      office
-          .catalogue
-          .names
-          .open("/")
+      Reads.open(OpenFiles.getDefaultInstance(), office.catalogue.names)
+          .next()
+          .getOpened()
           .getFilesList()
           .forEach(
               file ->

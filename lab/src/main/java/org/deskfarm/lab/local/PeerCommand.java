@@ -22,7 +22,7 @@ final class PeerCommand {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+UseSerialGC",
             "-Xms24m",
-            "-Xmx2g",
+            "-Xmx" + System.getenv().getOrDefault("DESKFARM_PEER_MEMORY", "2g"),
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-XX:TrimNativeHeapInterval=10000",

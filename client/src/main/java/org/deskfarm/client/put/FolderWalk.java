@@ -1,0 +1,144 @@
+package org.deskfarm.client.put;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemLoopException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a put's files, and those that links would have it store twice. */
+final class FolderWalk extends SimpleFileVisitor<Path> {
+  /**
+   * A file or folder as the walk met it.
+   *
+   * @param real its path without links
+   * @param link the last link on the way to it, if any
+   */
+  private record Met(Path path, Path real, @Nullable Path link) {}
+
+  final List<SourceFile> files = new ArrayList<>();
+  final SortedSet<String> emptyFolders = new TreeSet<>();
+  final SortedSet<Path> skippedLinks = new TreeSet<>();
+
+  private final Path root;
+  private final Links links;
+  private final Deque<Met> above = new ArrayDeque<>();
+
+  /** The files and folders that were reached through a link. */
+  private final List<Met> linked = new ArrayList<>();
+
+  FolderWalk(Path root, Links links) throws IOException {
+    this.root = root;
+    this.links = links;
+    Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
+    linked.sort(Comparator.comparing(Met::path));
+    Path realRoot = root.toRealPath();
+    Map<Path, Path> firstPaths = new HashMap<>();
+    for (Met met : linked) {
+      Path first =
+          met.real.startsWith(realRoot)
+              ? root.resolve(realRoot.relativize(met.real))
+              : firstPaths.putIfAbsent(met.real, met.path);
+      if (first == null || links == Links.FOLLOW) {
+        add(met.path, Files.isDirectory(met.path));
+      } else {
+        skip(met.link == null ? met.path : met.link, first);
+      }
+    }
+    files.sort(Comparator.comparing(SourceFile::name));
+  }
+
+  @Override
+  public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes)
+      throws IOException {
+    // By its real path, so that Windows's junctions count as links too.
+    above.push(meet(folder, folder.toRealPath(), true));
+    return FileVisitResult.CONTINUE;
+  }
+
+  @Override
+  public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure)
+      throws IOException {
+    above.pop();
+    return super.postVisitDirectory(folder, failure);
+  }
+
+  @Override
+  public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+    if (!attributes.isRegularFile()) {
+      String kind = attributes.isSymbolicLink() ? "a broken link" : "a pipe, socket or device";
+      throw new IOException(file + " is " + kind + ", which can't be stored");
+    }
+    if (!Files.isReadable(file)) {
+      throw new AccessDeniedException(file.toString());
+    }
+    meet(
+        file,
+        above.isEmpty() || Files.isSymbolicLink(file) ? file.toRealPath() : unlinked(file),
+        false);
+    return FileVisitResult.CONTINUE;
+  }
+
+  @Override
+  public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+    if (!(failure instanceof FileSystemLoopException) || links != Links.SKIP) {
+      throw failure;
+    }
+    skippedLinks.add(path);
+    return FileVisitResult.CONTINUE;
+  }
+
+  private Met meet(Path path, Path real, boolean folder) throws IOException {
+    Path link = above.isEmpty() ? null : real.equals(unlinked(path)) ? above.element().link : path;
+    var met = new Met(path, real, link);
+    if (link == null) {
+      add(path, folder);
+    } else {
+      linked.add(met);
+    }
+    return met;
+  }
+
+  /** The real path that an entry of the present folder has, unless it is a link. */
+  private Path unlinked(Path path) {
+    return above.element().real.resolve(path.getFileName());
+  }
+
+  private void skip(Path link, Path first) throws IOException {
+    if (links == Links.REFUSE) {
+      throw new IOException(
+          "the link %s leads to %s, which this put has already, so a job would read it twice; add --links skip, or --links follow to store both"
+              .formatted(link, first));
+    }
+    skippedLinks.add(link);
+  }
+
+  private void add(Path path, boolean folder) throws IOException {
+    Path relative = root.relativize(path);
+    String name = relative.toString().replace(root.getFileSystem().getSeparator(), "/");
+    if (!relative.equals(root.getFileSystem().getPath(name))) {
+      throw new IOException("the name of " + path + " is not valid UTF-8");
+    }
+    emptyFolders.remove(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
+    if (folder) {
+      emptyFolders.add(name);
+    } else {
+      files.add(SourceFile.Regular.of(name, path));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.deskfarm.core.store;
+
+import org.deskfarm.format.wire.StoreReply;
+
+/** An answer that goes through the chunks of some files, a bounded number on each page. */
+abstract class FilePages implements Pages.Answer {
+  /** A file counts as a chunk too. */
+  private static final int CHUNKS_PER_PAGE = 10_000;
+
+  private final FileList files;
+  private int file;
+  private int chunk;
+
+  FilePages(FileList files) {
+    this.files = files;
+  }
+
+  /** Takes a run of one file's chunks, which is empty if the file is. */
+  abstract void add(String path, PackedManifest manifest, int from, int to);
+
+  /** Ends a page. */
+  abstract StoreReply.Builder page();
+
+  @Override
+  public final int references() {
+    return files.count();
+  }
+
+  @Override
+  public final boolean hasNext() {
+    return file < files.count();
+  }
+
+  @Override
+  public final StoreReply.Builder next() {
+    for (int room = CHUNKS_PER_PAGE; room > 0 && hasNext(); room--) {
+      PackedManifest manifest = files.manifest(file);
+      int end = Math.min(manifest.chunkCount(), chunk + room);
+      add(files.path(file), manifest, chunk, end);
+      room -= end - chunk;
+      chunk = end;
+      if (end == manifest.chunkCount()) {
+        file++;
+        chunk = 0;
+      }
+    }
+    return page();
+  }
+}

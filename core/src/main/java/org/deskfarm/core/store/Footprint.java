@@ -1,0 +1,62 @@
+package org.deskfarm.core.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * About how many bytes of a seat's heap each thing in the catalogue takes. A seat keeps its last
+ * snapshot while it writes the next, so what is in a snapshot counts twice more. The figures were
+ * measured: see journal/job-input.md. Only the leader's refusals depend on them.
+ */
+final class Footprint {
+  /** The peer itself, the sessions, the log since the last snapshot, and room to collect in. */
+  static final long RESERVE = 150_000_000;
+
+  static final int OBJECT = 95;
+
+  /** A chunk of an unfinished put, which is a parsed message until the commit. */
+  static final int ARRIVED_CHUNK = 300;
+
+  private static final int NODE = 260;
+  private static final int USUAL_MANIFEST_HEAD = 40;
+  private static final int USUAL_CHUNK = 40;
+
+  private static final int JOB = 500_000;
+  private static final int JOB_PER_FILE = 20;
+  private static final int JOB_PER_FOLDER = 200;
+  private static final int JOB_PER_CHUNK = 1;
+
+  private Footprint() {}
+
+  static long ofNode(@Nullable PackedManifest manifest) {
+    return NODE
+        + (manifest == null ? 0 : ofManifest(manifest.serialised().size(), manifest.chunkCount()));
+  }
+
+  static long ofName(long length) {
+    return 3 * length;
+  }
+
+  /**
+   * The most that a put adds, which is at its commit, when its chunks are there in both forms.
+   * Small files share objects, and a large one has as much parity as data.
+   */
+  static long ofPut(long files, long nameBytes, long chunksToCome) {
+    long objects = 2 * Math.max(0, chunksToCome - files);
+    return files * NODE
+        + ofName(nameBytes)
+        + ofManifest(files * USUAL_MANIFEST_HEAD + chunksToCome * USUAL_CHUNK, chunksToCome)
+        + objects * OBJECT
+        + chunksToCome * ARRIVED_CHUNK;
+  }
+
+  static long ofJob(FileList input) {
+    return JOB
+        + (long) input.count() * JOB_PER_FILE
+        + (long) input.runs() * JOB_PER_FOLDER
+        + input.chunks() * JOB_PER_CHUNK;
+  }
+
+  private static long ofManifest(long bytes, long chunks) {
+    return 3 * bytes + Integer.BYTES * chunks;
+  }
+}
