@@ -43,6 +43,10 @@ final class MainTest {
           run --input a --output b                                    | name the job
           stream --mapper cat --input a                               | --output is missing
           stream --mapper cat --input a --output b --reducers -1      | can't be negative
+          stream --mapper cat --input a --output b --reducers many    | number or auto
+          stream --mapper cat --input a --output b --sample 5         | needs --local
+          stream -mapper cat -input a -output b -libjars x.jar        | -libjars is not supported
+          stream -mapper cat -input a -output b -Dmapred.reduce.task=2| misspelt
           stream --mapper cat --input a --output b --memory 1MB       | at least 32MB
           stream --mapper cat --input a --output b -D nameless        | NAME=VALUE
           stream --mapper cat --input a --output b --priority top     | low, normal, high

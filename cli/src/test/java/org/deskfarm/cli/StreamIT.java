@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,6 +97,76 @@ final class StreamIT {
         "/untitled");
 
     assertThat(farm.lines("/untitled")).hasSize(1_000).containsOnly("row\t1");
+  }
+
+  @Test
+  void byDefaultAFileHasOneMapperAndAJobOneReducer() throws Exception {
+    Samples.text(folder.resolve("big/rows"), "title\n" + ("x".repeat(999) + "\n").repeat(34_000));
+    Samples.text(folder.resolve("big/empty"), "");
+    farm.ok("put", "big", "/big");
+    List<Object> job = List.of("stream", "--input=/big", "--output=/counted", "--replace");
+
+    var total = farm.ok(with(job, "--mapper=sed 1d", "--reducer=wc -l", "--json"));
+    assertThat(total.number("reducers")).isEqualTo(1);
+    assertThat(farm.lines("/counted")).containsExactly("34000\t");
+
+    var shared = farm.ok(with(job, "--mapper=wc -l", "--reducers=auto", "--json"));
+    assertThat(shared.number("reducers")).isEqualTo(2);
+    assertThat(farm.lines("/counted")).containsExactlyInAnyOrder("0\t", "34001\t");
+
+    farm.ok(with(job, "--mapper=wc -l", "-Dmapred.max.split.size=5000000"));
+    assertThat(farm.lines("/counted")).hasSizeGreaterThan(5);
+  }
+
+  @Test
+  void aHadoopCommandLineRunsAsItIsWritten() throws Exception {
+    Samples.text(folder.resolve("seeds"), "1\n22\n" + "3".repeat(40) + "\n4\n5\n");
+    Samples.text(folder.resolve("lib/rate"), "4%\n");
+    Samples.text(
+        folder.resolve("src/run.sh"),
+        "echo $mapred_job_name $mapreduce_job_maps $(cat lib/rate) $(wc -l <stored) $(cut -f1)\n");
+    farm.ok("put", "seeds", "/seeds");
+
+    String line =
+        """
+        stream -D mapred.line.input.format.linespermap=2 -files lib,hdfs:///words#stored
+        -jobconf mapred.job.name=night -input hdfs://name:8020/seeds -output scenarios
+        -inputformat org.apache.hadoop.mapred.lib.NLineInputFormat
+        -mapper src/run.sh -file src/run.sh -numReduceTasks 0 --json
+        """;
+    var report = farm.ok((Object[]) line.strip().split("\\s+"));
+
+    assertThat(report.number("maps")).isEqualTo(3);
+    assertThat(farm.ok("cat", "/scenarios").out().lines())
+        .containsExactly("night 3 4% 3 0 2\t", "night 3 4% 3 5 46\t", "night 3 4% 3 48\t");
+  }
+
+  @Test
+  void independentKeysAreReducedInRangesThatKeepAPartitionKeyTogether() throws Exception {
+    var rows = new StringBuilder();
+    var random = new Random(7);
+    for (int row = 0; row < 200_000; row++) {
+      rows.append(
+          "p%d\t%d\t%x%x%x\n"
+              .formatted(row % 50, row, random.nextLong(), random.nextLong(), random.nextLong()));
+    }
+    farm.ok("put", Samples.text(folder.resolve("policies"), rows.toString()), "/policies");
+
+    var report =
+        farm.ok(
+            "stream",
+            "--mapper=cat",
+            "--reducer=sh -c 'cut -f1 | uniq -c'",
+            "--key-fields=2",
+            "--partition-fields=1",
+            "--independent-keys",
+            "--pure-map",
+            "--input=/policies",
+            "--output=/per-policy",
+            "--json");
+
+    assertThat(report.number("ranges")).isGreaterThan(1);
+    assertThat(farm.lines("/per-policy")).hasSize(50).allMatch(each -> each.contains(" 4000 p"));
   }
 
   @Test

@@ -62,6 +62,7 @@ public final class Jobs {
   /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
+    submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);
     }

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.Glob;
-import org.deskfarm.core.store.Paths;
 import org.deskfarm.engine.stream.LocalStreaming;
+import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -63,7 +63,7 @@ final class LocalTrial {
       return;
     }
     for (String name : namesIn(path)) {
-      if (!Paths.isHidden(name)) {
+      if (InputNames.isInput(name)) {
         collect(path.resolve(name), files);
       }
     }

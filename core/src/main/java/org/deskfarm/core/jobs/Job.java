@@ -97,7 +97,7 @@ final class Job {
             .setAttempt(attempt)
             .setJob(id())
             .setUser(story.user())
-            .setProgram(spec.getProgram())
+            .setProgram(ScriptFacts.programOf(spec, splits.count()))
             .addAllShipped(spec.getShippedList())
             .setKey(spec.getKey())
             .setReducers(spec.getReducers());

@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.core.store.FileList;
 import org.deskfarm.core.store.PackedManifest;
 import org.deskfarm.format.text.Splits;
@@ -22,10 +23,14 @@ import org.deskfarm.format.wire.SubmitJob;
 final class JobInput {
   private record Place(int file, int chunk, int slice, int slices) {}
 
+  /** Bounds the splits that a job's own wishes can add. */
+  private static final int MOST_ASKED_SPLITS = 1_000_000;
+
   private final FileList files;
   private final RecordKind records;
   private final long sliceBytes;
   private final long wholeFileBytes;
+  private final Map<String, Integer> mapsByFile;
   private final int generators;
 
   /** Each file's first split, and then the number of splits. */
@@ -37,7 +42,11 @@ final class JobInput {
   /** A chunk is cut into slices of about {@code sliceBytes}. */
   JobInput(FileList files, SubmitJob spec, long sliceBytes) {
     this.files = files;
-    this.sliceBytes = sliceBytes;
+    this.sliceBytes =
+        spec.getLargestSplitBytes() > 0
+            ? Math.max(spec.getLargestSplitBytes(), files.bytes() / MOST_ASKED_SPLITS)
+            : sliceBytes;
+    mapsByFile = spec.getMapsByFileMap();
     records = spec.getProgram().getRecords();
     wholeFileBytes = spec.getWholeFileBytes();
     generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
@@ -73,7 +82,7 @@ final class JobInput {
     }
     Place place = place(split);
     PackedManifest file = files.manifest(place.file);
-    return whole(file) ? file.size() : file.chunk(place.chunk).getLength() / place.slices;
+    return (whole(file) ? file.size() : file.chunk(place.chunk).getLength()) / place.slices;
   }
 
   /**
@@ -111,7 +120,7 @@ final class JobInput {
   private int cut(int index) {
     PackedManifest file = files.manifest(index);
     if (whole(file)) {
-      return 1;
+      return mapsByFile.isEmpty() ? 1 : askedSlices(index);
     }
     if (file.recordStartsInEveryChunk(records) && slices(file.longestChunk()) == 1) {
       return file.chunkCount();
@@ -126,9 +135,18 @@ final class JobInput {
     return starts[file.chunkCount()];
   }
 
+  /** Each such slice is given the whole file, and takes its own lines from it. */
+  private int askedSlices(int file) {
+    int asked = mapsByFile.getOrDefault(files.path(file), 1);
+    return Math.max(1, Math.min(asked, MOST_ASKED_SPLITS - fileStarts[file]));
+  }
+
   private Place place(int split) {
     int file = runOf(split, fileStarts);
     int inFile = split - fileStarts[file];
+    if (!mapsByFile.isEmpty() && whole(files.manifest(file))) {
+      return new Place(file, 0, inFile, fileStarts[file + 1] - fileStarts[file]);
+    }
     int[] starts = chunkStarts.get(file);
     if (starts == null) {
       return new Place(file, inFile, 0, 1);

@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
@@ -21,7 +20,6 @@ import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
-import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
@@ -69,7 +67,7 @@ public final class LocalStreaming {
     Path folder = Files.createTempDirectory("deskfarm-local-");
     try {
       LocalStreaming local = new LocalStreaming(job, folder, log);
-      local.install();
+      ShippedFiles.installLocal(job.getShippedList(), local.installed);
       result.setOutput(local.runJob(sources, sampleRecords, out));
     } catch (TaskException e) {
       if (e.getCause() instanceof InterruptedException interruption) {
@@ -91,14 +89,6 @@ public final class LocalStreaming {
     workloads = new LocalWorkloads(folder);
     context =
         new TaskContext(Math.min(program.getMemoryBytes(), Runtime.getRuntime().maxMemory()) / 2);
-  }
-
-  private void install() throws IOException {
-    for (ShippedFile file : job.getShippedList()) {
-      Path content = Files.createTempFile(folder, "content-", "");
-      Files.copy(Path.of(file.getPath()), content, StandardCopyOption.REPLACE_EXISTING);
-      ShippedFiles.install(file, content, installed, context);
-    }
   }
 
   private TaskOutput runJob(List<Source> sources, long sampleRecords, OutputStream out)
@@ -164,10 +154,7 @@ public final class LocalStreaming {
     if (splits == 1) {
       return List.of(new Portion(source, 0, sample, 0, source.size()));
     }
-    long records =
-        Portion.cut(source, program, sample, 0, sample, context).stream()
-            .mapToLong(Portion::records)
-            .sum();
+    long records = Portion.count(source, program, sample, context);
     return Portion.cut(source, program, Math.ceilDiv(records, splits), 0, records, context);
   }
 

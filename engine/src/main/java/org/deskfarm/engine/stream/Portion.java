@@ -60,6 +60,11 @@ record Portion(Source source, long skipped, long records, long start, long lengt
     return portions;
   }
 
+  static long count(Source source, Program program, long most, TaskContext context)
+      throws IOException {
+    return cut(source, program, most, 0, most, context).stream().mapToLong(Portion::records).sum();
+  }
+
   /** Cuts a source's records from {@code first} up to {@code end} into portions of {@code each}. */
   static List<Portion> cut(
       Source source, Program program, long each, long first, long end, TaskContext context)

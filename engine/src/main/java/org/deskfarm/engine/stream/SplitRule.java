@@ -1,5 +1,10 @@
 package org.deskfarm.engine.stream;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 
 /**
@@ -37,7 +42,13 @@ public record SplitRule(long wholeFileBytes, long largestSplitBytes, int linesPe
     return new SplitRule((long) (whole * SLACK), 0, 0);
   }
 
-  static int linesPerMap(HadoopSettings settings) {
+  /** How many records a mapper would get of a local file. */
+  public static long countRecords(Path file, Program program) throws IOException {
+    return Portion.count(Source.ofFile(file), program, Long.MAX_VALUE, new TaskContext(0));
+  }
+
+  /** 0 unless each mapper gets so many lines. */
+  public static int linesPerMap(HadoopSettings settings) {
     if (settings.is(HadoopNames.INPUT_FORMAT, "NLineInputFormat")) {
       return settings.number(HadoopNames.LINES_PER_MAP, 1, 1);
     }

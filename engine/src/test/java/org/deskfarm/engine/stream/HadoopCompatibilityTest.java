@@ -1,0 +1,164 @@
+package org.deskfarm.engine.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.process.InputPipe;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskResult;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The defaults and settings of Hadoop's that decide a script's answer. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+class HadoopCompatibilityTest {
+  @TempDir Path folder;
+  private ScriptJob job;
+
+  @BeforeEach
+  void newJob() throws IOException {
+    job = new ScriptJob(folder).mapper("cat");
+  }
+
+  @Test
+  void filesStayWholeUnlessSomethingAsksForCuts() {
+    var none = new HadoopSettings(Map.of());
+    assertThat(SplitRule.of(none, RecordKind.LINES, 0).wholeFileBytes()).isEqualTo(147_639_500);
+    assertThat(SplitRule.of(none, RecordKind.LINES, 1).wholeFileBytes()).isEqualTo(147_639_500);
+    assertThat(SplitRule.of(none, RecordKind.LINES, 2).wholeFileBytes()).isZero();
+    assertThat(SplitRule.of(none, RecordKind.CSV_ROWS, 0).wholeFileBytes()).isZero();
+    var small = new HadoopSettings(Map.of("mapred.max.split.size", "1000"));
+    assertThat(SplitRule.of(small, RecordKind.LINES, 0)).isEqualTo(new SplitRule(1100, 1000, 0));
+  }
+
+  @Test
+  void aLocalTrialShowsWhatCutsAndPartitionsDo() throws Exception {
+    job.mapper("sed 1d").reducer("wc -l");
+    String file = "header\na\nb\nc\nd\ne\n";
+    assertThat(local(file, SubmitJob.newBuilder().setReducers(1))).isEqualTo("5\t\n");
+    assertThat(local(file, SubmitJob.newBuilder().setReducers(2))).isEqualTo("3\t\n2\t\n");
+    assertThat(local(file, SubmitJob.newBuilder().setReducers(1).setMaps(3))).isEqualTo("3\t\n");
+  }
+
+  @Test
+  void everySoManyLinesGetAMapperWithTheirOffsets() throws Exception {
+    job.mapper("paste -s -d ,")
+        .set(HadoopNames.INPUT_FORMAT, "NLineInputFormat")
+        .set(HadoopNames.LINES_PER_MAP, "2")
+        .set(HadoopNames.IGNORE_KEY, "false");
+    String file = "a\r\nbb\r\nc\r\n";
+    String expected = "0\ta,3\tbb\n7\tc\n";
+    assertThat(local(file, SubmitJob.newBuilder().setReducers(0))).isEqualTo(expected);
+    // A single map, as when the file was shorter at the time of counting.
+    assertThat(job.input(file).run(0)).containsExactly(expected);
+  }
+
+  @Test
+  void settingsGiveEachStageItsVariablesAndAreExportedUnderBothNames() throws IOException {
+    job.input("x\n")
+        .mapper("sh -c 'echo $A $B $C $mapreduce_job_queuename $PYTHONUTF8'")
+        .reducer("sh -c 'cat; echo $A $B $C'")
+        .set("mapred.child.env", "A=both")
+        .set("mapreduce.map.env", "A=map,B=${A}-$TZ")
+        .set("mapreduce.reduce.env.C", "1,2")
+        .set("mapred.job.queue.name", "night");
+    assertThat(job.run(1)).containsExactly("map map-UTC night 1\t\nboth 1,2\t\n");
+  }
+
+  @Test
+  void aCombinersLinesAreSplitAsAReducersWithoutLosingTheirKeys() throws IOException {
+    job.input("/in/a", "a,1\na,2\na,3\n", 4)
+        .combiner("cat")
+        .reducer("wc -l")
+        .set("stream.map.output.field.separator", ",");
+    assertThat(String.join("", job.run(3))).isEqualTo("3\t\n");
+
+    var sorted = new ScriptJob(folder).input("/in/a", "a\t2\tx\na\t1\ty\na\t2\tz\n", 6);
+    sorted.mapper("cat").combiner("cat").reducer("cut -f2");
+    sorted.set("stream.num.map.output.key.fields", "2");
+    assertThat(sorted.run(1)).containsExactly("1\t\n2\t\n2\t\n");
+  }
+
+  @Test
+  void aggregateGivesOneAnswerHoweverItsInputIsShared() throws IOException {
+    String input =
+        "DoubleValueSum:d\t1e16\n"
+            + "DoubleValueSum:d\t1\n".repeat(4)
+            + "UniqValueCount:u\ta\nUniqValueCount:u\tb\nUniqValueCount:u\ta\n";
+    for (int chunkSize : List.of(20, 45, 1000)) {
+      var shared = new ScriptJob(folder).input("/in/a", input, chunkSize);
+      assertThat(shared.mapper("cat").reducer("aggregate").run(1))
+          .containsExactly("d\t1.0000000000000004E16\nu\t2\n");
+    }
+    job.input("LongValueSum:a\t1\nLongValueSum:a\t" + Long.MAX_VALUE + "\n").reducer("aggregate");
+    assertThatThrownBy(() -> job.run(1)).hasMessageContaining("overflow");
+  }
+
+  @Test
+  void aReducerMayStopEarlyIfItIsHeadOrItsInputFitsAPipe() throws IOException {
+    assertThat(job.input("b\na\n").reducer("sed 1q").run(1)).containsExactly("a\t\n");
+    job.set(StreamingSettings.UNREAD_INPUT_FAILS, "true");
+    assertThatThrownBy(() -> job.run(1)).hasMessageContaining("without reading");
+    var large = new ScriptJob(folder).input("row\n".repeat(200_000)).mapper("cat");
+    assertThat(large.reducer("head -n 1").run(1)).containsExactly("row\t\n");
+  }
+
+  @Test
+  void whereControlZEndsInputNoneOfItMayGoUnread() throws IOException {
+    InputPipe stopped =
+        new InputPipe() {
+          @Override
+          public OutputStream into(Process process) {
+            return OutputStream.nullOutputStream();
+          }
+
+          @Override
+          public int unread() {
+            return 1;
+          }
+
+          @Override
+          public boolean mayEndAtControlZ() {
+            return true;
+          }
+        };
+    for (String text : List.of("ab\n", "a\u001Ab\n")) {
+      var input =
+          new ScriptInput(
+              stopped, new ProcessBuilder("true").start(), Tolerance.ANY, new TaskContext(0));
+      input.scriptEnded();
+      input.feed(lines -> lines.write(text.getBytes(UTF_8)));
+      assertThat(input.wasLeftUnread()).isEqualTo(text.contains("\u001A"));
+    }
+  }
+
+  @Test
+  void aScriptsOwnWordOnItsProgressCounts() throws IOException {
+    job.input("x\n").mapper("sh -c 'echo reporter:progress:40% >&2; cat'").run(0);
+    assertThat(job.context.progress()).isEqualTo(0.4);
+  }
+
+  private String local(String content, SubmitJob.Builder submit) throws Exception {
+    Path file = Files.writeString(folder.resolve("input"), content);
+    var out = new ByteArrayOutputStream();
+    TaskResult result =
+        LocalStreaming.run(submit.setProgram(job.program).build(), List.of(file), 1000, out);
+    assertThat(result.hasOutput()).as(result.toString()).isTrue();
+    return out.toString(UTF_8);
+  }
+}
