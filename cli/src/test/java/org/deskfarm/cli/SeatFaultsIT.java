@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Profile;
 import org.junit.jupiter.api.Test;
@@ -153,10 +154,12 @@ final class SeatFaultsIT {
   void recoverFindsACopyOfTheCatalogueWhenEverySeatAndStandbyIsDestroyed() throws Exception {
     Path file = Samples.random(folder.resolve("file"), 100_000);
     try (Farm farm = Farm.start(folder, 10)) {
-      farm.ok("put", file, "/file");
-      // Copies are handed out every 5 s, and nothing tells when one has arrived.
-      Thread.sleep(15_000);
+      Farm.eventually("the seats are filled", () -> farm.status().getStandbysCount() == 2);
       ClusterStatus status = farm.status();
+      farm.ok("put", file, "/file");
+      for (int peer = 0; peer < 10; peer++) {
+        farm.peer(peer).crash();
+      }
       farm.ok("local", "down", "cluster");
       for (String member :
           Stream.concat(status.getSeatsList().stream(), status.getStandbysList().stream())
@@ -166,11 +169,42 @@ final class SeatFaultsIT {
       farm.launchAll();
       farm.run("ls", "--timeout", 5).expect(3);
 
-      assertThat(farm.ok("admin", "recover").out()).contains("sealed copy", "may still be missing");
+      assertThat(farm.ok("admin", "recover").out()).contains("sealed copy", "Recovered");
 
       farm.up();
       assertThat(farm.ok("cat", "/file").outFile()).hasSameBinaryContentAs(file);
       farm.ok("put", file, "/after");
+    }
+  }
+
+  @Test
+  void peersWithoutSeatsRestoreAnOfficeWhoseOnlyDesktopIsDestroyed() throws Exception {
+    Path file = Samples.random(folder.resolve("file"), 100_000);
+    try (var office = new Rollout(Deskfarm.LAUNCHER, folder)) {
+      office.found("desktop");
+      String token = office.invite("--uses", 3, "--no-seats");
+      for (String name : List.of("a", "b", "c")) {
+        office.add(name, token, "--laptop");
+      }
+      office.awaitPresent(4);
+      office.ok("put", file, "/file");
+      office.kill("desktop");
+      assertThat(office.refused("admin", "recover")).contains("cluster add-desktop");
+
+      office.ok(office.withPlace("spare", "cluster", "add-desktop", "admin"));
+      office.start("spare");
+      Contact spare = PeerConfig.read(folder.resolve("spare")).contact();
+      Farm.eventually(
+          "the office is recovered",
+          () ->
+              office
+                  .run("admin", "recover", "--peer", spare.getHost() + ":" + spare.getPort())
+                  .out()
+                  .contains("Recovered"));
+
+      assertThat(office.ok("cat", "/file").outFile()).hasSameBinaryContentAs(file);
+      office.add("d", office.invite(), "--desktop");
+      office.awaitPresent(5);
     }
   }
 }

@@ -4,6 +4,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.deskfarm.core.env.Notary;
 
 /** Makes months pass for one certificate. */
 public final class Ageing {
@@ -15,7 +16,7 @@ public final class Ageing {
             fresh.certificate.getSubjectX500Principal().getName(),
             fresh.certificate.getPublicKey(),
             Credentials.generationOf(fresh.certificate),
-            Instant.now().plus(Duration.ofDays(10)));
+            new Notary.Validity(Instant.now(), Instant.now().plus(Duration.ofDays(10))));
     return new Credentials(fresh.key, List.of(old, fresh.authority));
   }
 }

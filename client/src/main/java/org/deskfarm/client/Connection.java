@@ -46,6 +46,7 @@ public final class Connection implements AutoCloseable {
     this.profile = profile;
     this.file = file;
     profile.credentials().requireUnexpired();
+    profile.credentials().requireBegun();
     user = profile.credentials().identity().name();
     transport = new Transport(profile.credentials(), loop);
     memory = file == null ? new DirectoryFile(null) : memoryOf(file);

@@ -1,9 +1,10 @@
 package org.deskfarm.client;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Network;
@@ -14,31 +15,45 @@ import org.deskfarm.core.seats.Recovery;
 import org.deskfarm.core.seats.Recovery.Source;
 import org.deskfarm.core.seats.Recovery.Survey;
 import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.net.Authority;
 import org.deskfarm.net.BlockingRequests;
-import org.deskfarm.net.CatalogueSeal;
+import org.deskfarm.net.Credentials;
 import org.deskfarm.net.DirectoryFile;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Profile;
+import org.deskfarm.net.SealOpener;
 import org.deskfarm.net.Transport;
 
 /** An administrator's connection to a cluster whose coordinator has lost a majority for good. */
 public final class Rescue implements AutoCloseable {
+  /** A sealed copy that doesn't open. */
+  public static final class Unusable extends IOException {
+    Unusable(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   private final EventLoop loop = new EventLoop();
   private final Transport transport;
   private final DirectoryFile memory;
   private final Recovery recovery;
+  private final Credentials credentials;
 
-  public Rescue(Path profileFile) throws IOException {
+  /** {@code addresses} are of running peers, for when the profile remembers none. */
+  public Rescue(Path profileFile, List<Contact> addresses) throws IOException {
     Profile profile = Profile.read(profileFile);
     if (profile.credentials().identity().role() != Identity.Role.ADMIN) {
       throw new Refused(Refusal.Reason.FORBIDDEN, "only an administrator may recover a cluster");
     }
+    credentials = profile.credentials();
     transport = new Transport(profile.credentials(), loop);
     memory = Connection.memoryOf(profileFile);
     var directory = new Directory(loop, transport, memory, profile.peers());
     recovery = new Recovery(loop, transport, directory);
     transport.receiveWith(new Network.InTurn(directory, recovery));
+    addresses.forEach(transport::identify);
   }
 
   /** Asks the peers what they hold, which takes four seconds and changes nothing. */
@@ -46,14 +61,49 @@ public final class Rescue implements AutoCloseable {
     return BlockingRequests.await(loop, recovery::survey);
   }
 
-  /** Starts a new epoch from the source. {@code authority} is read only if the source is sealed. */
-  public void refound(Source source, Path authority) throws IOException, InterruptedException {
-    String peer = source.peer().getName();
-    List<ByteString> state =
-        source.sealed() ? CatalogueSeal.open(authority, fetch(source)) : List.of();
-    if (!BlockingRequests.<Boolean>await(loop, done -> recovery.refound(source, state, done))) {
-      throw new Unreachable("peer " + peer + " did not confirm the new epoch; run this again");
+  /**
+   * Fetches and decrypts a sealed source, and gives an empty copy for a log.
+   *
+   * @throws Unusable if the copy is damaged or forged, so that the next source should be tried
+   */
+  public CatalogueCopy open(Source source, Path authorityFile)
+      throws IOException, InterruptedException {
+    if (!source.sealed()) {
+      return CatalogueCopy.getDefaultInstance();
     }
+    Authority authority = Authority.read(authorityFile);
+    if (!authority.vouchesFor(credentials)) {
+      throw new IOException(
+          authorityFile + " is another cluster's, and doesn't open this one's catalogue");
+    }
+    CatalogueCopy sealed = fetch(source);
+    try {
+      return new SealOpener(authority).open(sealed);
+    } catch (IOException e) {
+      throw new Unusable(
+          "the sealed copy on peer " + source.peer().getName() + " is of no use: " + e.getMessage(),
+          e);
+    }
+  }
+
+  /** Has the founder start a new epoch from the source, as {@link #open} gave it. */
+  public void refound(Source source, Contact founder, CatalogueCopy opened)
+      throws IOException, InterruptedException {
+    if (!BlockingRequests.<Boolean>await(
+        loop, done -> recovery.refound(source, founder, opened, done))) {
+      throw new Unreachable(
+          "peer " + founder.getName() + " did not confirm the new epoch; run this again");
+    }
+  }
+
+  /** The peers that a profile names, or has since heard of. */
+  public static List<Contact> peersKnownTo(Path profileFile) throws IOException {
+    Map<String, Contact> peers = new LinkedHashMap<>();
+    Profile.read(profileFile).peers().forEach(peer -> peers.put(peer.getName(), peer));
+    try (DirectoryFile memory = Connection.memoryOf(profileFile)) {
+      memory.load().getPeersList().forEach(peer -> peers.put(peer.getName(), peer));
+    }
+    return List.copyOf(peers.values());
   }
 
   @Override
@@ -63,12 +113,11 @@ public final class Rescue implements AutoCloseable {
     memory.close();
   }
 
-  private List<ByteString> fetch(Source source) throws Unreachable, InterruptedException {
+  private CatalogueCopy fetch(Source source) throws Unreachable, InterruptedException {
     Optional<CatalogueCopy> copy =
         BlockingRequests.await(loop, done -> recovery.fetch(source, done));
     String peer = source.peer().getName();
     return copy.orElseThrow(
-            () -> new Unreachable("peer " + peer + " stopped sending its copy; run this again"))
-        .getPartsList();
+        () -> new Unreachable("peer " + peer + " stopped sending its copy; run this again"));
   }
 }

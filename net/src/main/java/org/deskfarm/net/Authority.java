@@ -24,6 +24,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Notary.Validity;
 import org.deskfarm.format.wire.Issuer;
 
 /**
@@ -40,8 +41,8 @@ public final class Authority {
 
   private static final Duration LIFETIME = Duration.ofDays(20 * 365);
 
-  private final PrivateKey key;
-  private final X509Certificate certificate;
+  final PrivateKey key;
+  final X509Certificate certificate;
 
   private Authority(PrivateKey key, X509Certificate certificate) {
     this.key = key;
@@ -110,22 +111,23 @@ public final class Authority {
         .build();
   }
 
-  X509Certificate certify(String subject, PublicKey held, long generation, Instant expires) {
+  X509Certificate certify(String subject, PublicKey held, long generation, Validity validity) {
     var terms =
         new Terms(
-            new X500Principal(subject), held, generation, expires, new BasicConstraints(false));
+            new X500Principal(subject), held, generation, validity, new BasicConstraints(false));
     return sign(certificate.getSubjectX500Principal(), key, terms);
   }
 
-  private static Instant lasting() {
-    return Instant.now().plus(LIFETIME);
+  private static Validity lasting() {
+    Instant now = Instant.now();
+    return new Validity(now, now.plus(LIFETIME));
   }
 
   private record Terms(
       X500Principal subject,
       PublicKey key,
       long generation,
-      Instant expires,
+      Validity validity,
       BasicConstraints rights) {}
 
   private static X509Certificate sign(X500Principal issuer, PrivateKey issuerKey, Terms terms) {
@@ -139,8 +141,8 @@ public final class Authority {
           new JcaX509v3CertificateBuilder(
                   issuer,
                   serial,
-                  Date.from(Instant.now().minus(BACKDATING)),
-                  Date.from(terms.expires),
+                  Date.from(terms.validity.issued().minus(BACKDATING)),
+                  Date.from(terms.validity.expires()),
                   terms.subject,
                   terms.key)
               .addExtension(Extension.basicConstraints, true, terms.rights)

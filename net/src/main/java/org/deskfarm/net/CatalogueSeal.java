@@ -4,16 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.util.ArrayList;
-import java.util.List;
+import java.security.SecureRandom;
+import java.security.Signature;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.KDF;
 import javax.crypto.KeyAgreement;
@@ -21,66 +18,81 @@ import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
 import org.deskfarm.format.object.NativeCrypto;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.Sealed;
+import org.deskfarm.format.wire.SealingKey;
 
 /**
- * Encrypts copies of the catalogue, which holds every file's key, to the cluster's authority. Any
- * peer can seal one, but only the holder of the authority's file can open it.
+ * Encrypts pieces of the catalogue, which holds every file's key, to the cluster's authority. Only
+ * the holder of the authority's file can open them, with a {@link SealOpener}.
  *
- * <p>The first sealed part is a public key drawn for this copy. ECDH between it and the authority's
- * key, then HKDF-SHA256, gives the AES-256-GCM key of the other parts.
+ * <p>A process draws one key and signs it as its peer. ECDH between that key and the authority's,
+ * then HKDF-SHA256 with a new salt, gives each piece an AES-256-GCM key of its own.
  */
 public final class CatalogueSeal {
-  private static final byte[] PURPOSE = "deskfarm catalogue copy 1".getBytes(UTF_8);
+  static final byte[] PURPOSE = "deskfarm catalogue copy 2".getBytes(UTF_8);
+  static final int NONCE_BYTES = 12;
 
-  private CatalogueSeal() {}
+  private final SecureRandom random = new SecureRandom();
+  private final SealingKey key;
+  private final byte[] secret;
 
-  public static List<ByteString> seal(Credentials cluster, List<ByteString> parts) {
+  public CatalogueSeal(Credentials peer) {
     try {
       KeyPair own = Keys.generate();
-      byte[] head = own.getPublic().getEncoded();
-      SecretKey key = derive(own.getPrivate(), cluster.authority.getPublicKey(), head);
-      List<ByteString> sealed = new ArrayList<>(List.of(ByteString.copyFrom(head)));
-      sealed.addAll(transform(Cipher.ENCRYPT_MODE, key, parts));
-      return sealed;
+      secret = agree(own.getPrivate(), peer.authority.getPublicKey());
+      var signature = Signature.getInstance(Keys.SIGNATURE);
+      signature.initSign(peer.key);
+      signature.update(PURPOSE);
+      signature.update(own.getPublic().getEncoded());
+      key =
+          SealingKey.newBuilder()
+              .setPublicKey(Keys.publicPart(own))
+              .setSignature(ByteString.copyFrom(signature.sign()))
+              .addAllCertificates(Stream.of(peer.chain()).map(Pem::der).toList())
+              .build();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK can't seal the catalogue", e);
     }
   }
 
-  public static List<ByteString> open(Path authority, List<ByteString> sealed) throws IOException {
+  public CopyPiece seal(CopyLabel label, ByteString content) {
+    byte[] salt = new byte[16];
+    random.nextBytes(salt);
     try {
-      byte[] head = sealed.getFirst().toByteArray();
-      PublicKey sender = Keys.decodePublic(head);
-      SecretKey key = derive(Pem.key(Files.readString(authority)), sender, head);
-      return transform(Cipher.DECRYPT_MODE, key, sealed.subList(1, sealed.size()));
+      Cipher cipher =
+          cipher(Cipher.ENCRYPT_MODE, derive(secret, salt, PURPOSE), new byte[NONCE_BYTES]);
+      cipher.updateAAD(label.toByteArray());
+      var sealed =
+          Sealed.newBuilder()
+              .setKey(key)
+              .setSalt(ByteString.copyFrom(salt))
+              .setCiphertext(
+                  UnsafeByteOperations.unsafeWrap(cipher.doFinal(content.toByteArray())));
+      return CopyPiece.newBuilder().setLabel(label).setContent(sealed).build();
     } catch (GeneralSecurityException e) {
-      throw new IOException(authority + " doesn't open this cluster's copy of the catalogue", e);
+      throw new IllegalStateException("this JDK can't seal the catalogue", e);
     }
   }
 
-  private static SecretKey derive(PrivateKey own, PublicKey other, byte[] salt)
-      throws GeneralSecurityException {
+  static byte[] agree(PrivateKey own, PublicKey other) throws GeneralSecurityException {
     var agreement = KeyAgreement.getInstance("ECDH");
     agreement.init(own);
     agreement.doPhase(other, true);
+    return agreement.generateSecret();
+  }
+
+  static SecretKey derive(byte[] secret, byte[] salt, byte[] purpose)
+      throws GeneralSecurityException {
     var derivation =
-        HKDFParameterSpec.ofExtract()
-            .addIKM(agreement.generateSecret())
-            .addSalt(salt)
-            .thenExpand(PURPOSE, 32);
+        HKDFParameterSpec.ofExtract().addIKM(secret).addSalt(salt).thenExpand(purpose, 32);
     return KDF.getInstance("HKDF-SHA256").deriveKey("AES", derivation);
   }
 
-  private static List<ByteString> transform(int mode, SecretKey key, List<ByteString> parts)
-      throws GeneralSecurityException {
+  static Cipher cipher(int mode, SecretKey key, byte[] nonce) throws GeneralSecurityException {
     Cipher cipher = NativeCrypto.aesGcm();
-    List<ByteString> result = new ArrayList<>();
-    for (ByteString part : parts) {
-      // With the part's number and the count in its nonce, none can be moved or left off.
-      byte[] nonce = ByteBuffer.allocate(12).putInt(result.size()).putInt(parts.size()).array();
-      cipher.init(mode, key, new GCMParameterSpec(128, nonce));
-      result.add(UnsafeByteOperations.unsafeWrap(cipher.doFinal(part.toByteArray())));
-    }
-    return result;
+    cipher.init(mode, key, new GCMParameterSpec(128, nonce));
+    return cipher;
   }
 }

@@ -30,7 +30,9 @@ final class Connector implements AutoCloseable {
   /** What a connection carries. The handshake settles it (ALPN), with its version. */
   enum Protocol {
     CONTROL("deskfarm-control/1"),
-    BULK("deskfarm-bulk/1");
+    BULK("deskfarm-bulk/1"),
+    /** The listener sends one byte, which shows that it has let the caller in, and hangs up. */
+    PROBE("deskfarm-probe/1");
 
     final String id;
 
@@ -64,6 +66,10 @@ final class Connector implements AutoCloseable {
   final RevocationList revocations;
   final Tls tls;
   private final X509Certificate authority;
+
+  /** Hears of each peer that answers where another was expected. */
+  volatile Consumer<Contact> found = _ -> {};
+
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
   Connector(Credentials credentials) throws IOException {
@@ -81,6 +87,9 @@ final class Connector implements AutoCloseable {
     Acceptor check =
         (agreed, remote) -> {
           if (!remote.equals(expected)) {
+            if (remote.role() == Identity.Role.PEER) {
+              found.accept(peer.toBuilder().setName(remote.name()).build());
+            }
             throw new IOException("its address now belongs to " + remote.name());
           }
           return handler;

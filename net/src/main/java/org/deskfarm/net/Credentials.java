@@ -90,6 +90,16 @@ public final class Credentials {
     }
   }
 
+  /** Throws if this PC's clock is before the certificate's start, where it would trust no other. */
+  public void requireBegun() throws IOException {
+    Instant begins = certificate.getNotBefore().toInstant();
+    if (Instant.now().isBefore(begins)) {
+      throw new IOException(
+          "this PC's clock says %s, but its certificate is valid only from %s; set the clock"
+              .formatted(Instant.now(), begins));
+    }
+  }
+
   /** Credentials in the same cluster, for a key that its leader has just certified. */
   public Credentials granted(PrivateKey own, AccessReply grant) throws IOException {
     try {
@@ -108,10 +118,22 @@ public final class Credentials {
     return Instant.now().plus(RENEWAL_MARGIN).isAfter(expires());
   }
 
-  /** The same key, with a new certificate from the leader. */
+  /**
+   * The same key, with a new certificate from the leader.
+   *
+   * @throws IOException also if that would be worse than this one, which a wrong clock can cause
+   */
   public Credentials renewed(Requests requests) throws IOException, InterruptedException {
     var renew = AccessRequest.newBuilder().setRenew(true);
-    return granted(key, requests.ask(Request.newBuilder().setAccess(renew)).getAccess());
+    Credentials renewed =
+        granted(key, requests.ask(Request.newBuilder().setAccess(renew)).getAccess());
+    renewed.requireBegun();
+    if (!renewed.expires().isAfter(expires())) {
+      throw new IOException(
+          "the leader offered one that ends %s; check the seats' clocks"
+              .formatted(renewed.expires()));
+    }
+    return renewed;
   }
 
   /** What it shows in a handshake. */

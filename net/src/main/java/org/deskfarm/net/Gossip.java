@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,10 +75,10 @@ final class Gossip implements Notary {
   }
 
   @Override
-  public void certify(Issuer issuer, Holder holder, long expiresMillis, Consumer<ByteString> done) {
+  public void certify(Issuer issuer, Holder holder, Validity validity, Consumer<ByteString> done) {
     Thread.startVirtualThread(
         () -> {
-          ByteString certificate = certificate(issuer, holder, Instant.ofEpochMilli(expiresMillis));
+          ByteString certificate = certificate(issuer, holder, validity);
           loop.execute(() -> done.accept(certificate));
         });
   }
@@ -97,13 +96,13 @@ final class Gossip implements Notary {
         });
   }
 
-  private static ByteString certificate(Issuer issuer, Holder holder, Instant expires) {
+  private static ByteString certificate(Issuer issuer, Holder holder, Validity validity) {
     try {
       var identity = new Identity(Role.valueOf(holder.getRole()), holder.getName());
       boolean seatless = identity.role() == Role.PEER && !holder.getMayHoldSeat();
       String subject = Credentials.subjectOf(identity) + (seatless ? Credentials.SEATLESS : "");
       PublicKey key = Keys.decodePublic(holder.getPublicKey().toByteArray());
-      return Pem.der(Authority.of(issuer).certify(subject, key, holder.getGeneration(), expires));
+      return Pem.der(Authority.of(issuer).certify(subject, key, holder.getGeneration(), validity));
     } catch (GeneralSecurityException e) {
       log.warn("Can't certify {}: {}", holder.getName(), e.toString());
       return ByteString.EMPTY;

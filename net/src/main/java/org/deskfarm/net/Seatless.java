@@ -2,13 +2,15 @@ package org.deskfarm.net;
 
 import io.netty.util.AttributeKey;
 import java.util.Optional;
+import org.deskfarm.format.wire.Holdings;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Seating;
 
 /**
  * What is believed of a peer whose certificate bars it from a seat. Every control message passes
- * here before anything decides on it, so such a peer can't speak as the leader, a seat or a keeper
- * of the catalogue, whatever software it runs.
+ * here before anything decides on it, so such a peer can't speak as the leader or a seat, whatever
+ * software it runs.
  */
 final class Seatless {
   /** Set on a connection whose other end showed such a certificate. */
@@ -21,6 +23,24 @@ final class Seatless {
       // The list of revocations is signed, and the rest only asks or speaks of the sender.
       case REQUEST, HELLO, REPORT, WHO_LEADS, REVOCATIONS -> Optional.of(message);
       case SEATING -> Optional.of(addressesIn(message.getSeating()));
+      case RECOVERY ->
+          asKeeper(message.getRecovery())
+              .map(said -> Message.newBuilder().setRecovery(said).build());
+      default -> Optional.empty();
+    };
+  }
+
+  /** It may keep a copy in pieces, since each piece shows which leader sealed it. */
+  private static Optional<RecoveryMessage> asKeeper(RecoveryMessage message) {
+    return switch (message.getKindCase()) {
+      case KEPT, PART -> Optional.of(message);
+      case HOLDINGS -> {
+        var holdings = Holdings.newBuilder();
+        if (message.getHoldings().getCopy().getInPieces()) {
+          holdings.setCopy(message.getHoldings().getCopy());
+        }
+        yield Optional.of(RecoveryMessage.newBuilder().setHoldings(holdings).build());
+      }
       default -> Optional.empty();
     };
   }
@@ -31,6 +51,7 @@ final class Seatless {
         Seating.newBuilder()
             .addAllPeers(told.getSeatsList())
             .addAllPeers(told.getStandbysList())
+            .addAllPeers(told.getKeepersList())
             .addAllPeers(told.getPeersList());
     return Message.newBuilder().setSeating(hints).build();
   }

@@ -4,11 +4,12 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.deskfarm.net.Connector.Protocol;
@@ -28,28 +29,34 @@ final class Tls {
 
   final OneKey key;
   private final X509Certificate authority;
-  private final Map<Protocol, SslContext> clients = new EnumMap<>(Protocol.class);
+  private final Map<Protocol, SslContext> clients = new ConcurrentHashMap<>();
   private final AtomicLong callers = new AtomicLong();
   private volatile @Nullable SslContext server;
 
-  Tls(Credentials credentials) throws SSLException {
+  Tls(Credentials credentials) {
     key = new OneKey(credentials);
     authority = credentials.authority;
-    for (Protocol protocol : Protocol.values()) {
-      clients.put(
-          protocol,
-          context(
-              SslContextBuilder.forClient()
-                  .keyManager(key)
-                  .trustManager(authority)
-                  // A PC is known by the name in its certificate, whatever its address.
-                  .endpointIdentificationAlgorithm(null),
-              protocol.id));
-    }
+    clients.put(Protocol.CONTROL, client(Protocol.CONTROL));
+    clients.put(Protocol.BULK, client(Protocol.BULK));
   }
 
+  /** Only seats ever probe, and seldom, so no command's start pays for that context. */
   SslContext toCall(Protocol protocol) {
-    return Objects.requireNonNull(clients.get(protocol));
+    return clients.computeIfAbsent(protocol, this::client);
+  }
+
+  private SslContext client(Protocol protocol) {
+    try {
+      return context(
+          SslContextBuilder.forClient()
+              .keyManager(key)
+              .trustManager(authority)
+              // A PC is known by the name in its certificate, whatever its address.
+              .endpointIdentificationAlgorithm(null),
+          protocol.id);
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Must come before the first caller. A process that never listens is spared it. */
@@ -76,7 +83,12 @@ final class Tls {
   }
 
   private void answerWith(SslContextBuilder builder) throws SSLException {
-    server = context(builder.clientAuth(ClientAuth.REQUIRE), Protocol.CONTROL.id, Protocol.BULK.id);
+    server =
+        context(
+            builder.clientAuth(ClientAuth.REQUIRE),
+            Protocol.CONTROL.id,
+            Protocol.BULK.id,
+            Protocol.PROBE.id);
   }
 
   private static SslContext context(SslContextBuilder builder, String... protocols)

@@ -1,8 +1,10 @@
 package org.deskfarm.net;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -29,6 +31,7 @@ public final class Transport implements Network, AutoCloseable {
   private final Loop loop;
   private final Streams streams;
   private final Gossip gossip;
+  private final Beacon beacon;
   private final Receiver sorter = new Sorter();
   // Keyed by address too: a stale and a fresh contact of one peer must not evict each other.
   private final Map<Contact, ControlLink> links = new HashMap<>();
@@ -39,6 +42,8 @@ public final class Transport implements Network, AutoCloseable {
     this.connector = new Connector(credentials);
     this.streams = new Streams(connector);
     this.gossip = new Gossip(credentials, loop, connector);
+    beacon = new Beacon(credentials.authority);
+    connector.found = peer -> loop.execute(() -> sorter.found(peer));
   }
 
   /** Names who takes control messages. Those that reach the loop before this call are dropped. */
@@ -72,19 +77,41 @@ public final class Transport implements Network, AutoCloseable {
 
   /** Accepts connections. Returns the port, which the system picks if {@code port} is 0. */
   public int listen(String host, int port) throws IOException {
-    return connector.listen(
-        host,
-        port,
-        (protocol, remote) ->
-            switch (protocol) {
-              case CONTROL -> newLink(remote);
-              case BULK -> {
-                if (remote.role() == Identity.Role.GUEST) {
-                  throw new IOException("an invitation gives no access to data");
-                }
-                yield streams.accept(remote);
-              }
-            });
+    int bound =
+        connector.listen(
+            host,
+            port,
+            (protocol, remote) ->
+                switch (protocol) {
+                  case CONTROL -> newLink(remote);
+                  case PROBE -> Probe.answering();
+                  case BULK -> {
+                    if (remote.role() == Identity.Role.GUEST) {
+                      throw new IOException("an invitation gives no access to data");
+                    }
+                    yield streams.accept(remote);
+                  }
+                });
+    // A socket that is bound to one address hears no broadcast.
+    if (InetAddress.getByName(host).isAnyLocalAddress()) {
+      beacon.listen(bound);
+    }
+    return bound;
+  }
+
+  @Override
+  public void probe(Contact peer, Runnable answered) {
+    connector.connect(peer, Protocol.PROBE, Probe.asking(() -> loop.execute(answered)), _ -> {});
+  }
+
+  @Override
+  public void discover(List<Contact> remembered) {
+    beacon.ask(remembered, this::identify);
+  }
+
+  /** Calls an address with no name, so that the receiver hears which peer is found there. */
+  public void identify(Contact address) {
+    probe(address.toBuilder().clearName().build(), () -> {});
   }
 
   @Override
@@ -104,6 +131,7 @@ public final class Transport implements Network, AutoCloseable {
   @Override
   public void close() {
     receiver = null;
+    beacon.close();
     connector.close();
   }
 
@@ -138,6 +166,14 @@ public final class Transport implements Network, AutoCloseable {
         gossip.receive(from, message.getRevocations());
       } else if (next != null) {
         next.receive(from, message);
+      }
+    }
+
+    @Override
+    public void found(Contact peer) {
+      Receiver next = receiver;
+      if (next != null) {
+        next.found(peer);
       }
     }
 

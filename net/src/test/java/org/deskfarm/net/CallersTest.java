@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.WhoLeads;
@@ -142,7 +143,12 @@ class CallersTest {
       throws Exception {
     KeyPair keys = Keys.generate();
     X509Certificate own =
-        Authority.of(signer).certify(Credentials.subjectOf(identity), keys.getPublic(), 1, expires);
+        Authority.of(signer)
+            .certify(
+                Credentials.subjectOf(identity),
+                keys.getPublic(),
+                1,
+                new Notary.Validity(Instant.now(), expires));
     X509Certificate signers = Pem.certificate(signer.getCertificate().toByteArray());
     return new Credentials(keys.getPrivate(), List.of(own, member.authority, signers));
   }

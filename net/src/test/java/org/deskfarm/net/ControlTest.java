@@ -10,9 +10,12 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
@@ -132,10 +135,28 @@ class ControlTest {
   }
 
   @Test
-  void anAddressThatNowBelongsToAnotherPeerGetsNothing() throws Exception {
+  void anAddressThatNowBelongsToAnotherPeerGetsNothingButIsNoted() throws Exception {
     Link link = ann.transport.to(bob.contact.toBuilder().setName("carol").build());
     link.send(message(1, 0));
     assertThat(next(ann.broken)).isSameAs(link);
+    assertThat(bob.arrivals).isEmpty();
+    assertThat(next(ann.found)).isEqualTo(bob.contact);
+  }
+
+  @Test
+  void aProbeIsAnsweredOnlyByAPeerThatLetsTheCallerIn() throws Exception {
+    Credentials foreign = Authority.create().issue(new Identity(Role.PEER, "eve"));
+    X509Certificate ours = office.authority.issue(foreign.identity()).authority;
+    Node eve = office.node(new Credentials(foreign.key, List.of(foreign.certificate, ours)));
+    BlockingQueue<String> answered = new LinkedBlockingQueue<>();
+
+    eve.transport.probe(bob.contact, () -> answered.add("eve"));
+    eve.transport.to(bob.contact).send(message(1, 0));
+    next(eve.broken);
+    ann.transport.probe(bob.contact, () -> answered.add("ann"));
+
+    assertThat(next(answered)).isEqualTo("ann");
+    assertThat(answered).isEmpty();
     assertThat(bob.arrivals).isEmpty();
   }
 

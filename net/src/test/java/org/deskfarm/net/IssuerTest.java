@@ -1,21 +1,26 @@
 package org.deskfarm.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.net.Office.next;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Notary;
+import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.WhoLeads;
 import org.junit.jupiter.api.AfterEach;
@@ -107,6 +112,33 @@ class IssuerTest {
     assertThat(next(peer.arrivals).message()).isEqualTo(PING);
   }
 
+  @Test
+  void aRenewalThatEndsSoonerOrHasNotBegunIsRefused() throws Exception {
+    var identity = new Identity(Role.PEER, "pc");
+    KeyPair keys = Keys.generate();
+    Credentials old = certified(identity, keys, 1, Instant.now().plus(Duration.ofDays(265)));
+
+    assertThat(old.renewed(leaderOff(Duration.ZERO, old, keys)).expires()).isAfter(old.expires());
+    assertThatThrownBy(() -> old.renewed(leaderOff(Duration.ofDays(-365), old, keys)))
+        .hasMessageContaining("clocks");
+    assertThatThrownBy(() -> old.renewed(leaderOff(Duration.ofDays(800), old, keys)))
+        .hasMessageContaining("clock");
+  }
+
+  /** A leader that renews with a clock which is wrong by so much. */
+  private Requests leaderOff(Duration error, Credentials old, KeyPair keys) throws Exception {
+    Instant then = Instant.now().plus(error);
+    var validity = new Notary.Validity(then, then.plus(Duration.ofDays(365)));
+    X509Certificate certificate =
+        Authority.of(issuer)
+            .certify(Credentials.subjectOf(old.identity()), keys.getPublic(), 1, validity);
+    var grant =
+        AccessReply.newBuilder()
+            .setCertificate(Pem.der(certificate))
+            .setIssuer(issuer.getCertificate());
+    return _ -> Reply.newBuilder().setAccess(grant).build();
+  }
+
   private Credentials certified(Role role, String name, long generation) throws Exception {
     return certified(
         new Identity(role, name), Keys.generate(), generation, Instant.now().plusSeconds(600));
@@ -116,7 +148,11 @@ class IssuerTest {
       throws Exception {
     X509Certificate certificate =
         Authority.of(issuer)
-            .certify(Credentials.subjectOf(identity), keys.getPublic(), generation, expires);
+            .certify(
+                Credentials.subjectOf(identity),
+                keys.getPublic(),
+                generation,
+                new Notary.Validity(Instant.now(), expires));
     var grant =
         AccessReply.newBuilder()
             .setCertificate(Pem.der(certificate))

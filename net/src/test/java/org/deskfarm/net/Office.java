@@ -22,6 +22,7 @@ final class Office implements AutoCloseable {
     final EventLoop loop = new EventLoop();
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     final BlockingQueue<Link> broken = new LinkedBlockingQueue<>();
+    final BlockingQueue<Contact> found = new LinkedBlockingQueue<>();
     final Transport transport;
     final Contact contact;
 
@@ -44,6 +45,11 @@ final class Office implements AutoCloseable {
     @Override
     public void broken(Link link) {
       broken.add(link);
+    }
+
+    @Override
+    public void found(Contact peer) {
+      found.add(peer);
     }
   }
 

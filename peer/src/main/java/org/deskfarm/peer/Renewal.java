@@ -23,6 +23,7 @@ final class Renewal {
     try {
       while (true) {
         try {
+          current.requireBegun();
           if (current.isDueForRenewal()) {
             Credentials renewed = current.renewed(requests);
             renewed.write(folder);
@@ -32,7 +33,9 @@ final class Renewal {
           }
         } catch (IOException | Refused e) {
           log.warn(
-              "Can't renew the certificate, which ends {}: {}", current.expires(), e.getMessage());
+              "Can't use or renew the certificate, which ends {}: {}",
+              current.expires(),
+              e.getMessage());
         }
         Thread.sleep(INTERVAL);
       }

@@ -8,8 +8,10 @@ import java.util.List;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Connection;
+import org.deskfarm.client.Rescue;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Profile;
@@ -72,5 +74,32 @@ public final class ClusterCommand extends Subcommand {
             Move %s off this PC, and keep it safe: recovery and new administrators need it.\
             """
                 .formatted(profile, authorityFile));
+  }
+
+  @Command(
+      name = "add-desktop",
+      sortOptions = false,
+      description =
+          "Make this desktop a peer without a leader, for `admin recover` when no desktop is left.")
+  void addDesktop(
+      @Parameters(
+              paramLabel = "ADMIN-DIR",
+              description = "Has the administrator's profile and authority.pem.")
+          Path adminFolder,
+      @Mixin PeerOptions options)
+      throws IOException {
+    Authority authority = Authority.read(adminFolder.resolve(Authority.FILE));
+    List<Contact> peers = Rescue.peersKnownTo(adminFolder.resolve("profile"));
+    String name = options.name();
+    require(
+        peers.stream().noneMatch(peer -> peer.getName().equals(name)),
+        "there has been a peer named " + name + "; choose another --name");
+    options.check(this);
+    options.write(peers, true, true, false);
+    authority.issue(new Identity(Role.PEER, name)).write(options.folder.path());
+    terminal()
+        .message(
+            "Added %s. Start it with `deskfarm peer run`, then run `deskfarm admin recover --peer HOST` with its address."
+                .formatted(name));
   }
 }

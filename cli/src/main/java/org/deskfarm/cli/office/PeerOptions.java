@@ -21,6 +21,8 @@ import picocli.CommandLine.Option;
 
 /** What a PC says of itself when it founds or joins a cluster. */
 final class PeerOptions {
+  static final int DEFAULT_PORT = 7420;
+
   private static final long DISK_RESERVE_BYTES = 10_000_000_000L;
   private static final long PORT_BITS_PER_SECOND = 1_000_000_000L;
   private static final long TRUNK_BITS_PER_SECOND = 20_000_000_000L;
@@ -55,7 +57,7 @@ final class PeerOptions {
   private String host = "";
 
   @Option(names = "--port", paramLabel = "PORT", description = "Default: 7420.")
-  private int port = 7420;
+  private int port = DEFAULT_PORT;
 
   @Option(
       names = "--listen",

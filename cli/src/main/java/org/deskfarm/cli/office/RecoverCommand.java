@@ -13,6 +13,8 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.seats.Recovery.Source;
 import org.deskfarm.core.seats.Recovery.Survey;
+import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.net.Authority;
 import org.jspecify.annotations.Nullable;
@@ -39,34 +41,78 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
           "Opens a sealed copy if no seat survives. Default: authority.pem by the profile.")
   private @Nullable Path authority;
 
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST[:PORT]",
+      description = "A running peer, if none that this profile knows of is left.")
+  private List<String> peers = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var rescue = new Rescue(profile())) {
+    try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList())) {
       terminal().message("Asking the peers what they hold...");
       Survey survey = rescue.survey();
-      Source source = survey.best();
+
       if (survey.answers() == 0) {
         throw new Unreachable("no peer answers; start as many as you can, then run this again");
       } else if (survey.leader() != null) {
         throw new Refused(
             Refusal.Reason.INVALID,
             "there is nothing to recover: peer " + survey.leader() + " leads a quorum");
-      } else if (source == null) {
+      } else if (survey.sources().isEmpty()) {
         throw new Refused(
             Refusal.Reason.NOT_FOUND,
             "the catalogue is on none of the "
                 + Units.count(survey.answers(), "peer")
                 + " that answered; start more, then run this again");
       }
-      terminal().result(describe(survey, source));
-      if (!dryRun) {
-        rescue.refound(
-            source, authority != null ? authority : profile().resolveSibling(Authority.FILE));
-        terminal()
-            .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
-      }
+      recover(rescue, survey);
     }
     return ExitStatus.DONE;
+  }
+
+  private void recover(Rescue rescue, Survey survey) throws IOException, InterruptedException {
+    if (dryRun) {
+      terminal().result(describe(survey, survey.sources().getFirst()));
+      return;
+    }
+    Path authorityFile = authority != null ? authority : profile().resolveSibling(Authority.FILE);
+    for (Source source : survey.sources()) {
+      Contact founder =
+          survey
+              .founder(source)
+              .orElseThrow(
+                  () ->
+                      new Refused(
+                          Refusal.Reason.UNAVAILABLE,
+                          "peer "
+                              + source.peer().getName()
+                              + " has a sealed copy, but no peer that answered may hold a seat."
+                              + " Start a desktop, or make one with `deskfarm cluster add-desktop`,"
+                              + " then run this again"));
+      try {
+        CatalogueCopy opened = rescue.open(source, authorityFile);
+        terminal().result(describe(survey, source));
+        rescue.refound(source, founder, opened);
+        terminal()
+            .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
+        return;
+      } catch (Rescue.Unusable unusable) {
+        terminal().message("Passing over a source: " + unusable.getMessage());
+      }
+    }
+    throw new Refused(
+        Refusal.Reason.NOT_FOUND,
+        "no copy that was found can be opened; start more peers, then run this again");
+  }
+
+  private Contact address(String peer) {
+    require(peer.matches("[^:\\s]+(:\\d{1,5})?"), "--peer is HOST or HOST:PORT");
+    String[] parts = peer.split(":", 2);
+    return Contact.newBuilder()
+        .setHost(parts[0])
+        .setPort(parts.length == 2 ? Integer.parseInt(parts[1]) : PeerOptions.DEFAULT_PORT)
+        .build();
   }
 
   private static String describe(Survey survey, Source source) {
@@ -80,15 +126,15 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
                 source.peer().getName(),
                 time == 0 ? "" : ", as of " + Units.date(time)));
     lines.add(
-        survey.certainLoss()
-            ? "Later changes were committed, and are missing from it."
-            : "Nobody who answered has seen a later change, but the very last may still be"
-                + " missing.");
-    lines.add("A missing change is a put, move, removal or job commit that will be undone.");
-    if (!survey.silentMembers().isEmpty()) {
+        "A put or a job's commit is acknowledged only once keepers of a sealed copy have it, so"
+            + " none is missing unless those keepers are off or destroyed.");
+    if (survey.lacksCommits(source)) {
+      lines.add("Some peer has seen later entries of the log, which will be undone.");
+    }
+    if (!survey.silentHolders().isEmpty()) {
       lines.add(
-          "These held the log and did not answer, so theirs may be newer: "
-              + String.join(", ", survey.silentMembers())
+          "These held the log or a copy and did not answer, so theirs may be newer: "
+              + String.join(", ", survey.silentHolders())
               + ".");
     }
     return String.join("\n", lines);

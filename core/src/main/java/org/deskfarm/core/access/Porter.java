@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -142,15 +143,16 @@ public final class Porter {
       call.answer(answer);
       return;
     }
-    long expires =
+    Instant now = Instant.ofEpochMilli(loop.wallClock());
+    Instant expires =
         holder.getExpiresMillis() != 0
-            ? holder.getExpiresMillis()
-            : loop.wallClock() + CERTIFICATE_LIFETIME.toMillis();
+            ? Instant.ofEpochMilli(holder.getExpiresMillis())
+            : now.plus(CERTIFICATE_LIFETIME);
     Issuer issuer = register.issuer();
     notary.certify(
         issuer,
         holder,
-        expires,
+        new Notary.Validity(now, expires),
         certificate -> {
           answer.getAccessBuilder().setCertificate(certificate).setIssuer(issuer.getCertificate());
           if (certificate.isEmpty()) {

@@ -29,6 +29,9 @@ public final class Coordinator implements Replica {
   private static final int SNAPSHOT_VERSION = 1;
   private static final int PART_BYTES = 1 << 20;
 
+  /** Time stands still rather than go back by less than this. It is part of the log's format. */
+  private static final long SKEW_MILLIS = 600_000;
+
   private final Loop loop;
   private final Notary notary;
   private Catalogue catalogue = new Catalogue();
@@ -50,7 +53,8 @@ public final class Coordinator implements Replica {
 
   @Override
   public Reply apply(LogRecord record) {
-    time = Math.max(time, record.getTimeMillis());
+    boolean wasAhead = record.getTimeAgreed() && record.getTimeMillis() < time - SKEW_MILLIS;
+    time = wasAhead ? record.getTimeMillis() : Math.max(time, record.getTimeMillis());
     return record.hasRequest()
         ? answers.once(record.getRequest(), () -> recordedChange(record))
         : change(record).build();
@@ -109,7 +113,12 @@ public final class Coordinator implements Replica {
   @Override
   public Leadership lead(Log log) {
     return new Leader(
-        loop, log, notary, new Porter.Books(register, changes, catalogue), jobs, quarantine);
+        new AgreedTimeLoop(loop, log),
+        log,
+        notary,
+        new Porter.Books(register, changes, catalogue),
+        jobs,
+        quarantine);
   }
 
   private Reply.Builder recordedChange(LogRecord record) {

@@ -88,6 +88,11 @@ final class Leader implements Replica.Leadership, Roster.Listener {
   }
 
   @Override
+  public List<PeerInfo> present() {
+    return roster.present().stream().map(Session::info).toList();
+  }
+
+  @Override
   public int eligible() {
     return store.eligible();
   }
@@ -182,7 +187,10 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
     private void access(AccessRequest access) {
       Consumer<Consumer<Reply>> logged =
-          applied -> append(LogRecord.newBuilder().setAccess(access), applied);
+          applied ->
+              append(
+                  LogRecord.newBuilder().setAccess(access),
+                  reply -> log.whenKept(() -> applied.accept(reply)));
       if (access.hasQuarantine()) {
         quarantine.handle(access.getQuarantine(), this, logged);
       } else {
@@ -206,7 +214,8 @@ final class Leader implements Replica.Leadership, Roster.Listener {
       log.read(
           () -> {
             try {
-              answer(Answers.orRefusal(read));
+              Reply.Builder reply = Answers.orRefusal(read);
+              log.whenKept(() -> answer(reply));
             } catch (DamagedState damage) {
               refuseAndStop(damage);
             }
@@ -234,7 +243,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
             if (request.hasJob()) {
               jobs.follow();
             }
-            answer(reply.toBuilder());
+            log.whenKept(() -> answer(reply.toBuilder()));
           });
     }
 

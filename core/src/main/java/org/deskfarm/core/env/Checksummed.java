@@ -22,6 +22,10 @@ public final class Checksummed {
     return bytes;
   }
 
+  public int size() {
+    return bytes.size();
+  }
+
   /** Checks after parsing, so that no change can come between the check and the use. */
   public <T> T parse(Parser<T> parser) {
     try {

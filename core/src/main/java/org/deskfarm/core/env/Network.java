@@ -1,5 +1,6 @@
 package org.deskfarm.core.env;
 
+import java.util.List;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 
@@ -7,6 +8,12 @@ import org.deskfarm.format.wire.Message;
 public interface Network {
   /** The link to a peer: an open one if there is one, else a new one that connects by itself. */
   Link to(Contact peer);
+
+  /** Opens a new connection to the peer and closes it. If that worked, runs {@code answered}. */
+  void probe(Contact peer, Runnable answered);
+
+  /** Looks for peers on the local networks where these once were. See {@link Receiver#found}. */
+  default void discover(List<Contact> remembered) {}
 
   /** Signs the certificates and revocations that this network honours. */
   default Notary notary() {
@@ -19,6 +26,9 @@ public interface Network {
 
     /** The link closed or could not connect. Silence causes this only after many seconds. */
     void broken(Link link);
+
+    /** This peer has proved to be at this address, where another was expected. */
+    default void found(Contact peer) {}
   }
 
   /** Hands everything to two receivers, one after the other. */
@@ -33,6 +43,12 @@ public interface Network {
     public void broken(Link link) {
       first.broken(link);
       second.broken(link);
+    }
+
+    @Override
+    public void found(Contact peer) {
+      first.found(peer);
+      second.found(peer);
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.core.env;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.format.wire.Holder;
@@ -9,12 +10,15 @@ import org.deskfarm.format.wire.Revocation;
 
 /** Signs for the leader, in the background. */
 public interface Notary {
+  /** When a certificate is issued and when it expires, whatever the clock of the PC that signs. */
+  record Validity(Instant issued, Instant expires) {}
+
   /** For a process that has no keys, such as a simulated one. */
   Notary NONE =
       new Notary() {
         @Override
         public void certify(
-            Issuer issuer, Holder holder, long expiresMillis, Consumer<ByteString> done) {
+            Issuer issuer, Holder holder, Validity validity, Consumer<ByteString> done) {
           done.accept(ByteString.EMPTY);
         }
 
@@ -23,7 +27,7 @@ public interface Notary {
       };
 
   /** Calls back on the {@link Loop} with a certificate, which is empty if none could be made. */
-  void certify(Issuer issuer, Holder holder, long expiresMillis, Consumer<ByteString> done);
+  void certify(Issuer issuer, Holder holder, Validity validity, Consumer<ByteString> done);
 
   /** Signs these revocations, and spreads them to everyone. */
   void publish(Issuer issuer, List<Revocation> revocations);

@@ -12,6 +12,7 @@ import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.Seats;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.StoreEvent;
@@ -79,5 +80,10 @@ public final class Node implements Network.Receiver {
   @Override
   public void broken(Link link) {
     receivers.forEach(receiver -> receiver.broken(link));
+  }
+
+  @Override
+  public void found(Contact peer) {
+    receivers.forEach(receiver -> receiver.found(peer));
   }
 }

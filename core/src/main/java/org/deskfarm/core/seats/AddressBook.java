@@ -35,7 +35,8 @@ final class AddressBook {
   /** However many peers come asking, the seats must still be able to call each other. */
   void neverForget(Seating seating) {
     members =
-        Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
+        Stream.of(seating.getSeatsList(), seating.getStandbysList(), seating.getKeepersList())
+            .flatMap(List::stream)
             .map(Contact::getName)
             .collect(Collectors.toSet());
   }
@@ -69,6 +70,15 @@ final class AddressBook {
         failed(contact.getName());
       }
     }
+  }
+
+  /** Takes an address at which the peer has just shown its certificate. */
+  Contact proved(Contact address) {
+    Contact contact = address.toBuilder().setFloor(current(address).getFloor()).build();
+    fallbacks.remove(contact.getName());
+    failing.remove(contact.getName());
+    put(contact);
+    return contact;
   }
 
   /** Nobody knows this process's address better than it does. */

@@ -37,7 +37,10 @@ final class Chair {
   /** How many peers a seating names besides the members. */
   private static final int PEERS_NAMED = 64;
 
+  final Reachability reachability;
+
   private final Loop loop;
+  private final AgreedClock clock;
   private final Consensus consensus;
   private final Courier courier;
   private final Directory directory;
@@ -62,13 +65,16 @@ final class Chair {
 
   private long pendingBeat;
   private boolean seatingStale;
+  private boolean yielding;
   private boolean closed;
 
-  Chair(Loop loop, Consensus consensus, Courier courier, Directory directory, SeatCharter charter) {
-    this.loop = loop;
+  Chair(SeatPorts ports, Consensus consensus, AgreedClock clock, SeatCharter charter) {
     this.consensus = consensus;
-    this.courier = courier;
-    this.directory = directory;
+    this.clock = clock;
+    loop = ports.loop();
+    courier = ports.courier();
+    directory = ports.directory();
+    reachability = new Reachability(loop);
     self = charter.getMember();
     term = consensus.term();
     turnout = new Turnout(loop, consensus, directory);
@@ -79,6 +85,7 @@ final class Chair {
             .setTerm(term)
             .setSize(directory.size())
             .setLeader(courier.contact())
+            .addAllKeepers(directory.published().getKeepersList())
             .build();
     tidyAt = loop.now() + TIDY_MILLIS;
     beatAt = loop.now();
@@ -103,14 +110,40 @@ final class Chair {
     planSoon();
   }
 
-  void close() {
+  void keepersAre(List<Contact> keepers) {
+    if (leadership != null && !keepers.equals(seating.getKeepersList())) {
+      seating =
+          seating.toBuilder()
+              .clearKeepers()
+              .addAllKeepers(keepers)
+              .setRevision(seating.getRevision() + 1)
+              .build();
+      directory.learn(self.getName(), seating);
+    }
+  }
+
+  /** Whether this PC has been set aside, and another should lead. */
+  boolean yielding() {
+    return yielding;
+  }
+
+  /** Whether a quarter of the running peers, and at least two, reach other members but not this. */
+  boolean cutOffFromMany() {
+    long cutOff = reachability.peersCutOff();
+    return leadership != null && cutOff >= 2 && 3 * cutOff >= leadership.present().size();
+  }
+
+  /** {@code unreachable}: it is closed because of {@link #cutOffFromMany}. */
+  void close(boolean unreachable) {
     closed = true;
     others()
         .forEach(
             member ->
                 send(
                     member,
-                    SeatMessage.newBuilder().setBeat(SeatBeat.newBuilder().setResigned(true))));
+                    SeatMessage.newBuilder()
+                        .setBeat(
+                            SeatBeat.newBuilder().setResigned(true).setUnreachable(unreachable))));
   }
 
   boolean includes(Member member) {
@@ -143,6 +176,7 @@ final class Chair {
     if (standing == SeatEcho.Standing.DORMANT && others().contains(member)) {
       readmissions.asked(link, member, message);
     }
+    reachability.echoed(member, message.getEcho());
     if (turnout.echoed(link, member, message.getEcho())) {
       consensus.resend(member);
       planSoon();
@@ -190,7 +224,23 @@ final class Chair {
       remindAt = loop.now() + REMIND_MILLIS;
       consensus.remind();
       readdress();
+      heedQuarantine();
     }
+  }
+
+  /** A member that has been set aside doesn't wait for the next tidying. */
+  private void heedQuarantine() {
+    if (leadership != null
+        && leadership.present().stream()
+            .anyMatch(peer -> peer.getQuarantined() && isMember(peer.getContact().getName()))) {
+      tidyAt = loop.now();
+      yielding = newPlan(leadership).leaderShouldYield();
+    }
+  }
+
+  private boolean isMember(String name) {
+    return RaftModels.everyone(membership).stream()
+        .anyMatch(member -> member.getName().equals(name));
   }
 
   /** A seat that doesn't answer may have a session from another address, as after a clone. */
@@ -221,9 +271,13 @@ final class Chair {
   private void beat() {
     beatAt = loop.now() + BEAT_MILLIS;
     beats++;
+    long agreed = clock.now();
     for (Member member : others()) {
       var beat =
-          SeatBeat.newBuilder().setNumber(beats).setAcknowledged(consensus.acknowledged(member));
+          SeatBeat.newBuilder()
+              .setNumber(beats)
+              .setAgreedMillis(agreed)
+              .setAcknowledged(consensus.acknowledged(member));
       send(member, SeatMessage.newBuilder().setBeat(beat));
     }
   }
@@ -235,16 +289,19 @@ final class Chair {
     }
   }
 
+  private SeatPlan newPlan(Replica.Leadership leadership) {
+    Map<Member, Health> health = new LinkedHashMap<>();
+    health.put(self, Health.READY);
+    others().forEach(member -> health.put(member, turnout.health(member)));
+    return new SeatPlan(self, membership, health, leadership.eligible(), leadership::candidates);
+  }
+
   private void plan() {
     planPending = false;
     if (closed || leadership == null) {
       return;
     }
-    Map<Member, Health> health = new LinkedHashMap<>();
-    health.put(self, Health.READY);
-    others().forEach(member -> health.put(member, turnout.health(member)));
-    var plan =
-        new SeatPlan(self, membership, health, leadership.eligible(), leadership::candidates);
+    SeatPlan plan = newPlan(leadership);
     invite(plan);
     if (consensus.commitIndex() < membershipIndex) {
       return;

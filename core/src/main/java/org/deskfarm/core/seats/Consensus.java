@@ -63,8 +63,8 @@ final class Consensus {
     this.machine = machine;
     this.changed = changed;
     charter = stored.charter();
-    journal = new Journal(loop, disk, stored);
-    outbox = new Outbox(journal, sender, this::lastIndex);
+    journal = new Journal(loop, disk, machine.fuse, stored);
+    outbox = new Outbox(journal, machine.fuse, sender, this::lastIndex);
     InstantSource clock = () -> Instant.ofEpochMilli(clockMillis);
     node =
         (RaftNodeImpl)
@@ -79,9 +79,11 @@ final class Consensus {
                 .setRandom(Random.from(loop.random()))
                 .setClock(clock.withZone(ZoneOffset.UTC))
                 .build();
+    machine.fuse.check();
     state = node.state();
     firstCommit = new FirstCommit(state, this::handle);
     node.start().join();
+    machine.fuse.check();
     forgetLeader();
     // It starts with a pre-vote of its own accord.
     outbox.discard();
@@ -286,6 +288,7 @@ final class Consensus {
     if (SnapshotSpacing.allowsOne(state) && machine.worthASnapshot() && !candidate()) {
       var _ = node.takeSnapshot();
     }
+    machine.fuse.check();
     journal.saveSnapshot(state, snapshotArriving);
     outbox.flush();
     if (leading() && lastIndex() > logEnd) {

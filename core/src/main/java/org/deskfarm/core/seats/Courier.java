@@ -82,7 +82,7 @@ final class Courier {
   }
 
   void send(Link link, SeatMessage.Builder message) {
-    message.setSender(contact).setBoot(boot).setProtocol(protocol);
+    message.setSender(contact).setBoot(boot).setProtocol(protocol).setClockMillis(loop.wallClock());
     link.send(Message.newBuilder().setSeat(message).build());
   }
 

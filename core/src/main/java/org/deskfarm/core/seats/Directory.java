@@ -214,6 +214,15 @@ public final class Directory implements Network.Receiver {
     }
   }
 
+  @Override
+  public void found(Contact peer) {
+    Contact contact = addresses.proved(peer);
+    save();
+    if (!trusted && !contact.getName().equals(question.getSender().getName())) {
+      ask(contact);
+    }
+  }
+
   /** Makes this a peer's directory, which tells those that it asks where the peer is. */
   void speakFor(Contact self) {
     question = WhoLeads.newBuilder().setSender(self).build();
@@ -305,11 +314,22 @@ public final class Directory implements Network.Receiver {
   }
 
   void ask(Contact peer) {
-    network.to(peer).send(Message.newBuilder().setWhoLeads(question).build());
+    var asked =
+        question.toBuilder()
+            .setUnreachableTerm(!trusted && seating.hasLeader() ? seating.getTerm() : 0);
+    network.to(peer).send(Message.newBuilder().setWhoLeads(asked).build());
+  }
+
+  void discover() {
+    network.discover(addresses.all());
   }
 
   private static Stream<Contact> contactsIn(Seating seating) {
-    return Stream.of(seating.getPeersList(), seating.getStandbysList(), seating.getSeatsList())
+    return Stream.of(
+            seating.getPeersList(),
+            seating.getKeepersList(),
+            seating.getStandbysList(),
+            seating.getSeatsList())
         .flatMap(List::stream);
   }
 }

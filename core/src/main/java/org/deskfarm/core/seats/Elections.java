@@ -60,6 +60,11 @@ final class Elections {
     return leaderLink != null;
   }
 
+  /** The leader that this member follows. */
+  @Nullable Member leader() {
+    return hasLeader() ? leader : null;
+  }
+
   void heard(Link link, Member from) {
     long gap = from.equals(leader) ? Math.min(loop.now() - heardAt, MOST_PATIENCE_MILLIS) : 0;
     longestGap = Math.max((double) gap, longestGap * GAP_DECAY);

@@ -10,6 +10,7 @@ import io.microraft.persistence.RaftStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatRecord;
@@ -23,6 +24,7 @@ final class Journal implements RaftStore {
 
   private final Loop loop;
   private final SeatDisk disk;
+  private final Fuse fuse;
   private final SeatCharter charter;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private long written;
@@ -30,7 +32,8 @@ final class Journal implements RaftStore {
   private long snapshotIndex;
   private boolean closed;
 
-  Journal(Loop loop, SeatDisk disk, StoredSeat stored) {
+  Journal(Loop loop, SeatDisk disk, Fuse fuse, StoredSeat stored) {
+    this.fuse = fuse;
     this.loop = loop;
     this.disk = disk;
     charter = stored.charter();
@@ -85,19 +88,21 @@ final class Journal implements RaftStore {
     }
   }
 
-  private void append(SeatRecord.Builder record) {
-    disk.append(record.build());
+  private void append(Supplier<SeatRecord.Builder> record) {
+    fuse.guard(() -> disk.append(record.get().build()));
     written++;
   }
 
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState term) {
-    append(SeatRecord.newBuilder().setVote(RaftModels.vote(term.getTerm(), term.getVotedFor())));
+    append(
+        () -> SeatRecord.newBuilder().setVote(RaftModels.vote(term.getTerm(), term.getVotedFor())));
   }
 
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
-    entries.forEach(entry -> append(SeatRecord.newBuilder().setEntry(RaftModels.encode(entry))));
+    entries.forEach(
+        entry -> append(() -> SeatRecord.newBuilder().setEntry(RaftModels.encode(entry))));
   }
 
   // The rest needs no record. The charter and the memberships in the log tell who this member is

@@ -9,13 +9,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
-import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftOperation;
-import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reigns;
 import org.deskfarm.format.wire.Reply;
 
@@ -26,6 +23,9 @@ final class Machine implements StateMachine {
   /** A position from before this many elections is too old to check, and is let pass. */
   private static final int REIGNS_KEPT = 4_096;
 
+  final Fuse fuse = new Fuse();
+  final RecentLog recent = new RecentLog();
+
   private final Loop loop;
   private final Replica replica;
   private final long epoch;
@@ -35,7 +35,6 @@ final class Machine implements StateMachine {
   private Consumer<Reply> listener = _ -> {};
   private long snapshotBytes;
   private long bytesSinceSnapshot;
-  private boolean damaged;
 
   Machine(Loop loop, Replica replica, long epoch) {
     this.loop = loop;
@@ -49,7 +48,7 @@ final class Machine implements StateMachine {
     return Stream.concat(Stream.of(head), state.stream()).toList();
   }
 
-  static List<ByteString> stateIn(List<ByteString> snapshot) {
+  static <T> List<T> stateIn(List<T> snapshot) {
     return snapshot.subList(1, snapshot.size());
   }
 
@@ -100,19 +99,17 @@ final class Machine implements StateMachine {
 
   @Override
   public Object runOperation(long index, Object operation) {
-    try {
-      if (!damaged && operation instanceof RaftModels.Held held) {
-        run(index, held.checked());
-      }
-    } catch (DamagedState damage) {
-      // The other seats apply this entry, so its callers must hear nothing from this one.
-      damaged = true;
-      raise(damage);
+    if (operation instanceof RaftModels.Held held) {
+      fuse.guard(
+          () -> {
+            run(index, held);
+          });
     }
     return operation;
   }
 
-  private void run(long index, RaftOperation entry) {
+  private void run(long index, RaftModels.Held held) {
+    RaftOperation entry = held.checked();
     if (entry.hasReign()) {
       position = entry.getReign().toBuilder().setEpoch(epoch).setIndex(index).build();
       reigns.add(position);
@@ -122,72 +119,52 @@ final class Machine implements StateMachine {
     } else {
       position = position.toBuilder().setIndex(index).build();
       bytesSinceSnapshot += entry.getSerializedSize();
-      entry.getBatch().getRecordsList().forEach(this::apply);
     }
+    recent.applied(position, held);
+    entry.getBatch().getRecordsList().forEach(this::apply);
   }
 
   private void apply(ByteString record) {
     Reply reply;
     try {
       reply = replica.apply(LogRecord.parseFrom(record));
-    } catch (DamagedState damage) {
-      throw damage;
-    } catch (InvalidProtocolBufferException | RuntimeException fault) {
-      raise(fault);
-      var refused = new Refused(Refusal.Reason.INVALID, "the coordinator failed: " + fault);
-      reply = Reply.newBuilder().setRefusal(refused.toMessage()).build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
-    try {
-      if (reigning()) {
-        listener.accept(reply);
-      }
-    } catch (RuntimeException fault) {
-      raise(fault);
+    if (reigning()) {
+      listener.accept(reply);
     }
-  }
-
-  /** MicroRaft would swallow the fault, and this member would go on with a state of its own. */
-  private void raise(Exception fault) {
-    Position at = position;
-    loop.execute(
-        () -> {
-          throw new IllegalStateException(
-              "the coordinator failed at entry " + at.getIndex(), fault);
-        });
   }
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> parts) {
-    try {
-      if (damaged) {
-        throw new DamagedState("an entry of the log");
-      }
-      List<ByteString> snapshot = snapshotOf(reigns, replica.snapshot());
-      weigh(snapshot);
-      snapshot.stream().map(Checksummed::new).forEach(parts);
-    } catch (RuntimeException fault) {
-      raise(fault);
-      throw fault;
-    }
+    fuse.guard(
+        () -> {
+          List<Checksummed> snapshot =
+              snapshotOf(reigns, replica.snapshot()).stream().map(Checksummed::new).toList();
+          recent.snapshotTaken(weigh(snapshot));
+          snapshot.forEach(parts);
+        });
   }
 
   @Override
   public void installSnapshot(long index, List<Object> snapshot) {
-    try {
-      install(index, snapshot.stream().map(part -> ((Checksummed) part).bytes()).toList());
-    } catch (RuntimeException fault) {
-      raise(fault);
-      throw fault;
-    }
+    fuse.guard(
+        () -> {
+          List<Checksummed> parts = snapshot.stream().map(Checksummed.class::cast).toList();
+          install(index, parts.stream().map(Checksummed::bytes).toList());
+          recent.snapshotInstalled(weigh(parts));
+        });
   }
 
-  private void weigh(List<ByteString> snapshot) {
-    snapshotBytes = snapshot.stream().mapToLong(ByteString::size).sum();
+  private RecentLog.Base weigh(List<Checksummed> snapshot) {
+    var base = new RecentLog.Base(position, stateIn(snapshot));
+    snapshotBytes = base.bytes();
     bytesSinceSnapshot = 0;
+    return base;
   }
 
   private void install(long index, List<ByteString> parts) {
-    weigh(parts);
     reigns.clear();
     try {
       reigns.addAll(Reigns.parseFrom(parts.getFirst()).getStartsList());

@@ -6,10 +6,8 @@ import io.microraft.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.SeatMessage;
-import org.jspecify.annotations.Nullable;
 
 /** Holds the Raft library's messages until its step is over, and some until the disk has synced. */
 final class Outbox implements Transport {
@@ -21,28 +19,26 @@ final class Outbox implements Transport {
   private record Outgoing(Member to, SeatMessage.Builder message) {}
 
   private final Journal journal;
+  private final Fuse fuse;
   private final Sender sender;
   private final LongSupplier lastIndex;
   private final List<Outgoing> held = new ArrayList<>();
 
-  /** Thrown after the step, since the library would swallow it. */
-  private @Nullable DamagedState damage;
-
-  Outbox(Journal journal, Sender sender, LongSupplier lastIndex) {
+  Outbox(Journal journal, Fuse fuse, Sender sender, LongSupplier lastIndex) {
     this.journal = journal;
+    this.fuse = fuse;
     this.sender = sender;
     this.lastIndex = lastIndex;
   }
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    try {
-      held.add(
-          new Outgoing(
-              RaftModels.member(target), RaftMessages.encode(message, lastIndex.getAsLong())));
-    } catch (DamagedState e) {
-      damage = e;
-    }
+    fuse.guard(
+        () ->
+            held.add(
+                new Outgoing(
+                    RaftModels.member(target),
+                    RaftMessages.encode(message, lastIndex.getAsLong()))));
   }
 
   @Override
@@ -55,9 +51,7 @@ final class Outbox implements Transport {
   }
 
   void flush() {
-    if (damage != null) {
-      throw damage;
-    }
+
     List<Outgoing> messages = List.copyOf(held);
     held.clear();
     messages.forEach(this::dispatch);

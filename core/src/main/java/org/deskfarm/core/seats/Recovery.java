@@ -2,7 +2,6 @@ package org.deskfarm.core.seats;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Holdings;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refound;
 import org.deskfarm.format.wire.Seating;
@@ -40,15 +40,31 @@ public final class Recovery implements Network.Receiver {
    * What the peers have.
    *
    * @param leader set if the coordinator works, so that there is nothing to recover
-   * @param certainLoss someone has seen a commit that the best source lacks
-   * @param silentMembers seats and standbys that did not answer, whose logs may be newer
+   * @param sources the newest first
+   * @param seen the newest commit that anyone who answered has seen
+   * @param desktops those that answered and may hold a seat
+   * @param silentHolders seats, standbys and keepers that did not answer, and may hold more
    */
   public record Survey(
       @Nullable String leader,
-      @Nullable Source best,
-      boolean certainLoss,
+      List<Source> sources,
+      Position seen,
+      boolean contradicted,
       int answers,
-      List<String> silentMembers) {}
+      List<Contact> desktops,
+      List<String> silentHolders) {
+    /** Whether someone has seen a commit that this source lacks. */
+    public boolean lacksCommits(Source source) {
+      return contradicted || Positions.before(source.head().getPosition(), seen);
+    }
+
+    /** Who can begin a new epoch from this source. */
+    public Optional<Contact> founder(Source source) {
+      return !source.sealed() || desktops.contains(source.peer())
+          ? Optional.of(source.peer())
+          : desktops.stream().findFirst();
+    }
+  }
 
   /** Together, longer than a leader takes to notice that it has no quorum. */
   private static final int SURVEY_ROUNDS = 8;
@@ -61,7 +77,9 @@ public final class Recovery implements Network.Receiver {
   private final Directory directory;
   private final Map<String, Holdings> holdings = new TreeMap<>();
   private final Map<String, Contact> asked = new TreeMap<>();
+  private final Map<String, Link> answeredOn = new TreeMap<>();
   private @Nullable CopyDownload download;
+  private @Nullable Link founding;
   private CatalogueCopy opened = CatalogueCopy.getDefaultInstance();
 
   public Recovery(Loop loop, Network network, Directory directory) {
@@ -82,11 +100,11 @@ public final class Recovery implements Network.Receiver {
   }
 
   /**
-   * Has the source's peer begin a new epoch, and tells whether that was seen to happen.
+   * Has the founder begin a new epoch, and tells whether that was seen to happen.
    *
-   * @param state for a sealed source, its opened parts; for a log, none
+   * @param copy a sealed source, opened; for a log, an empty copy
    */
-  public void refound(Source source, List<ByteString> state, Consumer<Boolean> done) {
+  public void refound(Source source, Contact founder, CatalogueCopy copy, Consumer<Boolean> done) {
     // From the clock, so that a second attempt outranks a first that nobody here has heard of.
     long epoch =
         Math.max(
@@ -94,18 +112,19 @@ public final class Recovery implements Network.Receiver {
             loop.wallClock() / 1_000);
     var order = Refound.newBuilder().setEpoch(epoch);
     if (source.sealed()) {
-      order.setCopy(source.head().toBuilder().setParts(state.size()));
-      opened = CatalogueCopy.newBuilder().setHead(order.getCopy()).addAllParts(state).build();
+      order.setCopy(copy.getHead().toBuilder().setParts(copy.getPartsCount()));
+      opened = copy.toBuilder().setHead(order.getCopy()).build();
     }
-    refoundRound(source.peer(), order.build(), REFOUND_ROUNDS, done);
+    refoundRound(founder, order.build(), REFOUND_ROUNDS, done);
   }
 
   @Override
   public void receive(Link from, Message message) {
     RecoveryMessage recovery = message.getRecovery();
-    if (recovery.hasHoldings()) {
+    if (recovery.hasHoldings() && asked.containsKey(from.remote().name())) {
+      answeredOn.put(from.remote().name(), from);
       holdings.put(from.remote().name(), recovery.getHoldings());
-    } else if (recovery.hasPull()) {
+    } else if (recovery.hasPull() && from.equals(founding)) {
       CopyDownload.serve(from, recovery.getPull(), opened);
     } else if (recovery.hasPart() && download != null) {
       download.receive(from, recovery.getPart());
@@ -114,7 +133,9 @@ public final class Recovery implements Network.Receiver {
 
   @Override
   public void broken(Link link) {
-    holdings.remove(link.remote().name());
+    if (link.equals(answeredOn.get(link.remote().name()))) {
+      holdings.remove(link.remote().name());
+    }
   }
 
   private void surveyRound(int left, Consumer<Survey> done) {
@@ -133,10 +154,14 @@ public final class Recovery implements Network.Receiver {
   private Survey conclude() {
     String leader = null;
     List<Source> sources = new ArrayList<>();
+    List<Contact> desktops = new ArrayList<>();
     for (var answer : holdings.entrySet()) {
       Contact peer = requireNonNull(asked.get(answer.getKey()));
       Holdings held = answer.getValue();
       leader = held.getLeading() && !held.getContradicted() ? peer.getName() : leader;
+      if (held.getMayHoldSeat()) {
+        desktops.add(peer);
+      }
       if (held.hasLog()) {
         sources.add(new Source(peer, held.getLog(), false));
       }
@@ -149,16 +174,15 @@ public final class Recovery implements Network.Receiver {
             .thenComparing(source -> !source.sealed());
     Seating seating = directory.seating();
     List<String> silent =
-        Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
+        Stream.of(seating.getSeatsList(), seating.getStandbysList(), seating.getKeepersList())
+            .flatMap(List::stream)
             .map(Contact::getName)
             .filter(name -> !holdings.containsKey(name))
             .toList();
-    Source best = sources.stream().max(worth).orElse(null);
-    boolean loss =
-        best == null
-            || Positions.before(best.head().getPosition(), directory.rumoured())
-            || holdings.values().stream().anyMatch(Holdings::getContradicted);
-    return new Survey(leader, best, loss, holdings.size(), silent);
+    sources.sort(worth.reversed());
+    boolean contradicted = holdings.values().stream().anyMatch(Holdings::getContradicted);
+    return new Survey(
+        leader, sources, directory.rumoured(), contradicted, holdings.size(), desktops, silent);
   }
 
   private void refoundRound(Contact founder, Refound order, int left, Consumer<Boolean> done) {
@@ -166,7 +190,8 @@ public final class Recovery implements Network.Receiver {
       done.accept(directory.epoch() == order.getEpoch());
       return;
     }
-    CopyDownload.send(network.to(founder), RecoveryMessage.newBuilder().setRefound(order));
+    founding = network.to(founder);
+    CopyDownload.send(founding, RecoveryMessage.newBuilder().setRefound(order));
     directory.ask(founder);
     loop.after(ROUND_MILLIS, () -> refoundRound(founder, order, left - 1, done));
   }

@@ -23,14 +23,24 @@ final class Reign implements Replica.Log {
   private final Consensus consensus;
   private final Machine machine;
   private final Chair chair;
+  private final AgreedClock clock;
+  private final Archivist archivist;
   private final Deque<ByteString> unproposed = new ArrayDeque<>();
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
   private List<Runnable> reads = new ArrayList<>();
   private boolean confirming;
   private boolean over;
 
-  Reign(Loop loop, Consensus consensus, Machine machine, Chair chair) {
+  Reign(
+      Loop loop,
+      Consensus consensus,
+      Machine machine,
+      Chair chair,
+      AgreedClock clock,
+      Archivist archivist) {
     this.loop = loop;
+    this.clock = clock;
+    this.archivist = archivist;
     this.consensus = consensus;
     this.machine = machine;
     this.chair = chair;
@@ -47,7 +57,8 @@ final class Reign implements Replica.Log {
     if (unproposed.isEmpty()) {
       loop.execute(this::propose);
     }
-    unproposed.add(record.toByteString());
+    unproposed.add(
+        record.toBuilder().setTimeMillis(clock.now()).setTimeAgreed(true).build().toByteString());
     unapplied.add(applied);
   }
 
@@ -58,6 +69,18 @@ final class Reign implements Replica.Log {
       confirming = true;
       loop.execute(this::confirm);
     }
+  }
+
+  @Override
+  public void whenKept(Runnable action) {
+    if (!over) {
+      archivist.whenKept(action);
+    }
+  }
+
+  @Override
+  public long agreedTime(long own) {
+    return clock.now();
   }
 
   @Override

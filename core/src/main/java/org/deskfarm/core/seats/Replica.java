@@ -39,6 +39,16 @@ public interface Replica {
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
 
+    /** Runs the action once all that has been applied would outlive the loss of every member. */
+    default void whenKept(Runnable action) {
+      action.run();
+    }
+
+    /** The time of day that the members agree on, which is {@code own} if no other is known. */
+    default long agreedTime(long own) {
+      return own;
+    }
+
     /** The last record applied. */
     Position position();
 
@@ -55,6 +65,9 @@ public interface Replica {
 
     /** Present peers that may hold a seat, those that tend to stay first. */
     List<PeerInfo> candidates();
+
+    /** Present peers of every kind. */
+    List<PeerInfo> present();
 
     /** How many peers that may hold a seat belong to the cluster, present or away. */
     int eligible();

@@ -17,11 +17,17 @@ final class Search {
   /** For this long, a peer in a crowd asks nobody but seats, and keeps to one that answers. */
   private static final long RESTRAINT_MILLIS = 5_000;
 
+  /** The local network is asked after this long, and then at doubling gaps. */
+  private static final long FIRST_DISCOVERY_MILLIS = 3_000;
+
+  private static final long LONGEST_DISCOVERY_GAP_MILLIS = 60_000;
+
   private final Loop loop;
   private final Directory directory;
   private boolean searching;
   private long gap;
   private long begunAt;
+  private long discoverAt;
   private boolean seatAnswered;
 
   /** Which seat a peer in a crowd asks, for as long as it answers. */
@@ -37,6 +43,7 @@ final class Search {
       searching = true;
       gap = FIRST_GAP_MILLIS;
       begunAt = loop.now();
+      discoverAt = begunAt + FIRST_DISCOVERY_MILLIS + Timing.arrivalMillis(directory.size()) * 2;
       // A crowd shares its questions among the seats, so it needs less time than for one leader.
       loop.after(Timing.turnMillis(directory.size(), loop.random()) / 4, this::round);
     }
@@ -65,6 +72,10 @@ final class Search {
 
   private void round() {
     searching = !directory.hasLeader();
+    if (searching && loop.now() >= discoverAt) {
+      discoverAt = loop.now() + Math.min(loop.now() - begunAt, LONGEST_DISCOVERY_GAP_MILLIS);
+      directory.discover();
+    }
     if (searching && directory.size() >= Timing.CROWD) {
       askSparingly();
       long pause = Timing.arrivalMillis(directory.size()) / 2;

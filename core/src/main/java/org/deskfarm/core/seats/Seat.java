@@ -1,8 +1,10 @@
 package org.deskfarm.core.seats;
 
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Timing;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
@@ -27,8 +29,14 @@ final class Seat {
   /** A disk this slow is full or failing. */
   private static final long STUCK_DISK_MILLIS = 10_000;
 
+  /** A leader that is unfit asks to be replaced for this long, and doesn't stand meanwhile. */
+  private static final long STAND_DOWN_MILLIS = 5_000;
+
+  /** Peers that one leader can't reach may be cut off from the next too. */
+  private static final long HANDOVER_GAP_MILLIS = 60_000;
+
   /** What a leader offers the rest of its peer. */
-  record Lead(Replica.Leadership leadership, Reign log, Replica replica) {}
+  record Lead(Replica.Leadership leadership, Reign log, Archivist archivist) {}
 
   private final Loop loop;
   private final Courier courier;
@@ -39,6 +47,11 @@ final class Seat {
   private final Consensus consensus;
   private final Elections elections;
   private final Doubt doubt;
+  private final SeatPorts ports;
+  private final AgreedClock clock;
+  private final LeaderProbe probe;
+  private long standingDownUntil = Long.MIN_VALUE;
+  private long handedOverAt = Long.MIN_VALUE / 2;
   private @Nullable Chair chair;
   private @Nullable Lead lead;
   private long tickedAt;
@@ -46,22 +59,18 @@ final class Seat {
   private boolean leaving;
   private boolean stopped;
 
-  Seat(
-      Loop loop,
-      Courier courier,
-      Directory directory,
-      SeatDisk disk,
-      StoredSeat stored,
-      Replica replica,
-      Doubt doubt) {
-    this.loop = loop;
+  Seat(SeatPorts ports, StoredSeat stored, Doubt doubt) {
+    this.ports = ports;
     this.doubt = doubt;
-    this.courier = courier;
-    this.directory = directory;
+    loop = ports.loop();
+    courier = ports.courier();
+    directory = ports.directory();
+    clock = new AgreedClock(loop);
+    probe = new LeaderProbe(loop, ports.network());
     charter = stored.charter();
     self = charter.getMember();
-    machine = new Machine(loop, replica, charter.getEpoch());
-    consensus = new Consensus(loop, disk, stored, machine, this::sendRaft, this::observe);
+    machine = new Machine(loop, ports.replicas().get(), charter.getEpoch());
+    consensus = new Consensus(loop, ports.disk(), stored, machine, this::sendRaft, this::observe);
     elections = new Elections(loop, consensus, self, this::mayStand);
     tickedAt = loop.now();
     elections.giveUp();
@@ -120,7 +129,24 @@ final class Seat {
     closeChair();
   }
 
+  /** Someone has tried the leader of this term, and had no answer. */
+  void complained(Identity complainant, long term) {
+    Member member = elections.leader();
+    Contact leader = member == null ? null : directory.addresses().find(member.getName());
+    if (chair == null && leader != null && term == consensus.term()) {
+      probe.complained(complainant, leader, term);
+    }
+  }
+
+  /** Something has come straight from a caller, {@code anew} if over a new connection. */
+  void reachedBy(Identity caller, boolean anew) {
+    if (chair != null) {
+      chair.reachability.reachedBy(caller, anew);
+    }
+  }
+
   void receive(Link link, Member from, SeatMessage message) {
+    clock.heard(from, message.getClockMillis());
     switch (message.getKindCase()) {
       case BEAT -> beaten(link, from, message);
       case ECHO -> {
@@ -175,6 +201,7 @@ final class Seat {
     }
     if (lead != null) {
       lead.leadership().broken(link);
+      lead.archivist().broken(link);
     }
   }
 
@@ -184,20 +211,25 @@ final class Seat {
     }
     if (message.getTerm() >= consensus.term()) {
       if (message.getBeat().getResigned()) {
+        handedOverAt = message.getBeat().getUnreachable() ? loop.now() : handedOverAt;
         elections.giveUp();
       } else {
         elections.heard(link, from);
+        clock.told(message.getBeat().getAgreedMillis());
       }
     }
     var echo =
         SeatEcho.newBuilder()
             .setBeat(message.getBeat().getNumber())
             .setStanding(retiring() ? SeatEcho.Standing.RETIRING : SeatEcho.Standing.SERVING);
+    probe.describe(echo, message.getTerm());
     courier.answer(link, message, SeatMessage.newBuilder().setTerm(consensus.term()).setEcho(echo));
   }
 
   private boolean retiring() {
-    return leaving || consensus.diskLagMillis() > STUCK_DISK_MILLIS;
+    return leaving
+        || loop.now() < standingDownUntil
+        || consensus.diskLagMillis() > STUCK_DISK_MILLIS;
   }
 
   private boolean mayStand() {
@@ -235,13 +267,15 @@ final class Seat {
       elections.giveUp();
     }
     if (chair == null && consensus.leading()) {
-      chair = new Chair(loop, consensus, courier, directory, charter);
+      chair = new Chair(ports, consensus, clock, charter);
     }
     if (chair != null) {
       if (lead == null && machine.reigning()) {
         LOG.info("This peer now leads the cluster (term {})", consensus.term());
-        var log = new Reign(loop, consensus, machine, chair);
-        lead = new Lead(machine.replica().lead(log), log, machine.replica());
+        var archivist = new Archivist(ports, machine, clock, chair);
+        var log = new Reign(loop, consensus, machine, chair, clock, archivist);
+        lead = new Lead(machine.replica().lead(log), log, archivist);
+        archivist.open(lead.leadership());
         chair.open(lead.leadership());
       }
       chair.observe();
@@ -250,7 +284,7 @@ final class Seat {
 
   private void closeChair() {
     if (chair != null) {
-      chair.close();
+      chair.close(handedOverAt == loop.now());
       chair = null;
     }
     if (lead != null) {
@@ -277,10 +311,32 @@ final class Seat {
     tickedAt = loop.now();
     if (chair == null) {
       elections.tick(Timing.allowanceMillis(directory.size()));
-    } else if (chair.hasQuorum() && !retiring()) {
-      chair.tick();
-    } else {
-      consensus.stepDown(0);
+      return;
     }
+    standDownIfUnfit(chair);
+    if (!chair.hasQuorum() || retiring()) {
+      consensus.stepDown(0);
+      return;
+    }
+    chair.tick();
+    if (lead != null) {
+      lead.archivist().tick();
+    }
+  }
+
+  private void standDownIfUnfit(Chair own) {
+    if (own.reachability.takesNoConnections()) {
+      standDown("the other seats can't open new connections to it; check its firewall and clock");
+    } else if (loop.now() - handedOverAt > HANDOVER_GAP_MILLIS && own.cutOffFromMany()) {
+      handedOverAt = loop.now();
+      standDown("many peers reach the other seats, but not it");
+    } else if (own.yielding()) {
+      standDown("it has been set aside for computing wrongly");
+    }
+  }
+
+  private void standDown(String why) {
+    LOG.warn("This peer gives up leading: {}", why);
+    standingDownUntil = loop.now() + STAND_DOWN_MILLIS;
   }
 }

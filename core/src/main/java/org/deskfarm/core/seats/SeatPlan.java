@@ -29,6 +29,9 @@ final class SeatPlan {
   /** With five voters, a commit is still on three disks, as a file is. */
   private static final int FEWEST_IN_A_SHORTAGE = 5;
 
+  /** A PC that computes wrongly is a worse choice than any that doesn't. */
+  private static final int QUARANTINE_CROWDING = 10_000;
+
   private final Member leader;
   private final List<Member> voters;
   private final List<Member> standbys;
@@ -83,6 +86,10 @@ final class SeatPlan {
       vacateWithoutStandby(vacant).ifPresent(nextVoters::remove);
     } else if (live() > wanted + STANDBYS) {
       nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
+    } else if (tidy
+        && ready.stream().anyMatch(this::quarantined)
+        && outsiders().anyMatch(name -> !quarantined(name))) {
+      nextStandbys.removeIf(this::quarantined);
     } else if (tidy && voters.size() > 1 && vacatesFirst() && !ready.isEmpty()) {
       Member worst = mostCrowded(voters);
       List<Member> rest = voters.stream().filter(voter -> !voter.equals(worst)).toList();
@@ -161,6 +168,22 @@ final class SeatPlan {
         : Optional.empty();
   }
 
+  /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */
+  boolean leaderShouldYield() {
+    return quarantined(leader)
+        && only(voters, Health.READY).stream()
+            .anyMatch(voter -> candidates().containsKey(voter.getName()) && !quarantined(voter));
+  }
+
+  private boolean quarantined(Member member) {
+    return quarantined(member.getName());
+  }
+
+  private boolean quarantined(String name) {
+    PeerInfo peer = candidates().get(name);
+    return peer != null && peer.getQuarantined();
+  }
+
   private int live() {
     return only(health.keySet(), Health.READY, Health.BEHIND).size();
   }
@@ -187,13 +210,11 @@ final class SeatPlan {
   /** How much of its fate a peer shares with these members. */
   private int crowding(String name, List<Member> members) {
     PeerInfo peer = candidates().get(name);
-    int crowding = 0;
+    int crowding = quarantined(name) ? QUARANTINE_CROWDING : 0;
     for (Member member : members) {
       PeerInfo other = candidates().get(member.getName());
       if (peer != null && other != null && !member.getName().equals(name)) {
-        crowding += peer.getMachine().equals(other.getMachine()) ? 100 : 0;
-        crowding += peer.getSwitchName().equals(other.getSwitchName()) ? 10 : 0;
-        crowding += peer.getContact().getFloor().equals(other.getContact().getFloor()) ? 1 : 0;
+        crowding += FailureDomains.overlap(peer, other);
       }
     }
     return crowding;

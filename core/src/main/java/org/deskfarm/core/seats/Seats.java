@@ -14,6 +14,7 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
@@ -38,7 +39,7 @@ public final class Seats implements Network.Receiver {
   private final Directory directory;
   private final Courier courier;
   private final Tenure tenure;
-  private final Archivist archivist;
+  private final Refounder refounder;
   private final Keeper keeper;
 
   /**
@@ -60,9 +61,10 @@ public final class Seats implements Network.Receiver {
     this.directory = directory;
     directory.speakFor(self.getContact());
     courier = new Courier(loop, network, directory.addresses(), self);
-    tenure = new Tenure(loop, courier, directory, disk, replicas, self.getMayHoldSeat());
-    archivist = new Archivist(loop, network, shelf, this::lead);
-    keeper = new Keeper(loop, directory, shelf, tenure, replicas);
+    var ports = new SeatPorts(loop, network, courier, directory, disk, shelf, replicas);
+    tenure = new Tenure(ports, self.getMayHoldSeat());
+    keeper = new Keeper(shelf);
+    refounder = new Refounder(ports, tenure, self.getMayHoldSeat());
     directory.onLeader(_ -> announce());
   }
 
@@ -88,7 +90,13 @@ public final class Seats implements Network.Receiver {
   public void receive(Link from, Message message) {
     boolean fromPeer = from.remote().role() == Identity.Role.PEER;
     switch (message.getKindCase()) {
-      case WHO_LEADS -> from.send(Message.newBuilder().setSeating(tell(from)).build());
+      case WHO_LEADS -> {
+        from.send(Message.newBuilder().setSeating(tell(from)).build());
+        Seat seat = tenure.seat();
+        if (seat != null) {
+          seat.complained(from.remote(), message.getWhoLeads().getUnreachableTerm());
+        }
+      }
       case REQUEST -> serve(from, message, message.getRequest().getSeen());
       case HELLO, REPORT -> {
         if (fromPeer) {
@@ -101,12 +109,14 @@ public final class Seats implements Network.Receiver {
         }
       }
       case RECOVERY -> {
+        RecoveryMessage recovery = message.getRecovery();
+        Seat.Lead lead = lead();
         if (from.remote().role() == Identity.Role.ADMIN) {
-          keeper.fromAdministrator(from, message.getRecovery());
-        } else if (fromPeer && message.getRecovery().hasPull()) {
-          archivist.serve(from, message.getRecovery().getPull());
-        } else if (fromPeer) {
-          keeper.fromPeer(from, message.getRecovery());
+          refounder.receive(from, recovery);
+        } else if (fromPeer && recovery.hasKeep()) {
+          keeper.receive(from, recovery.getKeep());
+        } else if (fromPeer && recovery.hasKept() && lead != null) {
+          lead.archivist().receive(from, recovery.getKept());
         }
       }
       default -> {}
@@ -129,7 +139,7 @@ public final class Seats implements Network.Receiver {
     if (seat == null || lead == null) {
       redirect(from, message);
     } else if (seat.includes(seen)) {
-      askers.add(from);
+      noteAsker(from);
       lead.leadership().receive(from, message);
     } else if (seen.getEpoch() > lead.log().position().getEpoch()) {
       redirect(from, message);
@@ -168,8 +178,16 @@ public final class Seats implements Network.Receiver {
   }
 
   private Seating tell(Link asker) {
-    askers.add(asker);
+    noteAsker(asker);
     return seating();
+  }
+
+  private void noteAsker(Link asker) {
+    boolean anew = askers.add(asker);
+    Seat seat = tenure.seat();
+    if (seat != null) {
+      seat.reachedBy(asker.remote(), anew);
+    }
   }
 
   private Seating seating() {
@@ -194,7 +212,7 @@ public final class Seats implements Network.Receiver {
     askers.clear();
     Seat.Lead lead = lead();
     if (lead != null) {
-      archivist.start(directory.size());
+
       directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
       loop.after(REMINDER_MILLIS, () -> remind(lead));
     }

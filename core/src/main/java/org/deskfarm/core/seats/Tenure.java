@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
@@ -44,7 +43,7 @@ final class Tenure {
   private final Courier courier;
   private final Directory directory;
   private final SeatDisk disk;
-  private final Supplier<Replica> replicas;
+  private final SeatPorts ports;
   private final boolean willing;
   private final Doubt doubt;
 
@@ -62,18 +61,12 @@ final class Tenure {
   /** Accepts the last invitation that came while the peer still held a log. */
   private @Nullable Runnable deferredAcceptance;
 
-  Tenure(
-      Loop loop,
-      Courier courier,
-      Directory directory,
-      SeatDisk disk,
-      Supplier<Replica> replicas,
-      boolean willing) {
-    this.loop = loop;
-    this.courier = courier;
-    this.directory = directory;
-    this.disk = disk;
-    this.replicas = replicas;
+  Tenure(SeatPorts ports, boolean willing) {
+    this.ports = ports;
+    loop = ports.loop();
+    courier = ports.courier();
+    directory = ports.directory();
+    disk = ports.disk();
     this.willing = willing;
     doubt = new Doubt(loop);
     nextMember = drawMember();
@@ -93,7 +86,7 @@ final class Tenure {
       }
       inquire();
     } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
-      found(1, replicas.get().snapshot());
+      found(1, ports.replicas().get().snapshot());
     }
   }
 
@@ -243,7 +236,7 @@ final class Tenure {
   private void run(StoredSeat stored) {
     charter = stored.charter();
     dormant = null;
-    seat = new Seat(loop, courier, directory, disk, stored, replicas.get(), doubt);
+    seat = new Seat(ports, stored, doubt);
     if (left != null) {
       seat.leave();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.LogRecord;
@@ -38,7 +40,10 @@ class ConsensusTest {
   private static final RaftOperation NOTHING =
       RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build();
 
+  private static final String FATAL = "fatal";
+
   private List<ByteString> state = List.of();
+  private final List<String> applied = new ArrayList<>();
   private final List<Consensus> nodes = new ArrayList<>();
   private final Deque<Letter> post = new ArrayDeque<>();
   private final Map<Integer, List<Runnable>> heldSyncs = new HashMap<>();
@@ -127,13 +132,29 @@ class ConsensusTest {
 
   @Test
   void aSnapshotThatCannotBeRestoredStopsTheMember() {
-    List<Runnable> later = new ArrayList<>();
-    var machine = new Machine(new StillLoop(new SplittableRandom(1), later::add), new Blank(), 1);
+    StoredSeat founded = StoredSeat.founding(1, member(0), List.of());
+    List<ByteString> rotten = List.of(ByteString.copyFromUtf8("rot"));
+    var stored =
+        new StoredSeat(founded.charter(), founded.vote(), founded.snapshot(), rotten, List.of());
 
-    assertThatThrownBy(() -> machine.installSnapshot(5, List.of(ByteString.copyFromUtf8("rot"))));
+    assertThatThrownBy(() -> node(0, stored))
+        .hasRootCauseInstanceOf(InvalidProtocolBufferException.class);
+  }
 
-    // The library swallows the first failure, so it must come again on the loop.
-    assertThatThrownBy(later.getFirst()::run).hasMessageContaining("the coordinator failed");
+  @Test
+  void anErrorInTheMiddleOfABatchStopsTheMemberBeforeItAppliesOrSendsAnythingMore() {
+    Consensus leader = elect(3, 0, 1);
+    var batch = RaftBatch.newBuilder();
+    Stream.of("first", FATAL, "third")
+        .forEach(
+            user -> batch.addRecords(LogRecord.newBuilder().setUser(user).build().toByteString()));
+    leader.propose(RaftOperation.newBuilder().setBatch(batch).build());
+
+    assertThatThrownBy(() -> deliverAmong(0, 1)).hasRootCauseInstanceOf(StackOverflowError.class);
+    post.clear();
+    assertThatThrownBy(leader::remind).hasRootCauseInstanceOf(StackOverflowError.class);
+    assertThat(applied).containsExactly("first");
+    assertThat(post).isEmpty();
   }
 
   /** Starts a group, in which node 0 stands with only these nodes in touch. */
@@ -250,6 +271,10 @@ class ConsensusTest {
   private final class Blank implements Replica {
     @Override
     public Reply apply(LogRecord record) {
+      if (record.getUser().equals(FATAL)) {
+        throw new StackOverflowError();
+      }
+      applied.add(record.getUser());
       return Reply.getDefaultInstance();
     }
 

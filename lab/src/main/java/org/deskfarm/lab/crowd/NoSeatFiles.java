@@ -8,9 +8,11 @@ import org.deskfarm.core.seats.CopyShelf;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.SeatRecord;
 
-/** For a peer that may hold no seat, and so is given neither a log nor a copy to keep. */
+/** For a peer that may hold no seat, and is given no log. As a keeper, it stores nothing. */
 final class NoSeatFiles implements SeatDisk, CopyShelf {
   @Override
   public Contents load() {
@@ -38,17 +40,27 @@ final class NoSeatFiles implements SeatDisk, CopyShelf {
   }
 
   @Override
-  public void seal(List<ByteString> snapshot, Consumer<List<ByteString>> sealed) {
+  public CopyPiece seal(CopyLabel label, ByteString content) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public void keep(CatalogueCopy copy) {
-    throw new UnsupportedOperationException();
+  public void draft(CopyPiece piece, Consumer<Boolean> done) {
+    done.accept(true);
+  }
+
+  @Override
+  public void install(Consumer<Boolean> done) {
+    done.accept(true);
+  }
+
+  @Override
+  public void extend(CopyPiece piece, Consumer<Boolean> done) {
+    done.accept(true);
   }
 
   @Override
   public void fetch(Consumer<CatalogueCopy> copy) {
-    throw new UnsupportedOperationException();
+    copy.accept(CatalogueCopy.getDefaultInstance());
   }
 }

@@ -59,6 +59,11 @@ public final class VirtualLoop implements Loop {
     return !dead && freezes == 0;
   }
 
+  /** What a wall clock that is right would read. */
+  public static long trueTime(Timeline timeline) {
+    return WALL_CLOCK_ORIGIN + timeline.millis();
+  }
+
   public void shiftWallClock(long millis) {
     wallClockShift += millis;
   }
@@ -86,7 +91,7 @@ public final class VirtualLoop implements Loop {
 
   @Override
   public long wallClock() {
-    return WALL_CLOCK_ORIGIN + timeline.millis() + wallClockShift;
+    return trueTime(timeline) + wallClockShift;
   }
 
   @Override

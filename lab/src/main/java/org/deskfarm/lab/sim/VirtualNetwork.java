@@ -26,6 +26,8 @@ public final class VirtualNetwork {
     public static final Weather FAIR = new Weather(250, 0, 0, 0, 0);
   }
 
+  private static final long CONNECT_MILLIS = 5_000;
+
   private final Timeline timeline;
   private final RandomGenerator random;
   private final Map<String, Port> listening = new HashMap<>();
@@ -62,6 +64,7 @@ public final class VirtualNetwork {
     private final Set<End> ends = new LinkedHashSet<>();
     private List<Receiver> receivers = List.of();
     private boolean closed;
+    private boolean deaf;
 
     private Port(VirtualLoop loop, Identity identity) {
       this.loop = loop;
@@ -79,6 +82,25 @@ public final class VirtualNetwork {
 
     public void listen(Contact contact) {
       listening.put(address(contact), this);
+    }
+
+    /** While this holds, old connections work, but new ones to this port never open. */
+    public void blockInbound(boolean blocked) {
+      deaf = blocked;
+    }
+
+    @Override
+    public void probe(Contact peer, Runnable answered) {
+      Port listener = listening.get(address(peer));
+      if (listener != null
+          && !listener.deaf
+          && listener.identity.name().equals(peer.getName())
+          && reaches.test(this, listener)
+          && reaches.test(listener, this)) {
+        timeline.atMicros(
+            timeline.micros() + 4 * weather.latencyMicros(),
+            () -> listener.loop.execute(() -> loop.execute(answered)));
+      }
     }
 
     /** {@code noticed}: the others' links break, as when a process dies but its PC stays on. */
@@ -100,11 +122,19 @@ public final class VirtualNetwork {
         end = new End(this, new Identity(Identity.Role.PEER, peer.getName()));
         outgoing.put(key, end);
         Port listener = listening.get(address(peer));
-        if (listener != null && listener.identity.equals(end.remote)) {
+        if (listener != null && listener.deaf && !listener.equals(this)) {
+          loop.after(CONNECT_MILLIS, end::breakSoon);
+        } else if (listener != null && listener.identity.equals(end.remote)) {
           end.far = new End(listener, identity);
           end.far.far = end;
         } else {
           end.breakSoon();
+          if (listener != null && reaches.test(this, listener) && reaches.test(listener, this)) {
+            Contact found = key.toBuilder().setName(listener.identity.name()).build();
+            timeline.atMicros(
+                end.nextArrival(),
+                () -> loop.execute(() -> receivers.forEach(receiver -> receiver.found(found))));
+          }
         }
       }
       return end;

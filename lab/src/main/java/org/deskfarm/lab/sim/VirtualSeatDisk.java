@@ -12,8 +12,12 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.deskfarm.core.seats.CopyShelf;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.Sealed;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ public final class VirtualSeatDisk {
   private final Deque<Runnable> unsynced = new ArrayDeque<>();
   private List<SeatRecord> log = new ArrayList<>();
   private SeatDisk.Condition condition;
-  private CatalogueCopy copy = CatalogueCopy.getDefaultInstance();
+  private List<ByteString> copy = new ArrayList<>();
   private Seating remembered = Seating.getDefaultInstance();
   private LongSupplier syncMicros = () -> 1_000;
   private long seatsChangedAt;
@@ -48,7 +52,7 @@ public final class VirtualSeatDisk {
     var image = new VirtualSeatDisk(timeline, false);
     image.log = new ArrayList<>(log);
     image.condition = condition;
-    image.copy = copy;
+    image.copy = new ArrayList<>(copy);
     image.remembered = remembered;
     image.syncMicros = syncMicros;
     return image;
@@ -65,6 +69,10 @@ public final class VirtualSeatDisk {
   /** When a change of members was last written to the log. */
   public long seatsChangedAt() {
     return seatsChangedAt;
+  }
+
+  public boolean holdsCopy() {
+    return !copy.isEmpty();
   }
 
   public boolean holdsLog() {
@@ -89,6 +97,7 @@ public final class VirtualSeatDisk {
     private final VirtualLoop loop;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean syncing;
+    private List<ByteString> draft = new ArrayList<>();
     private @Nullable Seating unsaved;
 
     private Mount(VirtualLoop loop) {
@@ -172,18 +181,36 @@ public final class VirtualSeatDisk {
     }
 
     @Override
-    public void seal(List<ByteString> snapshot, Consumer<List<ByteString>> sealed) {
-      loop.execute(() -> sealed.accept(snapshot));
+    public CopyPiece seal(CopyLabel label, ByteString content) {
+      return CopyPiece.newBuilder()
+          .setLabel(label)
+          .setContent(Sealed.newBuilder().setCiphertext(content))
+          .build();
     }
 
     @Override
-    public void keep(CatalogueCopy kept) {
-      copy = kept;
+    public void draft(CopyPiece piece, Consumer<Boolean> done) {
+      draft = piece.getLabel().getNumber() == 0 ? new ArrayList<>() : draft;
+      draft.add(piece.toByteString());
+      sync(() -> done.accept(true));
+    }
+
+    @Override
+    public void install(Consumer<Boolean> done) {
+      List<ByteString> pieces = draft;
+      unsynced.add(() -> copy = pieces);
+      sync(() -> done.accept(true));
+    }
+
+    @Override
+    public void extend(CopyPiece piece, Consumer<Boolean> done) {
+      unsynced.add(() -> copy.add(piece.toByteString()));
+      sync(() -> done.accept(true));
     }
 
     @Override
     public void fetch(Consumer<CatalogueCopy> fetched) {
-      loop.execute(() -> fetched.accept(copy));
+      loop.execute(() -> fetched.accept(SealedCopy.of(copy)));
     }
   }
 }

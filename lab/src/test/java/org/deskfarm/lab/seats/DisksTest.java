@@ -192,7 +192,7 @@ class DisksTest {
     var admin = new Client(office, Identity.Role.ADMIN, office.newDisk(false));
     Recovery.Survey survey = admin.await(admin.recovery::survey);
     assertThat(survey.leader()).isNull();
-    assertThat(survey.certainLoss()).isTrue();
+    assertThat(survey.lacksCommits(survey.sources().getFirst())).isTrue();
   }
 
   @Test

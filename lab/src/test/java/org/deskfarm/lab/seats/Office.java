@@ -34,6 +34,7 @@ final class Office {
 
   int reigns;
   int snapshots;
+  long lastRecordMillis;
 
   /** The founder's disk, from when it was the only seat. */
   final VirtualSeatDisk firstDisk;

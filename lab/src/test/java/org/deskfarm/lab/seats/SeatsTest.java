@@ -1,6 +1,7 @@
 package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Set;
@@ -137,6 +138,64 @@ class SeatsTest {
     other.info = usual;
     other.start();
     assertThat(client.await(true, 10_000)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 12})
+  void aLeaderThatTakesNoNewConnectionsIsReplacedWhenAClientComplains(int peers) {
+    var office = new Office(1, peers);
+    office.timeline.runFor(5_000);
+    office.leader().port.blockInbound(true);
+    assertThat(office.client().await(true, 4_000)).isPresent();
+    assertThat(office.reigns).isEqualTo(2);
+  }
+
+  @Test
+  void oneClientThatCannotReachTheLeaderFellsNobody() {
+    var office = new Office(1, 12);
+    Client client = office.client();
+    Set<VirtualNetwork.Port> apart = Set.of(client.port, office.leader().port);
+    office.network.reachability(
+        (from, to) -> from.equals(to) || !apart.containsAll(List.of(from, to)));
+    assertThat(client.await(true, 30_000)).isEmpty();
+    assertThat(office.reigns).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "5,2"})
+  void aLeaderThatManyPeersCannotReachHandsOver(int cutOff, int reigns) {
+    var office = new Office(1, 14);
+    Pc leader = office.leader();
+    List<VirtualNetwork.Port> far =
+        office.pcs.stream()
+            .filter(pc -> !office.members().contains(pc))
+            .limit(cutOff)
+            .map(pc -> pc.port)
+            .toList();
+    office.network.reachability((from, to) -> !(far.contains(from) && to.equals(leader.port)));
+    office.timeline.runFor(120_000);
+    assertThat(office.reigns).isEqualTo(reigns);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,-365", "3,26000", "12,-365", "12,200"})
+  void aLeadersWrongClockDatesNothing(int peers, long days) {
+    var office = new Office(1, peers);
+    office.leader().loop.shiftWallClock(days * 86_400_000);
+    office.client().change();
+    assertThat(office.lastRecordMillis)
+        .isCloseTo(VirtualLoop.trueTime(office.timeline), within(1_000L));
+  }
+
+  @Test
+  void pcsThatAreSetAsideGiveUpTheirSeatsToSoundOnes() {
+    var office = new Office(1, 14);
+    List<Pc> unsound =
+        List.of(office.leader(), office.followers().getFirst(), office.members().getLast());
+    unsound.forEach(pc -> pc.info = pc.info.toBuilder().setQuarantined(true).build());
+    office.timeline.runFor(15_000);
+    office.awaitFullSeats();
+    assertThat(office.members()).doesNotContainAnyElementsOf(unsound);
   }
 
   @Test

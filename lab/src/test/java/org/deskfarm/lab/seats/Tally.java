@@ -45,6 +45,7 @@ final class Tally implements Replica {
     if (id.getSerial() > serials.getOrDefault(id.getCaller(), 0L)) {
       serials.put(id.getCaller(), id.getSerial());
       count++;
+      office.lastRecordMillis = record.getTimeMillis();
       digest = digest * 1_000_003 + id.getCaller() + id.getSerial();
       office.applied(recoveries, count, digest);
     }
@@ -108,7 +109,7 @@ final class Tally implements Replica {
           log.read(() -> answer.accept(reply()));
         } else {
           var record = LogRecord.newBuilder().setRequest(id).setTimeMillis(loop.wallClock());
-          log.append(record.build(), reply -> answer.accept(reply.toBuilder()));
+          log.append(record.build(), reply -> log.whenKept(() -> answer.accept(reply.toBuilder())));
         }
       }
 
@@ -119,6 +120,11 @@ final class Tally implements Replica {
 
       @Override
       public List<PeerInfo> candidates() {
+        return present().stream().filter(PeerInfo::getMayHoldSeat).toList();
+      }
+
+      @Override
+      public List<PeerInfo> present() {
         present.keySet().removeIf(link -> loop.now() - heardAt.get(link) > 2_000);
         return List.copyOf(present.values());
       }

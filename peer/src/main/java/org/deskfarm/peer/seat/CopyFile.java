@@ -5,25 +5,31 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.deskfarm.core.seats.CopyShelf;
+import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyHead;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.CatalogueSeal;
 import org.deskfarm.net.Credentials;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A peer's sealed copy of the catalogue: its head and then its parts, framed as a seat's log is.
- */
+/** A peer's sealed copy of the catalogue: its pieces, framed as a seat's log is. */
 public final class CopyFile implements CopyShelf {
   private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
+
+  private interface Write {
+    void run() throws IOException;
+  }
 
   private final Path folder;
   private final Path file;
@@ -32,6 +38,12 @@ public final class CopyFile implements CopyShelf {
   private final Executor background =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("catalogue-copy").daemon().factory());
+
+  /** Made on the loop when this peer first leads. */
+  private @Nullable CatalogueSeal seal;
+
+  /** Only the background thread touches it. */
+  private @Nullable LogFile draft;
 
   /** {@code folder} is the one that {@link SeatFiles} keeps. */
   public CopyFile(Path folder, Executor loop, Credentials credentials) {
@@ -42,21 +54,47 @@ public final class CopyFile implements CopyShelf {
   }
 
   @Override
-  public void seal(List<ByteString> snapshot, Consumer<List<ByteString>> sealed) {
-    background.execute(
+  public CopyPiece seal(CopyLabel label, ByteString content) {
+    if (seal == null) {
+      seal = new CatalogueSeal(credentials);
+    }
+    return seal.seal(label, content);
+  }
+
+  @Override
+  public void draft(CopyPiece piece, Consumer<Boolean> done) {
+    write(
+        done,
         () -> {
-          List<ByteString> parts = CatalogueSeal.seal(credentials, snapshot);
-          loop.execute(() -> sealed.accept(parts));
+          if (piece.getLabel().getNumber() == 0) {
+            discardDraft();
+            draft = LogFile.draft(Files.createDirectories(folder), framed(piece));
+          } else {
+            Objects.requireNonNull(draft).append(framed(piece));
+          }
         });
   }
 
   @Override
-  public void keep(CatalogueCopy copy) {
-    List<SeatRecord> records =
-        Stream.concat(Stream.of(copy.getHead().toByteString()), copy.getPartsList().stream())
-            .map(part -> SeatRecord.newBuilder().setPart(part).build())
-            .toList();
-    background.execute(() -> write(records));
+  public void install(Consumer<Boolean> done) {
+    write(
+        done,
+        () -> {
+          Objects.requireNonNull(draft).install(file);
+          draft = null;
+        });
+  }
+
+  @Override
+  public void extend(CopyPiece piece, Consumer<Boolean> done) {
+    // Opened each time, so that a file which has been cleaned away is noticed.
+    write(
+        done,
+        () -> {
+          try (LogFile copy = LogFile.open(file)) {
+            copy.append(framed(piece));
+          }
+        });
   }
 
   @Override
@@ -68,35 +106,58 @@ public final class CopyFile implements CopyShelf {
         });
   }
 
-  private void write(List<SeatRecord> records) {
-    try {
-      LogFile draft = LogFile.draft(folder, records);
-      try {
-        draft.install(file);
-      } finally {
-        draft.discard();
-      }
-    } catch (IOException e) {
-      LOG.warn("Can't keep a copy of the catalogue: {}", e.toString());
+  private void write(Consumer<Boolean> done, Write write) {
+    background.execute(
+        () -> {
+          try {
+            write.run();
+            loop.execute(() -> done.accept(true));
+          } catch (IOException e) {
+            LOG.warn("Can't keep a copy of the catalogue: {}", e.toString());
+            loop.execute(() -> done.accept(false));
+          }
+        });
+  }
+
+  private void discardDraft() throws IOException {
+    LogFile old = draft;
+    draft = null;
+    if (old != null) {
+      old.discard();
     }
+  }
+
+  private static List<SeatRecord> framed(CopyPiece piece) {
+    return List.of(SeatRecord.newBuilder().setCopyPiece(piece.toByteString()).build());
   }
 
   private CatalogueCopy read() {
     try {
       if (Files.exists(file)) {
         SeatDisk.Contents contents = LogFile.read(file);
-        List<ByteString> parts = contents.records().stream().map(SeatRecord::getPart).toList();
-        if (contents.condition() == SeatDisk.Condition.INTACT) {
-          return CatalogueCopy.newBuilder()
-              .setHead(CopyHead.parseFrom(parts.getFirst()))
-              .addAllParts(parts.subList(1, parts.size()))
-              .build();
+        List<SeatRecord> records = contents.records();
+        boolean intact = contents.condition() == SeatDisk.Condition.INTACT;
+        if (records.isEmpty() || records.getFirst().hasCopyPiece()) {
+          if (!intact) {
+            // The pieces before the damage are an older copy, which a leader can continue.
+            LOG.warn("{} is damaged after {} pieces", file, records.size());
+            LogFile.draft(folder, records).install(file);
+          }
+          return SealedCopy.of(records.stream().map(SeatRecord::getCopyPiece).toList());
+        } else if (intact) {
+          return format1(records.stream().map(SeatRecord::getPart).toList());
         }
-        LOG.warn("{} is damaged", file);
       }
     } catch (IOException e) {
       LOG.warn("Can't read {}: {}", file, e.toString());
     }
     return CatalogueCopy.getDefaultInstance();
+  }
+
+  private static CatalogueCopy format1(List<ByteString> parts) throws IOException {
+    return CatalogueCopy.newBuilder()
+        .setHead(CopyHead.parseFrom(parts.getFirst()))
+        .addAllParts(parts.subList(1, parts.size()))
+        .build();
   }
 }

@@ -23,10 +23,11 @@ import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
 import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.Authority;
-import org.deskfarm.net.CatalogueSeal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -139,28 +140,42 @@ class SeatFilesTest {
   }
 
   @Test
-  void aKeptCopyOpensOnlyWithItsClustersAuthority() throws Exception {
-    Authority authority = Authority.create();
-    authority.write(folder.resolve("ours"));
-    Authority.create().write(folder.resolve("theirs"));
+  void aDraftReplacesTheCopyOnlyWhenInstalledAndDamageCostsOnlyTheLaterPieces() throws Exception {
     var shelf =
-        new CopyFile(folder, Runnable::run, authority.issue(new Identity(Identity.Role.PEER, "7")));
-    List<ByteString> secret = List.of(ByteString.copyFromUtf8("a file's key"), ByteString.EMPTY);
-    var fetched = new CompletableFuture<CatalogueCopy>();
-    shelf.seal(
-        secret,
-        parts -> {
-          shelf.keep(CatalogueCopy.newBuilder().addAllParts(parts).build());
-          shelf.fetch(fetched::complete);
-        });
-    List<ByteString> parts = fetched.get().getPartsList();
+        new CopyFile(
+            folder, Runnable::run, Authority.create().issue(new Identity(Identity.Role.PEER, "7")));
+    List<CopyPiece> pieces =
+        IntStream.range(0, 3)
+            .mapToObj(
+                number ->
+                    shelf.seal(
+                        CopyLabel.newBuilder().setBaseParts(1).setNumber(number).build(),
+                        ByteString.EMPTY))
+            .toList();
+    Consumer<Boolean> ignored = _ -> {};
 
-    assertThat(ByteString.copyFrom(parts).toStringUtf8()).doesNotContain("a file's key");
-    assertThat(CatalogueSeal.open(folder.resolve("ours"), parts)).isEqualTo(secret);
-    assertThatThrownBy(() -> CatalogueSeal.open(folder.resolve("theirs"), parts))
-        .hasMessageContaining("doesn't open");
-    assertThatThrownBy(() -> CatalogueSeal.open(folder.resolve("ours"), parts.subList(0, 2)))
-        .isInstanceOf(IOException.class);
+    shelf.draft(pieces.get(0), ignored);
+    assertThat(fetch(shelf).hasHead()).isFalse();
+    shelf.install(ignored);
+    shelf.extend(pieces.get(1), ignored);
+    shelf.extend(pieces.get(2), ignored);
+    shelf.draft(pieces.get(0), ignored);
+    assertThat(fetch(shelf).getPartsList())
+        .isEqualTo(pieces.stream().map(CopyPiece::toByteString).toList());
+
+    Path file = folder.resolve("catalogue-copy");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(file, bytes);
+    assertThat(fetch(shelf).getPartsCount()).isEqualTo(2);
+    shelf.extend(pieces.get(2), ignored);
+    assertThat(fetch(shelf).getPartsCount()).isEqualTo(3);
+  }
+
+  private static CatalogueCopy fetch(CopyFile shelf) throws Exception {
+    var fetched = new CompletableFuture<CatalogueCopy>();
+    shelf.fetch(fetched::complete);
+    return fetched.get();
   }
 
   private Path log() {

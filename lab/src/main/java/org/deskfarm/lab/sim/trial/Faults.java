@@ -41,6 +41,7 @@ final class Faults {
             this::foulWeather,
             this::slowSyncs,
             this::jumpClock,
+            this::blockInbound,
             this::swapAddresses,
             this::fillDisk,
             this::slowDown,
@@ -142,11 +143,15 @@ final class Faults {
 
   private void jumpClock() {
     Pc pc = victim();
-    if (pc.up()) {
-      long days = random.nextLong(-31, 32);
-      office.trace.note(pc, "moves its wall clock by", days, "days");
-      pc.station().loop.shiftWallClock(days * 86_400_000);
-    }
+    long days = random.nextBoolean() ? random.nextLong(-31, 32) : random.nextLong(-20_000, 30_000);
+    office.trace.note(pc, "has a wall clock that is wrong by", days, "days");
+    pc.setClockError(days * 86_400_000);
+  }
+
+  private void blockInbound() {
+    String desk = victim().name();
+    office.wiring.blockInbound(desk, true);
+    later(() -> office.wiring.blockInbound(desk, false));
   }
 
   private void swapAddresses() {

@@ -41,6 +41,10 @@ final class History {
     spare = new Coordinator(idle);
   }
 
+  LogRecord lastRecord() {
+    return steps.getLast().record();
+  }
+
   int length() {
     return steps.size();
   }

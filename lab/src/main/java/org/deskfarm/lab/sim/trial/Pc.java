@@ -40,6 +40,7 @@ final class Pc {
   private @Nullable Running process;
   private long disturbedAt;
   private int sleeps;
+  private long clockError;
 
   Pc(Office office, PeerInfo info, VirtualSeatDisk seatDisk, ObjectDisk disk) {
     this.office = office;
@@ -79,6 +80,7 @@ final class Pc {
     }
     disturb("starts at " + host());
     var station = new Station(office, name(), new Identity(Identity.Role.PEER, name()), seatDisk);
+    station.loop.shiftWallClock(clockError);
     var storage = new ModelStorage(station, name(), disk, this::tell);
     var work = new ModelWork(this, station, storage);
     var ports =
@@ -135,6 +137,15 @@ final class Pc {
         loop.thaw();
       }
     };
+  }
+
+  /** Its wall clock is wrong by so much from now on, through restarts too. */
+  void setClockError(long millis) {
+    clockError = millis;
+    if (up()) {
+      VirtualLoop loop = station().loop;
+      loop.shiftWallClock(VirtualLoop.trueTime(office.timeline) + millis - loop.wallClock());
+    }
   }
 
   /** Only while it is down. */

@@ -57,6 +57,6 @@ public final class Trial {
     faults.mend();
     office.await("every user has an answer", 120_000, traffic::finished);
     new Convergence(office).require();
-    Minority.require(office);
+    LastingFaults.strike(office);
   }
 }

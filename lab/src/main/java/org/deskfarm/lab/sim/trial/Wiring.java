@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ final class Wiring {
   private final Office office;
   private final Map<VirtualNetwork.Port, String> desks = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Set<String> firewalled = new HashSet<>();
   private boolean foul;
   private long changedAt;
 
@@ -35,6 +37,7 @@ final class Wiring {
   /** Cuts go by desk: a peer's is its name, and each client has one of its own. */
   void plugIn(VirtualNetwork.Port port, String desk) {
     desks.put(port, desk);
+    port.blockInbound(firewalled.contains(desk));
   }
 
   List<String> desks() {
@@ -69,6 +72,14 @@ final class Wiring {
     }
   }
 
+  /** A half-open desk: its old connections and its own calls work, but nobody can call it. */
+  void blockInbound(String desk, boolean blocked) {
+    if (blocked ? firewalled.add(desk) : firewalled.remove(desk)) {
+      desks.forEach((port, at) -> port.blockInbound(firewalled.contains(at)));
+      changed(desk, blocked ? "takes no new connections" : "takes connections again");
+    }
+  }
+
   void mend() {
     List.copyOf(cuts).forEach(this::heal);
     weather(VirtualNetwork.Weather.FAIR);
@@ -76,7 +87,7 @@ final class Wiring {
 
   /** For how long every message has been arriving promptly. */
   long soundMillis() {
-    return foul || !cuts.isEmpty() ? 0 : office.now() - changedAt;
+    return foul || !cuts.isEmpty() || !firewalled.isEmpty() ? 0 : office.now() - changedAt;
   }
 
   private void changed(Object... words) {

@@ -73,6 +73,11 @@ final class Witness implements Replica {
       }
 
       @Override
+      public List<PeerInfo> present() {
+        return leader.present();
+      }
+
+      @Override
       public int eligible() {
         return leader.eligible();
       }

@@ -9,13 +9,13 @@ import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.lab.sim.VirtualLoop;
 
 /**
- * A fault that is not mended: in a calm office, as many seats as may be missing fall asleep, with
- * every standby. The others must go on committing. A stall among the other faults goes unseen,
- * because the PCs that it waits for always come back.
+ * Faults that are not mended, one of which strikes each office once it is calm. A stall among the
+ * other faults goes unseen, because whatever it waits for always comes back.
  */
-final class Minority {
+final class LastingFaults {
   /** Long enough for every restarted seat to vote again or be replaced. */
   private static final long CALM_MILLIS = 6_000;
 
@@ -27,13 +27,42 @@ final class Minority {
 
   private static final long PATIENCE_MILLIS = 20_000;
 
-  private Minority() {}
+  private static final long YEAR_MILLIS = 365 * 86_400_000L;
 
-  static void require(Office office) {
+  private LastingFaults() {}
+
+  static void strike(Office office) {
     office.await(
         "the office was calm",
         2 * CALM_MILLIS,
         () -> office.pcs.stream().allMatch(pc -> pc.steadyMillis() >= CALM_MILLIS));
+    switch (office.timeline.random().nextInt(6)) {
+      case 0 -> leaderTakesNoConnections(office);
+      case 1 -> leadersClockIsWrong(office);
+      default -> minoritySleeps(office);
+    }
+  }
+
+  private static void leaderTakesNoConnections(Office office) {
+    // The first PC may have the only configured address that is still right.
+    if (!office.leader().equals(office.pcs.getFirst())) {
+      office.wiring.blockInbound(office.leader().name(), true);
+      requireChange(office, new User(office), "a new client made a change");
+    }
+  }
+
+  private static void leadersClockIsWrong(Office office) {
+    office.pcs.forEach(pc -> pc.setClockError(0));
+    office.runFor(1_000);
+    office.leader().setClockError(office.timeline.random().nextLong(-70, 70) * YEAR_MILLIS);
+    requireChange(office, new User(office), "a change was made");
+    long error =
+        office.history.lastRecord().getTimeMillis() - VirtualLoop.trueTime(office.timeline);
+    office.await("the change was dated rightly", 0, () -> Math.abs(error) < PATIENCE_MILLIS);
+  }
+
+  /** As many seats as may be missing fall asleep, with every standby. */
+  private static void minoritySleeps(Office office) {
     // The sleepers may have the only configured address that is still right.
     var user = new User(office);
     user.station.loop.execute(() -> user.station.directory.rollCall(_ -> {}));
@@ -52,11 +81,14 @@ final class Minority {
       return;
     }
     office.runFor(NOTICED_MILLIS);
+    requireChange(office, user, "a majority of the seats made a change");
+  }
+
+  private static void requireChange(Office office, User user, String what) {
 
     var change = StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath("/"));
     List<Reply> answers = new ArrayList<>();
     user.station.loop.execute(() -> user.change(change, answers::add));
-    office.await(
-        "a majority of the seats made a change", PATIENCE_MILLIS, () -> !answers.isEmpty());
+    office.await(what, PATIENCE_MILLIS, () -> !answers.isEmpty());
   }
 }

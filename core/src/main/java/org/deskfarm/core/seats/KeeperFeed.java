@@ -1,0 +1,177 @@
+package org.deskfarm.core.seats;
+
+import com.google.protobuf.ByteString;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.Keep;
+import org.deskfarm.format.wire.Kept;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.RecoveryMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's stream of pieces to one keeper, with one question under way at a time. */
+final class KeeperFeed {
+  /** A keeper that takes longer than this to answer is asked again, and is not waited for. */
+  static final long PATIENCE_MILLIS = 1_000;
+
+  private static final long GONE_MILLIS = 5_000;
+
+  final Contact contact;
+
+  private final SeatPorts ports;
+  private final Machine machine;
+  private final AgreedClock clock;
+  private @Nullable Link link;
+  private @Nullable Kept kept;
+  private @Nullable CopyLabel sent;
+
+  /** The snapshot that is being sent, and how many of its parts the keeper has. */
+  private RecentLog.@Nullable Base base;
+
+  private int baseParts;
+  private long serial;
+  private boolean asking;
+  private long askedAt;
+  private long repeatedAt;
+  private int repeats;
+  private boolean slow;
+  private boolean refused;
+
+  KeeperFeed(SeatPorts ports, Machine machine, AgreedClock clock, Contact contact) {
+    this.ports = ports;
+    this.machine = machine;
+    this.clock = clock;
+    this.contact = contact;
+    serial = ports.loop().random().nextLong();
+    ask(Keep.newBuilder());
+  }
+
+  boolean uses(Link other) {
+    return other.equals(link);
+  }
+
+  boolean everAnswered() {
+    return kept != null;
+  }
+
+  /** Silent, or unable to store. It goes by repeats, so a leader that was paused blames nobody. */
+  boolean gone() {
+    return refused || repeats >= GONE_MILLIS / PATIENCE_MILLIS;
+  }
+
+  /** Whether the keeper's copy is of this history, and has reached this position. */
+  boolean has(Position position) {
+    return kept != null
+        && !kept.getDraft()
+        && continuable(kept)
+        && kept.getLast().getPosition().getIndex() >= position.getIndex();
+  }
+
+  /** Whether its copy or draft can be brought up to date, or the keeper has yet to say. */
+  boolean following() {
+    return kept == null || base != null || continuable(kept);
+  }
+
+  boolean worthWaitingFor() {
+    return following() && !slow;
+  }
+
+  boolean drafting() {
+    return base != null || (kept != null && kept.getDraft() && continuable(kept));
+  }
+
+  /** Whether a later snapshot would make its copy shorter. */
+  boolean outdated() {
+    return kept != null
+        && !drafting()
+        && kept.getLast().getBase().getIndex() < machine.recent.base().position().getIndex();
+  }
+
+  void startAfresh() {
+    base = machine.recent.base();
+    baseParts = 0;
+    advance();
+  }
+
+  /** Returns whether the keeper still lacks something that it should have at once. */
+  boolean answered(Kept answer) {
+    if (!asking || answer.getSerial() != serial) {
+      return false;
+    }
+    asking = false;
+    // A draft that is current would have been installed, had the keeper no copy of a later history.
+    refused = answer.getDraft() && SealedCopy.current(answer.getLast());
+    slow = refused || ports.loop().now() - askedAt > PATIENCE_MILLIS;
+    repeats = sent == null || answer.getLast().equals(sent) ? 0 : repeats;
+    kept = answer;
+    if (base != null && sent != null && sent.getBase().equals(base.position())) {
+      if (answer.getDraft() && answer.getLast().equals(sent)) {
+        baseParts = sent.getNumber() + 1;
+      } else if (!answer.getDraft() || !SealedCopy.follows(sent, answer.getLast())) {
+        baseParts = 0;
+      }
+      base = baseParts < base.parts().size() ? base : null;
+    }
+    return base != null || !SealedCopy.current(answer.getLast());
+  }
+
+  /** Sends the next piece, if there is one and the last has been answered. */
+  void advance() {
+    if (asking || kept == null) {
+      return;
+    }
+    CopyLabel last = kept.getLast();
+    if (base != null) {
+      Position at = base.position();
+      var label =
+          CopyLabel.newBuilder().setBase(at).setBaseParts(base.parts().size()).setNumber(baseParts);
+      send(label.setAfter(at).setPosition(at), base.parts().get(baseParts).bytes());
+    } else if (continuable(kept)
+        && !(SealedCopy.current(last) && last.getPosition().equals(machine.position()))) {
+      RecentLog.Stretch next = machine.recent.after(last.getPosition());
+      var label =
+          last.toBuilder()
+              .setNumber(last.getNumber() + 1)
+              .setAfter(last.getPosition())
+              .setPosition(next.end())
+              .setTimeMillis(next.end().equals(machine.position()) ? clock.now() : 0);
+      send(label, next.records().toByteString());
+    }
+  }
+
+  void tick() {
+    if (asking && ports.loop().now() - repeatedAt >= PATIENCE_MILLIS) {
+      slow = true;
+      repeats++;
+      transmit(Keep.newBuilder());
+    }
+  }
+
+  private boolean continuable(Kept state) {
+    Position end = state.getLast().getPosition();
+    return state.hasLast()
+        && SealedCopy.whole(state.getLast())
+        && end.getEpoch() == machine.position().getEpoch()
+        && machine.includes(end)
+        && machine.recent.reachesBackTo(end);
+  }
+
+  private void send(CopyLabel.Builder label, ByteString content) {
+    sent = label.build();
+    ask(Keep.newBuilder().setPiece(ports.shelf().seal(sent, content)));
+  }
+
+  private void ask(Keep.Builder keep) {
+    asking = true;
+    askedAt = ports.loop().now();
+    serial++;
+    transmit(keep);
+  }
+
+  private void transmit(Keep.Builder keep) {
+    repeatedAt = ports.loop().now();
+    link = ports.network().to(contact);
+    CopyDownload.send(link, RecoveryMessage.newBuilder().setKeep(keep.setSerial(serial)));
+  }
+}

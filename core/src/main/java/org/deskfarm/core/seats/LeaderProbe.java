@@ -1,0 +1,64 @@
+package org.deskfarm.core.seats;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.SeatEcho;
+
+/**
+ * A member's evidence on whether others can reach the leader. Its own old connection proves
+ * nothing, so when someone complains, it tries a new one.
+ */
+final class LeaderProbe {
+  /** Time for a lost first packet to be sent again. */
+  private static final long PATIENCE_MILLIS = 2_000;
+
+  private static final long GAP_MILLIS = 3_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Set<String> cutOff = new LinkedHashSet<>();
+  private long term;
+  private long probedAt = Long.MIN_VALUE / 2;
+  private long answeredProbe = probedAt;
+  private long failedAt = probedAt;
+
+  LeaderProbe(Loop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+  }
+
+  void complained(Identity complainant, Contact leader, long ofTerm) {
+    if (complainant.role() == Identity.Role.PEER) {
+      cutOff.add(complainant.name());
+    }
+    long now = loop.now();
+    if (ofTerm != term || now - probedAt >= GAP_MILLIS) {
+      term = ofTerm;
+      probedAt = now;
+      network.probe(
+          leader,
+          () -> {
+            answeredProbe = now;
+            failedAt = Long.MIN_VALUE / 2;
+          });
+      loop.after(
+          PATIENCE_MILLIS,
+          () -> {
+            if (probedAt == now && answeredProbe != now) {
+              failedAt = loop.now();
+            }
+          });
+    }
+  }
+
+  void describe(SeatEcho.Builder echo, long ofTerm) {
+    if (ofTerm == term) {
+      echo.addAllCutOff(cutOff).setProbeFailed(loop.now() - failedAt < GAP_MILLIS);
+    }
+    cutOff.clear();
+  }
+}
