@@ -97,8 +97,13 @@ final class ObjectFolder implements Closeable {
     return objects.resolve(ObjectIds.name(id));
   }
 
-  Path newTemporary() {
-    return incoming.resolve(Long.toString(temporaries.incrementAndGet()));
+  /** Clean-up tools remove empty folders, so they are made again whenever they are needed. */
+  Path newTemporary() throws IOException {
+    if (Files.notExists(objects)) {
+      Files.createDirectories(objects);
+      volume.syncFolder(root);
+    }
+    return Files.createDirectories(incoming).resolve(Long.toString(temporaries.incrementAndGet()));
   }
 
   /** Gives a synced file its lasting name. Writers that finish together share one folder sync. */
