@@ -56,3 +56,30 @@ was elected until a PC came back. It happened in 3 of 12 such kills on real proc
 Vacating first needs four seats to go, so it is now the order. A wrong guess: three seats at first kept the old order,
 because two voters looked too few. But two need two, just as three do, and the audit stalled 6 of 12 kills on four peers.
 With fb298f1 it stalled none.
+
+## The eighth voter, again
+
+"Vacate first" was applied to seats that had gone, but the tidying that improves the spread still promoted first. If
+three seats and the standby fell asleep in the 0.7 s before it, unnoticed, five of eight were needed and four ran.
+
+10,000 seeds had passed, for two reasons. Every fault was mended within 30 s, and progress was required only after the
+last had been, so a stall with a quorum running looked like any other wait. And the first tidying comes 30 s into a
+reign, which few reigns reach in a 45 s storm. Each seed now ends with a fault that stays. Before the fix:
+
+| Code | Seeds that stall, of 2,000 |
+|---|---|
+| Promote first | 7 (201, 218, 513, 959, 1034, 1397, 1603), at the commit "Hold a minority of the seats asleep at the end of every seed" |
+| Stand down first, after a fresh answer from a majority | 0 |
+
+A wrong guess: the check first failed 65 seeds, and as many after the fix. Its client was new, and the one address that it
+could still rely on belonged to a sleeper.
+
+Changing the order alone would not do. Six voters need four, so three unnoticed sleepers among the other five stall that
+step too, and no standby need be among them. Any single change passes through an even number. What closes the gap is that
+a majority of the *new* voters must answer a beat sent after the change was planned. That costs a move one round trip
+for each step, and replaced a narrower rule for seats with lapsed logs. The old seat stays as a standby, so it can be
+promoted back.
+
+What remains is the time from that answer to the commit, a round trip and a sync. PCs that go just then may be a majority of
+the new seats, as they would be a moment later. Raft could take back an uncommitted change safely, but MicroRaft
+allows only one change in flight.
