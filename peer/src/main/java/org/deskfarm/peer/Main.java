@@ -1,7 +1,11 @@
 package org.deskfarm.peer;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.deskfarm.net.PeerConfig;
 
 /** The peer's process. It is built to be killed: a signal only adds a moment's notice. */
 public final class Main {
@@ -23,14 +27,44 @@ public final class Main {
   public static void start(Path folder, Peer.Limits limits) throws InterruptedException {
     // Netty's pools never shrink: they kept 30 MB after a job, and saved no time over malloc.
     System.getProperties().putIfAbsent("io.netty.allocator.type", "unpooled");
+    var running = new AtomicReference<Peer>();
+    String host = open(folder, limits, running);
+    HeapSweeper.start();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> giveNotice(Objects.requireNonNull(running.get())), "notice"));
+    Thread.startVirtualThread(() -> followAddress(folder, limits, running, host));
+  }
+
+  /** Starts the peer in place of any that runs, and returns its address. */
+  private static String open(Path folder, Peer.Limits limits, AtomicReference<Peer> running)
+      throws InterruptedException {
     try {
+      Peer old = running.get();
+      if (old != null) {
+        old.close();
+      }
+      String host = PeerConfig.read(folder).contact().getHost();
       var peer = new Peer(folder, limits);
-      HeapSweeper.start();
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> giveNotice(peer), "notice"));
+      running.set(peer);
       peer.whenRevoked(() -> Thread.ofPlatform().start(Main::stopAsRevoked));
+      return host;
     } catch (IOException e) {
       System.err.println("The peer can't start: " + e);
       System.exit(1);
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every connection dies with the address, so a new start loses nothing more. */
+  private static void followAddress(
+      Path folder, Peer.Limits limits, AtomicReference<Peer> running, String first) {
+    try {
+      for (String host = first; ; host = open(folder, limits, running)) {
+        AddressWatch.awaitMove(folder, host);
+      }
+    } catch (InterruptedException _) {
+      // The process is ending.
     }
   }
 

@@ -1,0 +1,44 @@
+package org.deskfarm.peer;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.deskfarm.net.PeerConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Notices that a running PC has been given another address, as by DHCP after a sleep. */
+final class AddressWatch {
+  private static final Logger log = LoggerFactory.getLogger(AddressWatch.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+
+  private AddressWatch() {}
+
+  /** Returns once the PC has lost this address, and its settings give another. */
+  static void awaitMove(Path folder, String host) throws InterruptedException {
+    while (true) {
+      Thread.sleep(INTERVAL);
+      try {
+        if (isLost(host) && !PeerConfig.read(folder).contact().getHost().equals(host)) {
+          log.info("This PC no longer has the address {}, so the peer starts again", host);
+          return;
+        }
+      } catch (IOException e) {
+        log.debug("This PC has no new address yet: {}", e.toString());
+      }
+    }
+  }
+
+  private static boolean isLost(String host) throws SocketException {
+    InetAddress address;
+    try {
+      address = InetAddress.ofLiteral(host);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    return !address.isLoopbackAddress() && NetworkInterface.getByInetAddress(address) == null;
+  }
+}
