@@ -15,6 +15,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 
 - [Exactly once](exactly-once.md), with maps that are made up as the job runs
 - [Where rows start](record-boundaries.md), when a put doesn't know the format
+- [Replacing and repeating](replacing.md) without destroying or misreporting
 - [Streaming](streaming-contract.md): being Hadoop where scripts can tell
 - [Hadoop's defaults and command lines](hadoop-defaults.md): one reducer, whole files, and Windows's pipes
 - [Checking shipped files](shipped-files.md)
@@ -29,6 +30,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Keeping a majority](seat-moves.md) through the storm
 - [Letting a restarted seat keep its log](readmission.md)
 - [Sessions](sessions.md): one rule for every late or repeated message
+- [A job's input](job-input.md), by reference, and what fits in a seat
 - [Snapshots](catalogue-snapshots.md) that don't stop the leader
 - [A leader with 4,000 peers](crowds.md), and a peer with nothing to do
 

@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * About how many bytes of a seat's heap each thing in the catalogue takes. A seat keeps its last
- * snapshot while it writes the next, so what is in a snapshot counts twice more. The figures were
- * measured: see journal/job-input.md. Only the leader's refusals depend on them.
+ * snapshot while it writes the next, so what is in a snapshot counts twice more.
+ * journal/job-input.md says where the figures come from. Only the leader's refusals depend on them.
  */
 final class Footprint {
   /** The peer itself, the sessions, the log since the last snapshot, and room to collect in. */
@@ -23,7 +23,12 @@ final class Footprint {
   private static final int JOB = 500_000;
   private static final int JOB_PER_FILE = 20;
   private static final int JOB_PER_FOLDER = 200;
-  private static final int JOB_PER_CHUNK = 1;
+
+  /**
+   * A job's input costs nothing for a chunk. This is for the leader's index of where pending splits
+   * are, which gives way to the winners' lists of splits and their hashes as the maps finish.
+   */
+  private static final int JOB_PER_CHUNK = 36;
 
   private Footprint() {}
 

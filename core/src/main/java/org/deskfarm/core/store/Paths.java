@@ -49,11 +49,6 @@ public final class Paths {
     return Arrays.stream(path.split("/")).filter(name -> !name.isEmpty()).toList();
   }
 
-  /** Whether jobs skip this name in a folder of input, as Hadoop does. */
-  public static boolean isHidden(String name) {
-    return name.startsWith("_") || name.startsWith(".");
-  }
-
   /** The path of {@code relative} under {@code folder}, which is itself if that is empty. */
   static String join(String folder, String relative) {
     return relative.isEmpty() ? folder : prefix(folder) + relative;
