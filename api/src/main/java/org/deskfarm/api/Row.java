@@ -1,5 +1,6 @@
 package org.deskfarm.api;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 
@@ -44,6 +45,15 @@ public interface Row extends InputRecord {
 
   /** A finite decimal number. */
   double getDouble(Column column);
+
+  /** A number exactly as it was written, with its own decimals. */
+  BigDecimal getDecimal(Column column);
+
+  /**
+   * A number times ten to the {@code decimals}, exactly: with 2, 12.5 gives 1250 cents. Sums of
+   * these are exact, in any order. A number that has more decimals is refused, not rounded.
+   */
+  long getScaled(Column column, int decimals);
 
   /** A date, as days since 1970-01-01. */
   int getEpochDay(Column column);

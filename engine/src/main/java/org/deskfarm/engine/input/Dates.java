@@ -6,7 +6,9 @@ import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
@@ -49,6 +51,7 @@ final class Dates {
 
   private static final int LAST_UNDISPUTED = 2029;
 
+  private static final int MOST_LAYOUTS = 16;
   private static final int KEY_BYTES = 3 * Long.BYTES;
   private static final int SHORTEST = "1/1/24".length();
   private static final int LONGEST = 64;
@@ -87,6 +90,7 @@ final class Dates {
 
   private final DateCache known = new DateCache();
   private final DateCache knownAsGiven = new DateCache();
+  private final Map<String, DateCache> byLayout = new HashMap<>();
   private final byte[] key = new byte[KEY_BYTES];
   private final byte[] buffer = new byte[Digits.DATE_LENGTH + LONGEST];
   private final Text respelled = new Text();
@@ -156,6 +160,14 @@ final class Dates {
   /** The date that a text's first so many bytes are, or else {@code NOT_PLAIN}. */
   long parseStart(Column column, Text text, int length) {
     return lookUp(known, column, text, length, true);
+  }
+
+  /** For keys that are the parts of dates which were stored in this layout. */
+  DateCache cacheFor(String layout) {
+    if (byLayout.size() >= MOST_LAYOUTS) {
+      byLayout.clear();
+    }
+    return byLayout.computeIfAbsent(layout, _ -> new DateCache());
   }
 
   boolean isGiven(String written) {

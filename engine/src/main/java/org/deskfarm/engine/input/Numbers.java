@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.table.Figures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ final class Numbers {
   }
 
   /** The mark that starts decimals. */
-  final byte mark;
+  private final byte mark;
 
   private final String declaredMark;
   private final int groupMark;
@@ -51,14 +52,20 @@ final class Numbers {
     doubtPoints = decimalMark.isEmpty() && delimiter == ';';
   }
 
+  /** Whether the text of these stored numbers would be read as just their values. */
+  boolean readsAsStored(Figures figures, boolean whole) {
+    return (figures.mark() == 0 || figures.mark() == mark)
+        && !(isDoubtful(GROUP, whole) && figures.mayHaveDecimals(GROUP));
+  }
+
   /** Whether a number with so many decimals may be one with thousands instead. */
-  boolean isDoubtful(int decimals, boolean whole) {
+  private boolean isDoubtful(int decimals, boolean whole) {
     return decimals == GROUP && (whole ? declaredMark.isEmpty() : doubtPoints);
   }
 
   /** {@code digits} over ten to the {@code scale}, correctly rounded; or else NaN. */
   static double quotient(long digits, int scale) {
-    return Math.abs(digits) < EXACT ? (double) digits / TENS[scale] : Double.NaN;
+    return digits > -EXACT && digits < EXACT ? (double) digits / TENS[scale] : Double.NaN;
   }
 
   /** The same number with another scale, or {@code NOT_PLAIN} if that loses digits. */
@@ -82,6 +89,9 @@ final class Numbers {
 
   /** The value times ten to the {@code decimals}. */
   long toScaled(Column column, Text text, int decimals) {
+    if (decimals < 0 || decimals > MOST_DIGITS) {
+      throw new IllegalArgumentException("A number can be scaled by between 0 and 18 decimals.");
+    }
     long digits = scan(text);
     long value =
         digits == NOT_PLAIN || isDoubtful(scale, false)

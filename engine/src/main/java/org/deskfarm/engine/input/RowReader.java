@@ -1,6 +1,7 @@
 package org.deskfarm.engine.input;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -157,6 +158,16 @@ public final class RowReader extends RecordReader implements Row {
   @Override
   public double getDouble(Column column) {
     return numbers.toDouble(column, peekText(column));
+  }
+
+  @Override
+  public BigDecimal getDecimal(Column column) {
+    return numbers.toDecimal(column, peekText(column));
+  }
+
+  @Override
+  public long getScaled(Column column, int decimals) {
+    return numbers.toScaled(column, peekText(column), decimals);
   }
 
   @Override

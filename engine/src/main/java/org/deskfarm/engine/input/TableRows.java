@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.api.Column;
@@ -11,7 +12,9 @@ import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Cells;
+import org.deskfarm.format.table.Figures;
 import org.deskfarm.format.table.Table;
+import org.deskfarm.format.table.TableColumn;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * {@link RowReader} would for their text.
  */
 public final class TableRows implements Row {
+  // The forms.
+  private static final int WHOLE = 1;
+  private static final int FIGURES = 2;
+  private static final int DATES = 4;
+
   final Table table = new Table();
 
   private final RowReader reader;
@@ -30,13 +38,18 @@ public final class TableRows implements Row {
 
   // By place, the columns that have been asked for so far, if they are stored in that form.
   private final long[][] numberColumns;
+  private final @Nullable Figures[] figureColumns;
   private final long[][] dateColumns;
+  private final @Nullable StoredDates[] spelledDates;
   private final long[][] serialColumns;
   private final Cells[] textColumns;
   private final boolean[] ascii;
 
   /** What each of {@link #serialColumns} was first asked for as. */
   private final Serial[] serials;
+
+  /** By place, the forms that have been looked for in this table. */
+  private final int[] tried;
 
   private long firstLine;
   private int row;
@@ -49,6 +62,9 @@ public final class TableRows implements Row {
     dates = reader.dates;
     values = reader.values;
     ascii = new boolean[values.length];
+    figureColumns = new Figures[values.length];
+    spelledDates = new StoredDates[values.length];
+    tried = new int[values.length];
     numberColumns = new long[values.length][];
     dateColumns = new long[values.length][];
     serialColumns = new long[values.length][];
@@ -62,7 +78,10 @@ public final class TableRows implements Row {
     row = -1;
     rows = table.rows();
     Arrays.fill(numberColumns, null);
+    Arrays.fill(figureColumns, null);
     Arrays.fill(dateColumns, null);
+    Arrays.fill(spelledDates, null);
+    Arrays.fill(tried, 0);
     Arrays.fill(textColumns, null);
     Arrays.fill(serials, null);
   }
@@ -99,6 +118,14 @@ public final class TableRows implements Row {
   }
 
   @Override
+  public boolean isEmpty(Column column) {
+    TableColumn stored = table.column(places.of(column));
+    return stored.hasForm()
+        ? stored.isBlank(row) && stored.blanksAreEmpty()
+        : peekText(column).isEmpty();
+  }
+
+  @Override
   public Text peekText(Column column) {
     int place = places.of(column);
     Cells cells = textColumns[place] != null ? textColumns[place] : findText(place);
@@ -113,7 +140,8 @@ public final class TableRows implements Row {
   @Override
   public long getLong(Column column) {
     long[] decoded = numberColumns[places.of(column)];
-    return decoded != null ? decoded[row] : findLong(column);
+    long value = decoded != null ? decoded[row] : Digits.NOT_PLAIN;
+    return value != Digits.NOT_PLAIN ? value : findLong(column);
   }
 
   @Override
@@ -121,12 +149,37 @@ public final class TableRows implements Row {
   public long getLong(Serial serial) {
     int place = places.of(serial.column());
     long[] decoded = serials[place] == serial ? serialColumns[place] : findSerials(serial, place);
-    return decoded != null ? decoded[row] : Row.super.getLong(serial);
+    long value = decoded != null ? decoded[row] : Digits.NOT_PLAIN;
+    return value != Digits.NOT_PLAIN ? value : Row.super.getLong(serial);
   }
 
   @Override
   public double getDouble(Column column) {
-    return numbers.toDouble(column, peekText(column));
+    Figures stored = figures(column);
+    double value =
+        stored == null ? Double.NaN : Numbers.quotient(stored.values()[row], stored.scale());
+    return !Double.isNaN(value) ? value : numbers.toDouble(column, peekText(column));
+  }
+
+  @Override
+  public BigDecimal getDecimal(Column column) {
+    Figures stored = figures(column);
+    return stored != null && stored.values()[row] != Digits.NOT_PLAIN
+        ? stored.asWritten(row)
+        : numbers.toDecimal(column, peekText(column));
+  }
+
+  @Override
+  public long getScaled(Column column, int decimals) {
+    Figures stored = figures(column);
+    long value = Digits.NOT_PLAIN;
+    if (stored != null
+        && stored.values()[row] != Digits.NOT_PLAIN
+        && decimals >= 0
+        && decimals <= Numbers.MOST_DIGITS) {
+      value = Numbers.rescale(stored.values()[row], stored.scale(), decimals);
+    }
+    return value != Digits.NOT_PLAIN ? value : numbers.toScaled(column, peekText(column), decimals);
   }
 
   @Override
@@ -156,33 +209,50 @@ public final class TableRows implements Row {
     return serialColumns[place];
   }
 
+  private boolean isFirstTry(int place, int form) {
+    boolean first = (tried[place] & form) == 0;
+    tried[place] |= form;
+    return first;
+  }
+
+  private @Nullable Figures figures(Column column) {
+    int place = places.of(column);
+    if (figureColumns[place] == null && isFirstTry(place, FIGURES)) {
+      Figures stored = table.column(place).figures();
+      figureColumns[place] = stored != null && numbers.readsAsStored(stored, false) ? stored : null;
+    }
+    return figureColumns[place];
+  }
+
   private long findLong(Column column) {
     int place = places.of(column);
-    long[] decoded = table.column(place).numbers();
-    if (decoded != null) {
-      numberColumns[place] = decoded;
-      return decoded[row];
+    Figures stored = isFirstTry(place, WHOLE) ? table.column(place).figures() : null;
+    if (stored != null && stored.scale() == 0 && numbers.readsAsStored(stored, true)) {
+      numberColumns[place] = stored.values();
+      return getLong(column);
     }
     return numbers.toLong(column, peekText(column));
   }
 
   private long date(Column column) {
-    long[] decoded = dateColumns[places.of(column)];
-    long date = decoded != null ? dates.inCalendar(decoded[row]) : Digits.NOT_PLAIN;
-    return date != Digits.NOT_PLAIN ? date : findDate(column);
+    int place = places.of(column);
+    long[] decoded = dateColumns[place];
+    StoredDates spelled = spelledDates[place];
+    long date =
+        decoded != null
+            ? dates.inCalendar(decoded[row])
+            : spelled != null ? spelled.get(column, row) : Digits.NOT_PLAIN;
+    return date != Digits.NOT_PLAIN ? date : findDate(column, place);
   }
 
-  private long findDate(Column column) {
-    int place = places.of(column);
-    long[] decoded = table.column(place).dates();
-    long date;
-    if (decoded != null) {
-      dateColumns[place] = decoded;
-      date = dates.inCalendar(decoded[row]);
-    } else {
-      Text text = peekText(column);
-      date = dates.plain(text.bytes(), text.offset(), text.offset() + text.length());
+  private long findDate(Column column, int place) {
+    if (isFirstTry(place, DATES)) {
+      dateColumns[place] = table.column(place).dates();
+      spelledDates[place] = StoredDates.of(reader, table.column(place), row);
+      return date(column);
     }
-    return date != Digits.NOT_PLAIN ? date : dates.parse(column, peekText(column));
+    Text text = peekText(column);
+    long date = dates.plain(text.bytes(), text.offset(), text.offset() + text.length());
+    return date != Digits.NOT_PLAIN ? date : dates.parse(column, text);
   }
 }

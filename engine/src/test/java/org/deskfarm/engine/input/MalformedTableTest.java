@@ -130,7 +130,7 @@ class MalformedTableTest {
     table.linesBefore(table.rows() - 1);
     for (int index = 0; index < table.columnCount(); index++) {
       TableColumn column = table.column(index);
-      column.numbers();
+      column.figures();
       column.dates();
       column.serials("P-".getBytes(ISO_8859_1), 4);
       Cells cells = column.cells();

@@ -11,9 +11,15 @@ import static org.deskfarm.format.wire.RecordKind.LINES;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,6 +69,59 @@ class TableRowsTest {
     assertThat(rowsFromTables).isGreaterThan(ROWS / 10);
     assertThat(Records.lines(stored.sources(LINES, slices), DEFAULTS))
         .isEqualTo(Records.lines(Records.local(file), DEFAULTS));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        ",|0.00    |1  |M/d/yyyy               |M/d/yyyy  |''|''",
+        ",|0.0##   |8  |yyyy-MM-dd HH:mm:ss.SSS|''        |''|NULL",
+        ";|0.###   |8  |ddMMMyy:HH:mm:ss       |''        |''|''",
+        ",|0.000   |1  |yyyyMMdd               |''        |''|\"\"",
+        ";|0.00    |100|dd.MM.yyyy h:mm a      |dd.MM.yyyy|, |''",
+        ";|#,##0.00|100|dd/MM/yyyy             |MM/dd/yyyy|. |''"
+      })
+  void decimalsBlanksAndSpelledDatesGiveWhatTheirTextWould(
+      String delimiter,
+      String amounts,
+      int divisor,
+      String days,
+      String format,
+      String mark,
+      String blank)
+      throws IOException {
+    var random = new Random(1);
+    Locale locale = mark.equals(",") ? Locale.GERMANY : Locale.US;
+    var amount = new DecimalFormat(amounts, DecimalFormatSymbols.getInstance(locale));
+    var day = DateTimeFormatter.ofPattern(days, Locale.US);
+    var text = new StringBuilder(String.join(delimiter, "id", "amount", "day", "note") + "\n");
+    for (int row = 0; row < ROWS; row++) {
+      var time = LocalDateTime.ofEpochSecond(random.nextLong(1L << 31), 0, ZoneOffset.UTC);
+      String paid = amount.format((double) (random.nextInt() >> (8 + row % 24)) / divisor);
+      text.append(
+          String.join(
+              delimiter,
+              "" + row,
+              row % 7 == 0 ? blank : paid,
+              row % 11 == 0 ? blank : day.format(time),
+              "-".repeat(20) + "\n"));
+    }
+    byte[] file = text.toString().getBytes(UTF_8);
+    var options = DEFAULTS.toBuilder().setDateFormat(format).setDecimalMark(mark).build();
+    Function<Row, String> view =
+        row ->
+            row.isEmpty(AMOUNT)
+                + outcome(() -> row.getLong(AMOUNT))
+                + outcome(() -> row.getDouble(AMOUNT))
+                + outcome(() -> row.getDecimal(AMOUNT))
+                + outcome(() -> row.getScaled(AMOUNT, 2))
+                + row.isEmpty(DAY)
+                + outcome(() -> row.getDate(DAY));
+
+    assertThat(read(StoredFile.put(folder, file, 22_000_000).sources(CSV_ROWS, 1), options, view))
+        .isEqualTo(read(Records.local(file), options, view));
+    assertThat(rowsFromTables).isGreaterThan(ROWS / 10);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.deskfarm.engine.input.Records.DEFAULTS;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
@@ -206,6 +207,20 @@ class ValuesTest {
     var options = dateFormat(pattern).toBuilder().setFirstYear(firstYear).build();
     LocalDate read = read(written, options, row -> row.getDate(VALUE));
     assertThat(read).isEqualTo(date);
+  }
+
+  @Test
+  void moneyIsReadExactly() throws IOException {
+    Function<Row, Long> cents = row -> row.getScaled(VALUE, 2);
+    Function<Row, BigDecimal> decimal = row -> row.getDecimal(VALUE);
+    assertThat(read("-12.5", DEFAULTS, cents)).isEqualTo(-1250);
+    assertThat(read("1.234,560", decimalMark(","), cents)).isEqualTo(123456);
+    assertThat(read("0.10", DEFAULTS, decimal)).isEqualTo("0.10");
+    assertThat(read("12345678901234567890.1", DEFAULTS, decimal))
+        .isEqualTo("12345678901234567890.1");
+    assertThatThrownBy(() -> read("0.125", DEFAULTS, cents)).hasMessageContaining("2 decimals");
+    assertThatThrownBy(() -> read("999999999999999999", DEFAULTS, cents))
+        .hasMessageContaining("64 bits");
   }
 
   @Test

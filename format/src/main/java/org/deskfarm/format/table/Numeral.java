@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param prefix up to eight bytes that start each field; if the first is a quote, one ends it too
  * @param leastDigits shorter numbers have zeros in front; {@link #DATE} for dates
  */
-record Numeral(long prefix, int prefixLength, int leastDigits) {
+record Numeral(long prefix, int prefixLength, int leastDigits) implements Form {
   private static final int DATE = 0;
 
   /** Each field is spelled in a slot of its own, with its digits ending at the same place. */
@@ -43,7 +43,18 @@ record Numeral(long prefix, int prefixLength, int leastDigits) {
     return numeral;
   }
 
-  void write(ByteBuffer out) {
+  @Override
+  public byte kind() {
+    return TableColumn.NUMERALS;
+  }
+
+  @Override
+  public int slot() {
+    return SLOT;
+  }
+
+  @Override
+  public void write(ByteBuffer out) {
     out.putLong(prefix).put((byte) prefixLength).put((byte) leastDigits);
   }
 
@@ -65,9 +76,9 @@ record Numeral(long prefix, int prefixLength, int leastDigits) {
         && Words.matches(prefix >>> Byte.SIZE, Words.repeat('"')) == 0;
   }
 
-  void spell(long[] values, int rows, Cells into) {
-    into.reserveRows(rows);
-    into.reserveBytes(rows * SLOT);
+  @Override
+  public void spell(long[][] parts, int rows, Cells into) {
+    long[] values = parts[0];
     byte[] bytes = into.bytes;
     long prefixAtEnd = prefix << (Long.SIZE - Byte.SIZE * prefixLength);
     int quotes = quotes();

@@ -3,8 +3,11 @@ package org.deskfarm.format.table;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
+import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.scan.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,11 @@ public final class TableColumn {
   static final byte NUMERALS = 0;
   static final byte CODES = 1;
   static final byte TEXTS = 2;
+  static final byte DECIMALS = 3;
+  static final byte TEMPLATES = 4;
+
+  /** Added to a kind that has a {@link Form}. */
+  static final byte HAS_BLANKS = 8;
 
   private static final String WRONG_COUNT = "a column has the wrong number of texts";
   private static final String WRONG_LENGTH = "a column's text is not as long as its fields";
@@ -23,15 +31,29 @@ public final class TableColumn {
   private final Table table;
   private final Cells cells = new Cells();
   private final Cells entries = new Cells();
+  private final Cells oneCell = new Cells();
+  private final long[][] parts = new long[Template.MOST_PARTS][0];
+  private final long[][] oneRow = new long[Template.MOST_PARTS][1];
   private ByteBuffer stored = ByteBuffer.allocate(0);
-  private long[] values = {};
   private long[] lengths = {};
   private int rows;
   private byte kind;
-  private @Nullable Numeral numeral;
-  private boolean hasValues;
-  private long sumOfValues;
+  private @Nullable Form form;
   private boolean hasCells;
+
+  /** How many parts have been decoded, and the sum of their values. */
+  private int decoded;
+
+  private long sumOfValues;
+
+  // The spelling of a blank, and for each row whether it is one.
+  private boolean hasBlanks;
+  private long blank;
+  private int blankLength;
+  private long[] blankFlags = {};
+
+  /** The rows that aren't blank. */
+  private int filled;
 
   TableColumn(Table table) {
     this.table = table;
@@ -41,47 +63,132 @@ public final class TableColumn {
     this.stored = stored;
     this.rows = rows;
     kind = stored.get();
-    MalformedException.unless(kind >= NUMERALS && kind <= TEXTS, "a column is of no known kind");
-    numeral = kind == NUMERALS ? Numeral.read(stored) : null;
-    hasValues = false;
+    hasBlanks = (kind & HAS_BLANKS) != 0;
+    filled = hasBlanks ? readBlanks() : rows;
+    form =
+        switch (kind) {
+          case NUMERALS, NUMERALS | HAS_BLANKS -> Numeral.read(stored);
+          case DECIMALS, DECIMALS | HAS_BLANKS -> Decimal.read(stored);
+          case TEMPLATES, TEMPLATES | HAS_BLANKS -> Template.read(stored);
+          case CODES, TEXTS -> null;
+          default -> throw new MalformedException("a column is of no known kind");
+        };
+    decoded = 0;
+    sumOfValues = 0;
     hasCells = false;
   }
 
-  /** Each row's value, if every field is a plain whole number. */
-  public long @Nullable [] numbers() {
-    return numeral != null && numeral.isBare() && !numeral.isDate() ? values() : null;
+  /** The column's values, if every field is a plain number or blank. */
+  public @Nullable Figures figures() {
+    if (form instanceof Decimal decimal) {
+      return new Figures(part(0), decimal.mark(), decimal.scale(), decimal.leastDecimals());
+    }
+    return form instanceof Numeral numeral && numeral.isBare() && !numeral.isDate()
+        ? new Figures(part(0), (byte) 0, 0, 0)
+        : null;
   }
 
-  /** Each row's value as {@code Digits.date} gives it, if every field is written YYYY-MM-DD. */
+  /** Each row's value as {@code Digits.date} gives it, if every field is YYYY-MM-DD or blank. */
   public long @Nullable [] dates() {
-    return numeral != null && numeral.isBare() && numeral.isDate() ? values() : null;
+    return form instanceof Numeral numeral && numeral.isBare() && numeral.isDate() ? part(0) : null;
   }
 
-  /** Each row's number, if every field is this prefix and then just so many digits. */
+  /** Each row's number, if every field is this prefix and then just so many digits, or blank. */
   public long @Nullable [] serials(byte[] prefix, int digits) {
-    if (numeral == null || !numeral.isPaddedAfter(prefix, digits)) {
+    if (!(form instanceof Numeral numeral && numeral.isPaddedAfter(prefix, digits))) {
       return null;
     }
-    long[] numbers = values();
+    long[] numbers = part(0);
     long largest = Math.powExact(10L, digits) - 1;
     long outside = 0;
     for (int row = 0; row < rows; row++) {
-      outside |= numbers[row] | (largest - numbers[row]);
+      long number = isBlank(row) ? 0 : numbers[row];
+      outside |= number | (largest - number);
     }
     return outside < 0 ? null : numbers;
   }
 
   /** True only if every field starts with a digit or a minus, quotes aside. */
   public boolean holdsOnlyFigures() {
-    return numeral != null && numeral.isBare();
+    return !hasBlanks
+        && (form instanceof Decimal || (form instanceof Numeral numeral && numeral.isBare()));
+  }
+
+  /**
+   * Null unless the fields are stored as {@link #part parts} that are numbers and words. Two fields
+   * with the same layout and the same parts have the same text, in any table.
+   */
+  public @Nullable String layout() {
+    return switch (form) {
+      case Template template -> template.layout();
+      case Numeral numeral when numeral.isBare() && !numeral.isDate() -> "" + numeral.leastDigits();
+      case null, default -> null;
+    };
+  }
+
+  /** How many parts lie between two places in a field. */
+  public int partsIn(byte[] field, int start, int end) {
+    return Template.partsIn(field, start, end);
+  }
+
+  /** One part of each row's field. A blank has {@code Digits.NOT_PLAIN}. */
+  public long[] part(int index) {
+    for (; decoded <= index; decoded++) {
+      long[] run = parts[decoded] = atLeast(parts[decoded], rows);
+      ColumnCodec.read(stored, filled, run);
+      if (form instanceof Template template) {
+        template.resolve(decoded, run, filled);
+      }
+      for (int row = rows - 1, next = filled - 1; next < row; row--) {
+        long flag = blankFlags[row];
+        run[row] = (run[Math.max(next, 0)] & (flag - 1)) | (Digits.NOT_PLAIN & -flag);
+        next -= 1 - (int) flag;
+      }
+      sumOfValues += sum(run);
+    }
+    return parts[index];
+  }
+
+  /** Whether any one field can be had without the rest: by {@link #spellOne}, or as a blank. */
+  public boolean hasForm() {
+    return form != null;
+  }
+
+  public boolean isBlank(int row) {
+    return hasBlanks && blankFlags[row] != 0;
+  }
+
+  /** Whether a blank has no text, quotes aside, rather than a word such as NULL. */
+  public boolean blanksAreEmpty() {
+    return blankLength == 0 || (blankLength == 2 && (byte) blank == '"');
+  }
+
+  public int firstFilled() {
+    int row = 0;
+    while (isBlank(row)) {
+      row++;
+    }
+    return row;
+  }
+
+  /** One field that has a form and isn't blank, as row 0 of cells that the next call reuses. */
+  public Cells spellOne(int row) {
+    Form known = Objects.requireNonNull(form);
+    for (int part = 0; part < known.parts(); part++) {
+      oneRow[part][0] = part(part)[row];
+    }
+    spell(known, oneRow, 1, oneCell);
+    return oneCell;
   }
 
   public Cells cells() {
     if (!hasCells) {
-      if (numeral != null) {
-        numeral.spell(values(), rows, cells);
+      if (form != null) {
+        var _ = part(form.parts() - 1);
+        spell(form, parts, rows, cells);
+        spellBlanks();
       } else if (kind == CODES) {
-        lookUp(values());
+        lookUp(part(0));
       } else {
         MalformedException.unless(readTexts(cells) == rows, WRONG_COUNT);
       }
@@ -91,25 +198,55 @@ public final class TableColumn {
   }
 
   boolean isIntact() {
-    return !hasValues || sumOfValues == sum();
+    long sum = 0;
+    for (int part = 0; part < decoded; part++) {
+      sum += sum(parts[part]);
+    }
+    return sumOfValues == sum && (!hasBlanks || sum(blankFlags) == rows - filled);
   }
 
-  private long sum() {
+  private long sum(long[] run) {
     long sum = 0;
     for (int row = 0; row < rows; row++) {
-      sum += values[row];
+      sum += run[row];
     }
     return sum;
   }
 
-  private long[] values() {
-    if (!hasValues) {
-      values = atLeast(values, rows);
-      ColumnCodec.read(stored, rows, values);
-      sumOfValues = sum();
-      hasValues = true;
+  /** Returns how many rows aren't blank. */
+  private int readBlanks() {
+    MalformedException.unless(stored.remaining() > Long.BYTES, Table.CUT_SHORT);
+    blank = stored.getLong();
+    blankLength = Byte.toUnsignedInt(stored.get());
+    blankFlags = atLeast(blankFlags, rows);
+    ColumnCodec.read(stored, rows, blankFlags);
+    long all = 0;
+    for (int row = 0; row < rows; row++) {
+      all |= blankFlags[row];
     }
-    return values;
+    long count = sum(blankFlags);
+    MalformedException.unless(
+        all == 1 && count < rows && blankLength <= Long.BYTES, "a column has impossible blanks");
+    return rows - (int) count;
+  }
+
+  private static void spell(Form form, long[][] parts, int rows, Cells into) {
+    into.reserveRows(rows);
+    into.reserveBytes(rows * form.slot());
+    form.spell(parts, rows, into);
+  }
+
+  /** Over what the form made of them. */
+  private void spellBlanks() {
+    for (int row = 0; row < rows && hasBlanks; row++) {
+      if (blankFlags[row] != 0) {
+        cells.starts[row] = cells.ends[row] - blankLength;
+        Words.put(
+            cells.bytes,
+            cells.ends[row] - Long.BYTES,
+            blank << (Long.SIZE - Byte.SIZE * blankLength));
+      }
+    }
   }
 
   private void lookUp(long[] codes) {

@@ -3,21 +3,25 @@ package org.deskfarm.format.table;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.deskfarm.format.column.ColumnCodec;
+import org.jspecify.annotations.Nullable;
 
 /** Turns rows of delimited text into {@link Table}s. The same rows always give the same bytes. */
 public final class TableWriter implements AutoCloseable {
   /** With fewer rows, the columns' own headers eat what they would save. */
   private static final int FEWEST_ROWS = 64;
 
-  /** More than a column needs for its kind, its sizes and zstd's framing. */
-  private static final int COLUMN_OVERHEAD = 128;
+  /** More than a column needs for its kind, its form, its sizes and zstd's framing. */
+  private static final int COLUMN_OVERHEAD = 512;
 
   private final Grid grid;
   private final Dictionary dictionary = new Dictionary();
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1);
   private final ColumnCodec codec = new ColumnCodec();
   private ByteBuffer out = ByteBuffer.allocate(0);
+  private final Blanks blanks = new Blanks();
+  private final long[][] parts = new long[Template.MOST_PARTS][];
   private long[] values = {};
   private byte[] joined = {};
 
@@ -39,7 +43,7 @@ public final class TableWriter implements AutoCloseable {
     for (int row = 0; row < grid.rows; row++) {
       lines += grid.innerLines[row];
     }
-    out.clear().put(Table.VERSION).put(grid.delimiter).put(flags());
+    out.put(Table.VERSION).put(grid.delimiter).put(flags());
     out.putInt(grid.columns).putInt(grid.rows).putInt((int) lines);
     int start = beginPart();
     pack(grid.innerLines, grid.rows);
@@ -73,25 +77,52 @@ public final class TableWriter implements AutoCloseable {
             | (grid.mostQuotedDelimiters < grid.columns - 1 ? Table.NO_QUOTED_ROWS : 0));
   }
 
-  private void reserve() {
-    int perColumn = 2 * ColumnCodec.maxBytes(grid.rows) + COLUMN_OVERHEAD;
-    int most = (grid.columns + 1) * perColumn + (int) Zstd.compressBound(grid.length);
-    if (out.capacity() < most) {
-      out = ByteBuffer.allocate(most + most / 8);
+  /** For so many packed runs, and for the text of a column. */
+  private void makeRoom(int runs, int rows) {
+    int most =
+        runs * ColumnCodec.maxBytes(rows) + COLUMN_OVERHEAD + (int) Zstd.compressBound(grid.length);
+    if (out.remaining() < most) {
+      out = ByteBuffer.allocate(2 * (out.position() + most)).put(out.flip());
     }
+  }
+
+  private void reserve() {
+    out.clear();
+    makeRoom(1, grid.rows);
     if (values.length < grid.rows) {
       values = new long[grid.rows + grid.rows / 8];
+      Arrays.setAll(parts, _ -> new long[values.length]);
     }
     if (joined.length < grid.length) {
       joined = new byte[grid.length + grid.length / 8];
     }
   }
 
+  private @Nullable Form formOf(Cells cells, int rows) {
+    Form form = Numeral.parse(cells, rows, parts[0]);
+    form = form != null ? form : Decimal.parse(cells, rows, parts[0], values);
+    return form != null ? form : Template.parse(cells, rows, parts);
+  }
+
+  private void writeParts(Form form, int count) {
+    form.write(out);
+    for (int part = 0; part < form.parts(); part++) {
+      pack(parts[part], count);
+    }
+  }
+
   private void writeColumn(Cells cells, int rows) {
-    Numeral numeral = Numeral.parse(cells, rows, values);
-    if (numeral != null) {
-      numeral.write(out.put(TableColumn.NUMERALS));
-      pack(values, rows);
+    makeRoom(Template.MOST_PARTS + 1, rows);
+    Form form = formOf(cells, rows);
+    if (form != null) {
+      out.put(form.kind());
+      writeParts(form, rows);
+    } else if (blanks.separate(cells, rows)
+        && (form = formOf(blanks.filled, blanks.filledCount)) != null) {
+      out.put((byte) (form.kind() | TableColumn.HAS_BLANKS));
+      out.putLong(blanks.spelling).put((byte) blanks.length);
+      pack(blanks.flags, rows);
+      writeParts(form, blanks.filledCount);
     } else if (dictionary.encode(cells, rows, values)) {
       out.put(TableColumn.CODES);
       pack(values, rows);

@@ -3,6 +3,7 @@ package org.deskfarm.format.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.scan.Digits;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,15 +33,43 @@ class TableTest {
 
     assertThat(roundTrip(text)).isEqualTo(text.length());
 
-    assertThat(table.column(0).numbers()).startsWith(-50, -49);
-    assertThat(table.column(1).numbers()).startsWith(0, 1);
+    assertThat(numbers(table.column(0))).startsWith(-50, -49);
+    assertThat(numbers(table.column(1))).startsWith(0, 1);
     assertThat(table.column(2).dates()).isNotNull();
-    assertThat(table.column(3).numbers()).as("a job must still see the prefix").isNull();
+    assertThat(numbers(table.column(3))).as("a job must still see the prefix").isNull();
     assertThat(table.column(3).serials("INV-".getBytes(ISO_8859_1), 4)).startsWith(0, 1);
     assertThat(table.column(3).serials("INV".getBytes(ISO_8859_1), 4)).isNull();
     assertThat(table.column(1).serials(new byte[0], 5)).startsWith(0, 1);
     assertThat(table.column(0).serials(new byte[0], 1)).as("some are negative or longer").isNull();
     assertThat(writer.size()).isLessThan(text.length() / 10);
+  }
+
+  @Test
+  void decimalsBlanksAndSpelledDatesAreStoredAsValues() {
+    roundTrip(
+        rows(
+            i ->
+                "%d.00,%s,%s,5/%d/2024,2024-05-31T13:%02d:00Z,%02d%s2024"
+                    .formatted(
+                        i - 50,
+                        i / 4.0,
+                        i % 3 == 0 ? "NULL" : i,
+                        i,
+                        i,
+                        i,
+                        i % 2 == 0 ? "MAY" : "JUN")));
+
+    assertThat(numbers(table.column(0))).startsWith(-50, -49);
+    assertThat(numbers(table.column(1))).startsWith(0, 25, 50);
+    assertThat(numbers(table.column(2))).startsWith(Digits.NOT_PLAIN, 1, 2, Digits.NOT_PLAIN, 4);
+    assertThat(table.column(3).part(1)).startsWith(0, 1, 2);
+    assertThat(table.column(4).part(4)).startsWith(0, 1, 2);
+    assertThat(table.column(5).layout()).isNotNull();
+  }
+
+  private static long @Nullable [] numbers(TableColumn column) {
+    Figures figures = column.figures();
+    return figures == null ? null : figures.values();
   }
 
   @ParameterizedTest
@@ -62,7 +93,7 @@ class TableTest {
   @Test
   void aBitThatFlipsWhileATableIsInUseIsNoticed() {
     roundTrip(rows(i -> i + ",x"));
-    long[] numbers = Objects.requireNonNull(table.column(0).numbers());
+    long[] numbers = Objects.requireNonNull(numbers(table.column(0)));
     assertThat(table.isIntact()).isTrue();
 
     numbers[ROWS - 1] ^= 1L << 36;
@@ -86,14 +117,19 @@ class TableTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       var random = new Random(seed);
       List<IntFunction<String>> columns =
-          Stream.generate(() -> column(random)).limit(2 + random.nextInt(4)).toList();
+          Stream.generate(() -> column(random))
+              .limit(2 + random.nextInt(4))
+              .collect(Collectors.toList());
+      // A row of nothing but blanks would end the table.
+      columns.add(random.nextInt(columns.size() + 1), Integer::toString);
       String end = random.nextBoolean() ? "\r" : "";
       var text =
           new StringBuilder(
               rows(i -> String.join(",", columns.stream().map(c -> c.apply(i)).toList()) + end));
       for (int damage = random.nextInt(4); damage > 0; damage--) {
         int at = random.nextInt(text.length());
-        text.replace(at, at + random.nextInt(2), any(random, "00--19,\"\r\n \0\u00b0\u00ad/:", 1));
+        text.replace(
+            at, at + random.nextInt(2), any(random, "00--19..,\"\r\n \0\u00b0\u00ad/:", 1));
       }
       tables += Integer.signum(roundTrip(text.toString()));
     }
@@ -106,7 +142,26 @@ class TableTest {
     long limit = Math.powExact(10L, 1 + random.nextInt(17));
     String number = random.nextBoolean() ? "%d" : "%0" + digits + "d";
     IntFunction<String> field =
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(10)) {
+          case 6 ->
+              _ -> BigDecimal.valueOf(random.nextLong(-limit, limit), digits / 2).toPlainString();
+          case 7 ->
+              _ ->
+                  BigDecimal.valueOf(random.nextLong(-limit, limit), digits / 2)
+                      .stripTrailingZeros()
+                      .toPlainString();
+          case 8 ->
+              _ ->
+                  (number + "/%d/%02d %d:05")
+                      .formatted(
+                          random.nextLong(limit),
+                          random.nextInt(13),
+                          random.nextInt(100),
+                          random.nextInt(24));
+          case 9 ->
+              _ ->
+                  "%02d%s%dZ"
+                      .formatted(random.nextInt(32), any(random, "Ma", 2 + digits / 3), limit);
           case 0 -> _ -> number.formatted(random.nextLong(limit) >> random.nextInt(digits));
           case 1 -> _ -> number.formatted(random.nextLong(-limit, limit));
           case 2 -> row -> number.formatted(limit - 50 + row);
@@ -118,7 +173,9 @@ class TableTest {
           default -> _ -> any(random, "ab1\0", random.nextInt(2 * digits));
         };
     String quote = random.nextInt(3) == 0 ? "\"" : "";
-    return row -> quote + prefix + field.apply(row) + quote;
+    String blank = List.of("", "\"\"", "NULL", "\\N").get(random.nextInt(4));
+    double blanks = random.nextInt(3) == 0 ? random.nextDouble() : 0;
+    return row -> random.nextDouble() < blanks ? blank : quote + prefix + field.apply(row) + quote;
   }
 
   private static String any(Random random, String characters, int length) {
