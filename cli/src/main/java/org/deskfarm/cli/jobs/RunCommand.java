@@ -77,6 +77,7 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
         "risk".equals(example) && jar == null && className == null,
         "name the job: either `risk`, or both --jar and --class");
     require(shipped.isEmpty(), "the risk job reads no --files");
+    require(parameters().isEmpty(), "the risk job has no parameters");
     return Examples.risk(parameters());
   }
 }

@@ -7,16 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Progress;
+import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -41,6 +43,12 @@ abstract class SubmitCommand extends Subcommand {
       paramLabel = "REMOTE",
       description = "The folder of results, which appears when the job commits.")
   String output = "";
+
+  @Option(
+      names = "--output-columns",
+      paramLabel = "A,B",
+      description = "The names of the output's columns, which are kept with it.")
+  private @Nullable String outputColumns;
 
   @Option(names = "--replace", description = "Swap an existing output for the new one, at commit.")
   private boolean replace;
@@ -106,32 +114,7 @@ abstract class SubmitCommand extends Subcommand {
 
   @Mixin private Waiting waiting = new Waiting();
 
-  @Option(
-      names = "--delimiter",
-      paramLabel = "C",
-      description = "Between CSV fields: , ; | or tab. Default: as in the header.")
-  private String delimiter = "";
-
-  @Option(
-      names = "--skip-rows",
-      paramLabel = "N",
-      description = "Leave out this many title rows at the top of each file.")
-  private int skipRows;
-
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      description = "Such as windows-1252. Default: UTF-8.")
-  private String encoding = "";
-
-  @Option(names = "--date-format", paramLabel = "PATTERN", description = "Such as dd/MM/yyyy.")
-  private String dateFormat = "";
-
-  @Option(
-      names = "--decimal-mark",
-      paramLabel = "C",
-      description = "A point or a comma; the other then groups thousands.")
-  private String decimalMark = "";
+  @Mixin private ReadingOptions reading = new ReadingOptions();
 
   final Map<String, String> parameters() {
     return assignments("--param", parameters);
@@ -162,7 +145,9 @@ abstract class SubmitCommand extends Subcommand {
       require(maps > 0, "--maps must be at least 1");
       job.setMaps(maps);
     }
-    Program.Builder program = job.getProgramBuilder().setText(checked(this::textOptions));
+    applyOutputColumns(job);
+    applyReading(job);
+    Program.Builder program = job.getProgramBuilder();
     if (memory != null) {
       require(memory.bytes() >= LEAST_MEMORY, "--memory must be at least 32MB");
       program.setMemoryBytes(memory.bytes());
@@ -198,15 +183,37 @@ abstract class SubmitCommand extends Subcommand {
         });
   }
 
-  private TextOptions textOptions() {
-    return TextOptionsCheck.checked(
-        TextOptions.newBuilder()
-            .setDelimiter(delimiter)
-            .setSkipRows(skipRows)
-            .setEncoding(encoding)
-            .setDateFormat(dateFormat)
-            .setDecimalMark(decimalMark)
-            .build());
+  private void applyOutputColumns(SubmitJob.Builder job) {
+    String given = outputColumns;
+    if (given != null) {
+      List<String> names = checked(() -> ColumnNames.listed("--output-columns", given));
+      int declared = job.getOutputColumnsCount();
+      require(
+          declared == 0 || declared == names.size(),
+          "the job writes " + declared + " columns, and --output-columns names " + names.size());
+      job.clearOutputColumns().addAllOutputColumns(names);
+    }
+  }
+
+  /** An option that the job's way of reading has no use for is refused, not ignored. */
+  private void applyReading(SubmitJob.Builder job) {
+    boolean csv = job.getProgram().getRecords() == RecordKind.CSV_ROWS;
+    if (inputs.isEmpty() && !reading.given().isEmpty()) {
+      throw usage(reading.given().getFirst() + " is about input files, and --input is missing");
+    } else if (!csv && !reading.givenForCsv().isEmpty()) {
+      throw usage(
+          reading.givenForCsv().getFirst()
+              + " is for CSV, and this job reads lines as they are"
+              + (job.getProgram().hasStreaming() ? "; add --csv or --csv-columns" : ""));
+    }
+    job.getProgramBuilder().setText(checked(reading::checked));
+  }
+
+  /** A put that wasn't told how such files are written may have cut them inside a record. */
+  private static SubmitJob splitSafely(SubmitJob job) {
+    return TextOptionsCheck.needsWholeFile(job.getProgram().getText())
+        ? job.toBuilder().setWholeFileBytes(Long.MAX_VALUE).build()
+        : job;
   }
 
   /** Returns the command's exit status. */
@@ -217,7 +224,7 @@ abstract class SubmitCommand extends Subcommand {
         "--detach doesn't wait for a report; ask `deskfarm job wait ID --report FILE` for it");
     waiting.prepare();
     try (Cluster cluster = connect()) {
-      JobStatus submitted = cluster.jobs().submit(job);
+      JobStatus submitted = cluster.jobs().submit(splitSafely(job));
       if (job.getReducers() == 1
           && !reducersWereChosen()
           && !job.getIndependentKeys()
@@ -227,6 +234,7 @@ abstract class SubmitCommand extends Subcommand {
                 "This job has one reducer, as in Hadoop, which may be slow. If the reducer needn't"
                     + " see every key, --reducers auto shares the work.");
       }
+      terminal().message(JobText.leftOut(submitted));
       if (detach) {
         waiting.printId(terminal(), submitted);
         return ExitStatus.DONE;

@@ -34,14 +34,16 @@ class MalformedTableTest {
       IntStream.range(0, 70)
           .mapToObj(
               i ->
-                  "7,%d,%d,\"P-%04d\",2024-02-%02d,%s,\"n\n%x\"\r\n"
+                  "7,%d,%d,\"P-%04d\",2024-02-%02d,%s,\"n\n%x\",%s,%dMAY2024\r\n"
                       .formatted(
                           i * 31 % 17 - 8,
                           i % 9 == 0 ? 1L << i % 50 : 0,
                           i,
                           i % 28,
                           i % 3 == 0 ? "open" : "",
-                          i * 7919))
+                          i * 7919,
+                          i % 5 == 0 ? "NA" : i / 4.0,
+                          i))
           .collect(Collectors.joining())
           .getBytes(ISO_8859_1);
 

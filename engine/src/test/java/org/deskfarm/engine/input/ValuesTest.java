@@ -239,7 +239,7 @@ class ValuesTest {
       long before = 0;
       long sum = 0;
       while (row.next()) {
-        sum += row.getLong(VALUE) + row.getYear(day) + row.getText(day).length();
+        sum += row.getLong(VALUE) + row.getYear(day) + row.peekText(day).length();
         // By half-way, the buffers have stopped growing.
         before = row.lineNumber() == rows / 2 ? threads.getCurrentThreadAllocatedBytes() : before;
       }

@@ -134,7 +134,8 @@ public final class TableColumn {
   /** One part of each row's field. A blank has {@code Digits.NOT_PLAIN}. */
   public long[] part(int index) {
     for (; decoded <= index; decoded++) {
-      long[] run = parts[decoded] = atLeast(parts[decoded], rows);
+      parts[decoded] = atLeast(parts[decoded], rows);
+      long[] run = parts[decoded];
       ColumnCodec.read(stored, filled, run);
       if (form instanceof Template template) {
         template.resolve(decoded, run, filled);

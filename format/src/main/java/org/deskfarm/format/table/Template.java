@@ -127,7 +127,8 @@ final class Template implements Form {
     int[] starts = into.starts;
     int slot = slot();
     for (int row = 0; row < rows; row++) {
-      starts[row] = into.ends[row] = Cells.MARGIN + (row + 1) * slot;
+      starts[row] = Cells.MARGIN + (row + 1) * slot;
+      into.ends[row] = starts[row];
     }
     for (int part = parts(); part >= 0; part--) {
       if (part < parts()) {
