@@ -150,7 +150,9 @@ public final class Coordinator implements Replica {
   }
 
   private Reply.Builder changeQuarantine(QuarantineChange change) {
-    quarantine.apply(change, time);
+    if (quarantine.apply(change, time)) {
+      jobs.discardWorkOf(change.getPeer());
+    }
     return Reply.newBuilder();
   }
 }

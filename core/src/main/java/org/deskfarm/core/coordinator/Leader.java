@@ -156,6 +156,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
             .addAllStandbys(seating.getStandbysList().stream().map(Contact::getName).toList());
     store.describe(status);
     jobs.describe(status);
+    quarantine.describe(status);
 
     return Reply.newBuilder().setStatus(status);
   }

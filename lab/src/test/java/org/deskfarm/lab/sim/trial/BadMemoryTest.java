@@ -1,0 +1,60 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.Winner;
+
+/** PCs whose memory gives wrong bytes. The ledger checks every committed answer. */
+class BadMemoryTest {
+  @EverySeed
+  void whatAPcGotWrongBeforeItWasCaughtIsDoneAgain(long seed) {
+    var scene = new Scene(seed, 4);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 24));
+    ModelAttempt wrong =
+        scene.awaitAttempt(attempt -> attempt.task.hasMap() && !attempt.name.getSample());
+    wrong.flip = BitFlip.UNSEEN;
+    scene.awaitWinners(job, true, 4);
+    assertThat(scene.winners(job, false))
+        .extracting(Winner::getAttempt)
+        .contains(wrong.task.getAttempt());
+
+    scene.awaitAttempt(attempt -> attempt.pc.equals(wrong.pc) && attempt.stage == Stage.COMPUTING)
+            .flip =
+        BitFlip.STUCK;
+    scene.awaitCommit(job);
+
+    wrong.pc.crash();
+    wrong.pc.start();
+    scene.office.leader().crash();
+    long since = scene.office.now();
+    scene.office.pcs.forEach(Pc::start);
+    scene.awaitCommit(scene.submit(scene.generator(1_000, 12)));
+    assertThat(scene.office.attempts)
+        .noneMatch(attempt -> attempt.pc.equals(wrong.pc) && attempt.startedAt >= since);
+  }
+
+  @EverySeed
+  void onePcsWordThatTheInputIsMalformedEndsNoJob(long seed) {
+    var scene = new Scene(seed, 4);
+    long job = scene.submit(scene.generator(1_000, 1));
+    scene.awaitAttempt(_ -> true).flip = BitFlip.LOOKS_MALFORMED;
+
+    assertThat(scene.awaitCommit(job).getFailedAttempts()).isEqualTo(1);
+  }
+
+  @EverySeed
+  void aSecondPcsWordDoes(long seed) {
+    var scene = new Scene(seed, 4);
+    long job = scene.submit(scene.job(Code.Kind.BROKEN, 1_000, 0).clearInputs().setMaps(1));
+    ModelAttempt first = scene.awaitAttempt(_ -> true);
+    first.flip = BitFlip.LOOKS_MALFORMED;
+    scene.awaitAttempt(attempt -> !attempt.pc.equals(first.pc)).flip = BitFlip.LOOKS_MALFORMED;
+
+    JobStatus status = scene.awaitEnd(job);
+    assertThat(status.getState()).isEqualTo(JobState.FAILED);
+    assertThat(status.getFigures().getFailedAttempts()).isEqualTo(2);
+  }
+}
