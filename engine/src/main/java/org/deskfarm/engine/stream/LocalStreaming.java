@@ -42,7 +42,6 @@ public final class LocalStreaming {
 
   private final SubmitJob job;
   private final Program program;
-  private final Path folder;
   private final Path installed;
   private final LocalWorkloads workloads;
   private final TaskContext context;
@@ -82,7 +81,6 @@ public final class LocalStreaming {
 
   private LocalStreaming(SubmitJob job, Path folder, LogTail log) throws IOException {
     this.job = job;
-    this.folder = folder;
     this.log = log;
     program = job.getProgram();
     installed = Files.createDirectory(folder.resolve("shipped"));
