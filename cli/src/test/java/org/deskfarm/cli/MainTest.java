@@ -38,6 +38,11 @@ final class MainTest {
           put a b --chunk-size big                                    | is not a size
           put - b --resume                                            | not a stream
           get a b --header h                                          | needs --merge
+          get a b --delimiter tab                                     | needs --table
+          put a b --quotes single                                     | doubled, backslash or none
+          stream --mapper cat --input a --output b --decimal-mark ,   | add --csv
+          stream --mapper cat --input a --output-columns a,A          | names A twice
+          run risk --input a --output b --param retention=1           | has no parameters
           --timeout soon ls                                           | is not a time
           job status seven                                            | seven
           run --input a --output b                                    | name the job

@@ -2,6 +2,8 @@ package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,56 @@ final class StreamIT {
     assertThat(farm.lines("/tagged")).containsExactly("a\tx=y", "b\tx=y");
     assertThat(remote.err()).contains("runs");
     assertThat(remote.out()).isEmpty();
+  }
+
+  @Test
+  void filesKeepHowToReadThemAndOutputsKeepTheirColumns() throws Exception {
+    Files.writeString(
+        folder.resolve("de.csv"),
+        "Paid;City;Day\n1.250;Zürich;7.5.2024\n",
+        StandardCharsets.ISO_8859_1);
+    Samples.text(folder.resolve("mixed/us.csv"), "city,day,paid\nZürich,2024-05-08,1.250");
+    Samples.text(folder.resolve("mixed/_late.csv"), "city,day,paid\nBern,2024-05-09,1\n");
+    Samples.text(folder.resolve("mixed/Thumbs.db"), "litter");
+    farm.ok("put", "mixed", "/mixed");
+    farm.ok(
+        "put",
+        "de.csv",
+        "/mixed/",
+        "--encoding",
+        "windows-1252",
+        "--decimal-mark",
+        ",",
+        "--date-format",
+        "dd.MM.yyyy");
+    List<String> table =
+        List.of("city,day,paid", "Zürich,2024-05-07,1250", "Zürich,2024-05-08,1.250");
+    List<Object> job =
+        List.of("stream", "--mapper", "cat", "--input", "/mixed", "--output", "/plain");
+
+    assertThat(farm.refused(with(job, "--csv"))).contains("/mixed/de.csv", "--csv-columns");
+    Deskfarm.Result ran =
+        farm.ok(with(job, "--csv-columns", "city,day,paid", "--output-columns", "city,day,paid"));
+    farm.ok("get", "/plain", "plain.csv", "--table");
+    farm.ok("get", "/mixed", "mixed.csv", "--table");
+    farm.ok(
+        "stream",
+        "--csv-columns",
+        "paid",
+        "--mapper",
+        "cat",
+        "--input",
+        "/plain",
+        "--output",
+        "/paid");
+
+    assertThat(ran.err()).contains("/mixed/_late.csv").doesNotContain("Thumbs");
+    assertThat(Files.readAllLines(folder.resolve("plain.csv"))).isEqualTo(table);
+    assertThat(Files.readAllLines(folder.resolve("mixed.csv")))
+        .containsExactly("Paid,City,Day", "1250,Zürich,2024-05-07", "1.250,Zürich,2024-05-08");
+    assertThat(farm.lines("/paid")).containsExactly("1.250\t", "1250\t");
+    assertThat(farm.refused("get", "/paid", "paid.csv", "--table")).contains("--output-columns");
+    assertThat(folder.resolve("paid.csv")).doesNotExist();
   }
 
   @Test

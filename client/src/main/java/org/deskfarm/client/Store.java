@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.client.get.Download;
+import org.deskfarm.client.get.TableDownload;
 import org.deskfarm.client.put.Comparison;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
@@ -23,6 +24,7 @@ import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.CopyCheck.DamagedCopy;
 import org.deskfarm.transfer.Transfers;
@@ -42,7 +44,7 @@ public final class Store {
   public PutResult put(Source source, String remote, PutOptions options, Progress progress)
       throws IOException, InterruptedException {
     if (options.replace()) {
-      Optional<PutResult> unchanged = unchanged(source, remote);
+      Optional<PutResult> unchanged = unchanged(source, remote, options);
       if (unchanged.isPresent()) {
         return unchanged.get();
       }
@@ -50,12 +52,12 @@ public final class Store {
     return Upload.run(requests, transfers, source, remote, options, progress);
   }
 
-  private Optional<PutResult> unchanged(Source source, String remote)
+  private Optional<PutResult> unchanged(Source source, String remote, PutOptions options)
       throws IOException, InterruptedException {
     try {
       OpenedFiles stored = names.open(remote);
       return stored.getBase().equals(Paths.tidy(remote))
-          ? Comparison.unchanged(source, stored, transfers)
+          ? Comparison.unchanged(source, stored, options, transfers)
           : Optional.empty();
     } catch (Refused absent) {
       return Optional.empty();
@@ -81,6 +83,16 @@ public final class Store {
   public void merge(String remote, Path local, byte[] header, Progress progress)
       throws IOException, InterruptedException {
     new Download(transfers).toFile(names.open(remote).getFilesList(), local, header, progress);
+  }
+
+  /**
+   * Writes one CSV file with one header, from the files that a job would read there.
+   *
+   * @return the paths that were left out, litter aside
+   */
+  public List<String> table(String remote, Path local, TextOptions options, Progress progress)
+      throws IOException, InterruptedException {
+    return TableDownload.run(new Download(transfers), names.open(remote), options, local, progress);
   }
 
   /**

@@ -6,10 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,7 +31,7 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
           "What it will be called, or a folder and a slash. A name that exists is refused.")
   private String typed = "";
 
-  @Option(names = "--merge", description = "Join a folder's files into one, in name order.")
+  @Option(names = "--merge", description = "Join a folder's files byte for byte, in name order.")
   private boolean merge;
 
   @Option(
@@ -37,6 +40,13 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
       description = "With --merge: start with this line.")
   private @Nullable String header;
 
+  @Option(
+      names = "--table",
+      description = "Make one CSV file with one header, of a job's output or of CSV files.")
+  private boolean table;
+
+  @Mixin private ReadingOptions reading = new ReadingOptions();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(!typed.isEmpty(), "LOCAL is empty");
@@ -44,9 +54,18 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
     boolean toFolder = typed.endsWith("/") || typed.endsWith(File.separator);
     require(!(merge && toFolder), typed + " is a folder, and --merge needs a file's name");
     require(merge || header == null, "--header needs --merge");
+    require(!(table && merge), "give either --table or --merge");
+    require(!(table && toFolder), typed + " is a folder, and --table needs a file's name");
+    require(
+        table || reading.given().isEmpty(), String.join(", ", reading.given()) + " needs --table");
+    TextOptions options = checked(reading::checked);
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "get")) {
-      if (merge) {
+      if (table) {
+        for (String hidden : cluster.store().table(remote, local, options, progress)) {
+          terminal().message("left out " + hidden + ", which is hidden or a shortcut");
+        }
+      } else if (merge) {
         String start = header == null ? "" : header + "\n";
         cluster.store().merge(remote, local, start.getBytes(StandardCharsets.UTF_8), progress);
       } else if (toFolder) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Units;
@@ -13,6 +14,7 @@ import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.Source;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -21,7 +23,8 @@ import picocli.CommandLine.Parameters;
     name = "put",
     description = {
       "Store a file or folder.",
-      "It appears whole or not at all, once every chunk has three synced copies."
+      "It appears whole or not at all, once every chunk has three synced copies.",
+      "Options for reading, such as --encoding, stay with the files; no byte is changed."
     })
 public final class PutCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
@@ -58,10 +61,15 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       description = "For a link that leads to something else in the same put. Default: refuse it.")
   private Links links = Links.REFUSE;
 
+  @Mixin private ReadingOptions reading = new ReadingOptions();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PutOptions options =
         checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume)).replacing(replace);
+    if (!reading.given().isEmpty()) {
+      options = options.readAs(checked(reading::checked));
+    }
     require(!local.isEmpty(), "LOCAL is empty");
     Source source = local.equals("-") ? Source.of(System.in) : Source.of(Path.of(local), links);
     require(!resume || source.isRepeatable(), "--resume needs a file or folder, not a stream");

@@ -5,13 +5,18 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.client.Progress;
+import org.deskfarm.core.store.Paths;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.CsvExport;
+import org.deskfarm.format.text.InputNames;
+import org.deskfarm.format.text.InputNames.Kind;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.TextOptions;
 
 /** Makes one local CSV file of stored ones. Their bytes are fetched to this PC's disk first. */
@@ -22,8 +27,34 @@ public final class TableDownload {
    * Nothing appears unless every file can be read.
    *
    * @param options for the files that have none of their own
+   * @return the paths that were left out, litter aside
    */
-  public static void run(
+  public static List<String> run(
+      Download download, OpenedFiles opened, TextOptions options, Path local, Progress progress)
+      throws IOException, InterruptedException {
+    int depth = Paths.names(opened.getBase()).size();
+    List<NamedFile> files = new ArrayList<>();
+    List<String> hidden = new ArrayList<>();
+    for (NamedFile file : opened.getFilesList()) {
+      List<Kind> kinds =
+          Paths.names(file.getPath()).stream().skip(depth).map(InputNames::kindOf).toList();
+      if (kinds.stream().allMatch(Kind.INPUT::equals)) {
+        files.add(file);
+      } else if (!kinds.contains(Kind.LITTER)) {
+        hidden.add(file.getPath());
+      }
+    }
+    if (files.isEmpty()) {
+      throw new IOException(
+          opened.getBase()
+              + " has no files to read"
+              + (hidden.isEmpty() ? "" : "; " + hidden.getFirst() + " is hidden, and left out"));
+    }
+    write(download, files, options, local, progress);
+    return hidden;
+  }
+
+  private static void write(
       Download download, List<NamedFile> files, TextOptions options, Path local, Progress progress)
       throws IOException, InterruptedException {
     try (var draft = new Draft(local)) {

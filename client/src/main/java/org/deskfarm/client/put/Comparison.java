@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -25,7 +26,7 @@ public final class Comparison {
 
   /** The result of a put that need store nothing, as all is there already and can be read. */
   public static Optional<PutResult> unchanged(
-      Source source, OpenedFiles stored, Transfers transfers)
+      Source source, OpenedFiles stored, PutOptions options, Transfers transfers)
       throws IOException, InterruptedException {
     Function<String, String> relative =
         path -> path.substring(Math.min(path.length(), stored.getBase().length() + 1));
@@ -41,7 +42,10 @@ public final class Comparison {
     for (int i = 0; i < files.size(); i++) {
       SourceFile local = source.files.get(i);
       Manifest manifest = files.get(i).getManifest();
-      if (!local.name().equals(relative.apply(files.get(i).getPath())) || !same(local, manifest)) {
+      if (!local.name().equals(relative.apply(files.get(i).getPath()))
+          || !Objects.equals(
+              options.reading(), manifest.hasReading() ? manifest.getReading() : null)
+          || !same(local, manifest)) {
         return Optional.empty();
       }
       manifest.getChunksList().forEach(chunk -> objects.add(chunk.getObject().getId()));
@@ -52,7 +56,7 @@ public final class Comparison {
   }
 
   private static boolean same(SourceFile local, Manifest stored) throws IOException {
-    if (local.size() != stored.getSize() || stored.hasReading()) {
+    if (local.size() != stored.getSize()) {
       return false;
     }
     try (InputStream in = local.open()) {

@@ -23,6 +23,7 @@ import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ObjectRef;
@@ -31,6 +32,7 @@ import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.Transfers;
 
 /**
@@ -153,11 +155,17 @@ public final class Upload {
       }
       cutter.close();
       file.requireUnchanged(cutter.size());
-      return PutFile.newBuilder()
-          .setName(file.name())
-          .setSize(cutter.size())
-          .setIndivisible(cutter.indivisible())
-          .build();
+      PutFile.Builder put =
+          PutFile.newBuilder()
+              .setName(file.name())
+              .setSize(cutter.size())
+              .setIndivisible(cutter.indivisible());
+      TextOptions reading = options.reading();
+      if (reading != null) {
+        put.setReading(reading)
+            .setIndivisible(cutter.indivisible() || TextOptionsCheck.needsWholeFile(reading));
+      }
+      return put.build();
     }
 
     private void dispatch(int file, Cut cut) throws IOException {
