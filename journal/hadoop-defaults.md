@@ -47,3 +47,13 @@ C's text mode ends input at 0x1A, and the JDK's pipe can't tell what was left un
 committed 11 rows of 100. The input is now a named pipe, whose writer can wait until it is empty. That wait also
 ends when a reader exits and its pipe is discarded, so it counts only if the reader is still connected. A script
 that stopped with a 0x1A in its input is not at fault, so the PC is blamed and a Linux PC can take the task.
+
+Run with `stream --local` under Wine 8, on a Windows Java 24 and Python 3.12. Real Windows was not run.
+
+| Script | The first release | Now |
+|---|---|---|
+| Python, upper-casing `Müller müller MÜLLER` | Two different keys | `MÜLLER` three times |
+| `#!/usr/bin/env python3` | "not installed" | Runs `python.exe` |
+| C with `fgets`, on 100 rows with a 0x1A in the 11th | Succeeds with 11 rows | Fails, and names the byte |
+| Python that reads one line of two | Succeeds | Fails, as on Linux |
+| C as mapper and reducer of 300,000 rows | Not run | 300,000 rows |
