@@ -42,6 +42,17 @@ public abstract class Emitter {
     return this;
   }
 
+  public final Emitter set(SumField field, double value) {
+    setText(field.index, DoubleSum.stored(value));
+    return this;
+  }
+
+  /** For a map that has added some values up itself. */
+  public final Emitter set(SumField field, DoubleSum sum) {
+    setText(field.index, sum.stored());
+    return this;
+  }
+
   public final Emitter set(DateField field, LocalDate value) {
     return setEpochDay(field, value.toEpochDay());
   }

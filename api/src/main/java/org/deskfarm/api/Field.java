@@ -1,7 +1,7 @@
 package org.deskfarm.api;
 
 /** One part of the records that a job's maps send to its reducers. See {@link Job}. */
-public abstract sealed class Field permits LongField, DoubleField, DateField, TextField {
+public abstract sealed class Field permits LongField, DoubleField, DateField, TextField, SumField {
   final int index;
 
   /** Inverting a number's bits reverses its order, so the engine only ever sorts upwards. */

@@ -9,4 +9,12 @@ public final class Fields extends NumberFields {
   public TextField textField() {
     return schema.add(role, new TextField(schema.size()));
   }
+
+  /** For a value only. */
+  public SumField sumField() {
+    if (role != Schema.Role.VALUE) {
+      throw new IllegalStateException("A sum can't be part of a key: declare it with value().");
+    }
+    return schema.add(role, new SumField(schema.size()));
+  }
 }

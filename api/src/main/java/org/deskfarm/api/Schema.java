@@ -50,6 +50,11 @@ public final class Schema {
     return fields.get(index);
   }
 
+  /** Whether the engine holds a field as bytes, and not as a number. */
+  public boolean isBytes(int index) {
+    return fields.get(index) instanceof TextField || fields.get(index) instanceof SumField;
+  }
+
   /** How many leading fields choose a record's reducer. */
   public int partitionFields() {
     int declared = countUpTo(Role.PARTITION);
@@ -82,6 +87,8 @@ public final class Schema {
         out.append(record.get(number));
       } else if (field instanceof DoubleField number) {
         out.append(record.get(number));
+      } else if (field instanceof SumField sum) {
+        out.append(record.get(sum));
       } else if (field instanceof DateField date) {
         out.append(record.get(date));
       } else {

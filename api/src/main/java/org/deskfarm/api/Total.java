@@ -4,6 +4,8 @@ import java.time.LocalDate;
 
 /** The record that a {@link Combiner} folds others into. Only its values can be set. */
 public abstract class Total extends Tuple {
+  private final DoubleSum sum = new DoubleSum();
+
   protected Total() {}
 
   protected abstract void setNumber(int field, long value);
@@ -16,6 +18,11 @@ public abstract class Total extends Tuple {
 
   public final void set(DoubleField field, double value) {
     setNumber(field.index, Field.ordered(Double.doubleToLongBits(value)));
+  }
+
+  /** Adds another record's sum to this one's, exactly. */
+  public final void add(SumField field, Tuple next) {
+    setText(field.index, sum.clear().add(this, field).add(next, field).stored());
   }
 
   public final void set(DateField field, LocalDate value) {

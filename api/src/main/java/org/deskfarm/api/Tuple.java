@@ -19,6 +19,11 @@ public abstract class Tuple {
     return Double.longBitsToDouble(Field.ordered(number(field.index) ^ field.flip));
   }
 
+  /** Rounded. To add up several records' sums, use {@link DoubleSum#add(Tuple, SumField)}. */
+  public final double get(SumField field) {
+    return new DoubleSum().add(this, field).value();
+  }
+
   public final LocalDate get(DateField field) {
     return LocalDate.ofEpochDay(epochDay(field));
   }

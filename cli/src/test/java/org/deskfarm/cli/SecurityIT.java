@@ -364,7 +364,7 @@ class SecurityIT {
             .formatted(release));
     office.ok(ANN, "put", secrets, "/ann/secrets", "--chunk-size", "20MB");
 
-    // Each map has more output than half of its memory, so it spills. Then it waits.
+    // Each map has more output than half of its memory, so it writes a run. Then it waits.
     Deskfarm job =
         office.begin(
             ANN,
@@ -389,10 +389,11 @@ class SecurityIT {
     Path laptop = folder.resolve("laptop");
     try {
       Farm.eventually(
-          "the laptop has spilled",
+          "the laptop has written a run",
           () ->
-              filesIn(laptop).stream()
-                  .anyMatch(file -> file.getName().startsWith("spill-") && file.length() > 1e6));
+              filesIn(laptop.resolve("scratch")).stream()
+                  .anyMatch(
+                      file -> file.getName().matches("\\p{XDigit}{16}") && file.length() > 1e6));
       assertThat(filesShowing(words, laptop)).isEmpty();
     } finally {
       Files.createFile(release);

@@ -8,6 +8,7 @@ import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Marker;
 import org.deskfarm.format.scan.Words;
+import org.deskfarm.format.text.ReadBack;
 
 /**
  * The part of the input that is in memory, its {@link Marker marks}, and the current record in it.
@@ -51,6 +52,9 @@ final class Window {
   private final Marker marker;
   private boolean heldReturn;
   private boolean ended;
+
+  /** Taken when the window is filled, and again when all its records have been read. */
+  private int checksum;
 
   Window(InputStream input, Marker marker, long line, long expectedBytes) {
     this.input = input;
@@ -105,6 +109,9 @@ final class Window {
   /** Keeps the unfinished record and reads on. Returns false if the input had already ended. */
   boolean refill() throws IOException {
     line = nextLine;
+    if (checksum() != checksum) {
+      throw Changed.text();
+    }
     if (ended) {
       return false;
     }
@@ -132,7 +139,12 @@ final class Window {
     marks = marker.mark(bytes, FRONT, limit);
     ascii = Words.areAscii(bytes, FRONT, limit);
     cursor = 0;
+    checksum = checksum();
     return true;
+  }
+
+  private int checksum() {
+    return ReadBack.checksum(bytes, FRONT, limit - FRONT);
   }
 
   private void makeRoom(int from, int kept) {

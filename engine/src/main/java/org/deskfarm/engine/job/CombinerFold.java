@@ -61,7 +61,7 @@ final class CombinerFold implements RecordSink.Fold {
     @Override
     protected void setText(int field, Text value) {
       requireValue(field);
-      rows.setText(row, field, value.bytes(), value.offset(), value.length());
+      rows.replaceText(row, field, value.bytes(), value.offset(), value.length());
     }
 
     private void requireValue(int field) {

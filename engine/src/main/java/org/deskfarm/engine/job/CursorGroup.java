@@ -9,6 +9,7 @@ import org.deskfarm.api.DoubleField;
 import org.deskfarm.api.Group;
 import org.deskfarm.api.LongField;
 import org.deskfarm.api.Schema;
+import org.deskfarm.api.SumField;
 import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskContext;
@@ -108,6 +109,7 @@ final class CursorGroup extends Group {
           switch (schema.field(index)) {
             case LongField field -> Long.toString(get(field));
             case DoubleField field -> Double.toString(get(field));
+            case SumField field -> Double.toString(get(field));
             case DateField field -> get(field).toString();
             case TextField field ->
                 BadRecordException.quote(new String(get(field).toByteArray(), UTF_8));

@@ -12,7 +12,6 @@ import org.deskfarm.api.Job;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Schema;
-import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.shuffle.Layout;
@@ -70,7 +69,7 @@ final class LoadedJob extends Environment {
   Layout layout() {
     List<Layout.Type> types = new ArrayList<>();
     for (int index = 0; index < schema.size(); index++) {
-      types.add(schema.field(index) instanceof TextField ? Layout.Type.TEXT : Layout.Type.NUMBER);
+      types.add(schema.isBytes(index) ? Layout.Type.TEXT : Layout.Type.NUMBER);
     }
     return new Layout(types, schema.partitionFields(), schema.groupFields(), schema.sortFields());
   }

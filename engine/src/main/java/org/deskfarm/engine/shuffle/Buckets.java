@@ -6,14 +6,15 @@ import java.util.Deque;
 import java.util.List;
 import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
+import org.deskfarm.format.scan.Words;
 
 /**
  * Holds a map's records until it writes its runs: unsorted, at a fraction of their size, in a few
  * hundred buckets of consecutive sections. A bucket can then be sorted at once and near the cache,
  * so a record is sorted and encoded only once however many batches the map had.
  *
- * <p>A batch adds a segment to each bucket: each column at one width for the whole batch, and then
- * the text. That packing is quick rather than small.
+ * <p>A batch adds a segment to each bucket: the words of its {@link RowPacking}, and then the text.
+ * That packing is quick rather than small.
  */
 final class Buckets {
   private static final int MOST_BUCKETS = 256;
@@ -23,28 +24,17 @@ final class Buckets {
   /** A segment's objects, and its place in a queue. */
   private static final int SEGMENT_OVERHEAD_BYTES = 40;
 
-  /** How a batch's columns are packed. The rows' sections are the last. */
-  private static final class Packing {
-    final long[] bases;
-    final int[] widths;
-
-    Packing(int columns) {
-      bases = new long[columns];
-      widths = new int[columns];
-    }
-  }
-
   private static final class Segment {
-    final Packing packing;
+    final RowPacking packing;
     final int rows;
     final byte[] bytes;
 
-    Segment(Packing packing, int rows, int textBytes) {
+    Segment(RowPacking packing, int rows, int textBytes) {
       this.packing = packing;
       this.rows = rows;
       int size = textBytes + ColumnCodec.SLACK;
-      for (int width : packing.widths) {
-        size += Bits.nextByte(rows * width);
+      for (int word = 0; word < packing.words(); word++) {
+        size += rows * packing.bytes(word);
       }
       bytes = new byte[size];
     }
@@ -86,7 +76,7 @@ final class Buckets {
   void add(Rows rows, long[] rowSections) {
     moveDroppedLast(rowSections, rows.size);
     byBucket.sort(rowSections, rows.size, shift, count() + 1);
-    Packing packing = measure(rows);
+    var packing = new RowPacking(rows, shift);
     List<Segment> added = new ArrayList<>();
     for (int bucket = 0; bucket < count(); bucket++) {
       for (int from = byBucket.start(bucket); from < byBucket.end(bucket); ) {
@@ -100,10 +90,11 @@ final class Buckets {
         from += count;
       }
     }
-    // A column at a time, since its rows are read in no order and one column fits in the cache.
+    // A word at a time, since its rows are read in no order and one array fits in the cache.
     int[] filled = new int[added.size()];
-    for (int column = 0; column <= rows.width; column++) {
-      pack(column < rows.width ? rows.columns[column] : rowSections, column, added, filled);
+    for (int word = 0; word < packing.words(); word++) {
+      packing.pack(word, rows, rowSections, rows.spareColumn());
+      deal(rows.spareColumn(), packing.bytes(word), added, filled);
     }
     if (rows.textSize > 0) {
       packTexts(rows, added, filled);
@@ -136,40 +127,6 @@ final class Buckets {
     }
   }
 
-  private Packing measure(Rows rows) {
-    var packing = new Packing(rows.width + 1);
-    for (int field = 0; field < rows.width; field++) {
-      long[] cells = rows.columns[field];
-      if (rows.isText[field]) {
-        // Only the low bits of its cells are packed, which are the lengths.
-        packing.widths[field] = Bits.length(Rows.length(union(cells, rows.size)));
-      } else {
-        measure(cells, rows.size, packing, field);
-      }
-    }
-    packing.widths[rows.width] = shift;
-    return packing;
-  }
-
-  private static void measure(long[] cells, int count, Packing packing, int field) {
-    long smallest = Long.MAX_VALUE;
-    long largest = Long.MIN_VALUE;
-    for (int row = 0; row < count; row++) {
-      smallest = Math.min(smallest, cells[row]);
-      largest = Math.max(largest, cells[row]);
-    }
-    packing.bases[field] = smallest;
-    packing.widths[field] = Bits.width(largest - smallest);
-  }
-
-  private static long union(long[] cells, int count) {
-    long all = 0;
-    for (int row = 0; row < count; row++) {
-      all |= cells[row];
-    }
-    return all;
-  }
-
   private int textBytes(Rows rows, int from, int to) {
     int total = 0;
     for (int i = from; i < to && rows.textSize > 0; i++) {
@@ -178,15 +135,26 @@ final class Buckets {
     return total;
   }
 
-  private void pack(long[] cells, int column, List<Segment> added, int[] filled) {
+  private void deal(long[] words, int wordBytes, List<Segment> added, int[] filled) {
     for (int i = 0, from = 0; i < filled.length; i++) {
       Segment segment = added.get(i);
-      int width = segment.packing.widths[column];
-      long base = segment.packing.bases[column];
-      int to = from + segment.rows;
-      Bits.gather(cells, byBucket.order, from, to, width, base, segment.bytes, filled[i]);
-      filled[i] += Bits.nextByte(segment.rows * width);
-      from = to;
+      putWords(words, from, from + segment.rows, wordBytes, segment.bytes, filled[i]);
+      filled[i] += segment.rows * wordBytes;
+      from += segment.rows;
+    }
+  }
+
+  private void putWords(long[] words, int from, int to, int wordBytes, byte[] into, int start) {
+    int[] order = byBucket.order;
+    for (int i = from, at = start; i < to; i++, at += wordBytes) {
+      Words.put(into, at, words[order[i]]);
+    }
+  }
+
+  private static void getWords(
+      byte[] bytes, int start, int wordBytes, long[] into, int from, int to) {
+    for (int i = from, at = start; i < to; i++, at += wordBytes) {
+      into[i] = Words.at(bytes, at);
     }
   }
 
@@ -201,13 +169,12 @@ final class Buckets {
 
   private static void unpack(Segment segment, Rows rows, long[] rowSections) {
     int at = 0;
-    for (int column = 0; column <= rows.width; column++) {
-      long[] into = column < rows.width ? rows.columns[column] : rowSections;
-      int width = segment.packing.widths[column];
-      long base = segment.packing.bases[column];
-      Bits.read(
-          segment.bytes, at * Byte.SIZE, width, base, into, rows.size, rows.size + segment.rows);
-      at += Bits.nextByte(segment.rows * width);
+    int end = rows.size + segment.rows;
+    for (int word = 0; word < segment.packing.words(); word++) {
+      int wordBytes = segment.packing.bytes(word);
+      getWords(segment.bytes, at, wordBytes, rows.spareColumn(), rows.size, end);
+      segment.packing.unpack(word, rows.spareColumn(), rows.size, end, rows, rowSections);
+      at += segment.rows * wordBytes;
     }
     if (rows.textFields.length > 0) {
       rows.placeTexts(segment.rows);

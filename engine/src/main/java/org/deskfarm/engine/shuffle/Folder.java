@@ -19,10 +19,12 @@ final class Folder {
   private final KeyTable keys;
   private final SectionSums sums;
   private final int[] keptAs = new int[RecordSink.MAX_WAITING];
+  private final long mostTextBytes;
   private long folds;
   private long pausedFor;
 
-  Folder(Rows rows, RecordSink.Fold fold, SectionSums sums) {
+  Folder(Rows rows, RecordSink.Fold fold, SectionSums sums, long mostTextBytes) {
+    this.mostTextBytes = mostTextBytes;
     this.rows = rows;
     this.fold = fold;
     this.sums = sums;
@@ -46,7 +48,8 @@ final class Folder {
       int section = (int) sections[row];
       keptAs[i] = KeyTable.ABSENT;
       if (!sums.isDropped(section)) {
-        int total = keys.find(row, keyHashes[i]);
+        // A fold may set a text of any length, so none is made once the memory is full.
+        int total = rows.textSize > mostTextBytes ? KeyTable.ABSENT : keys.find(row, keyHashes[i]);
         if (total == KeyTable.ABSENT) {
           keptAs[i] = rows.size++;
           rows.copy(row, keptAs[i]);

@@ -38,8 +38,4 @@ public record Layout(List<Type> types, int partitionFields, int groupFields, int
   public boolean hasText() {
     return types.contains(Type.TEXT);
   }
-
-  boolean hasTextValue() {
-    return types.lastIndexOf(Type.TEXT) >= keyFields;
-  }
 }

@@ -22,8 +22,8 @@ public final class RecordSink {
   /** Waiting records may take one part in this many of the memory. */
   private static final int WAITING_DIVISOR = 16;
 
-  /** A row's hash, its section, and its place in an order. */
-  private static final int EXTRA_BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
+  /** A row's hash, its section, a packed word, and its place in an order. */
+  private static final int EXTRA_BYTES_PER_ROW = 3 * Long.BYTES + Integer.BYTES;
 
   /** Folds records with equal keys together as they arrive. */
   public interface Fold {
@@ -85,10 +85,9 @@ public final class RecordSink {
     rows = new Rows(layout);
     columns = rows.columns;
     sums = new SectionSums(router.sections());
-    folder = foldOver == null ? null : new Folder(rows, foldOver.apply(rows), sums);
-    // A fold may set a text of any length, so the memory must then be checked after each.
-    int most = folder != null && layout.hasTextValue() ? 1 : MAX_WAITING;
-    mostWaiting = Math.clamp(limits.batchBytes / bytesPerRow() / WAITING_DIVISOR, 1, most);
+    folder =
+        foldOver == null ? null : new Folder(rows, foldOver.apply(rows), sums, limits.foldingBytes);
+    mostWaiting = Math.clamp(limits.batchBytes / bytesPerRow() / WAITING_DIVISOR, 1, MAX_WAITING);
     keyHashes = new long[mostWaiting];
     textStarts = new int[mostWaiting + 1];
     makeRoom();

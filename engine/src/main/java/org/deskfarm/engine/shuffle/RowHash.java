@@ -2,6 +2,7 @@ package org.deskfarm.engine.shuffle;
 
 import java.util.Arrays;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.ReadBack;
 
 /**
  * Hashes fields by their content alone, so every PC agrees. It is part of the shuffle's format:
@@ -11,6 +12,9 @@ final class RowHash {
   static final long SEED = 0x243f6a8885a308d3L;
 
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** The processor has an instruction for CRC32C, which is much quicker on a longer text. */
+  private static final int LONGEST_MIXED = 32;
 
   private RowHash() {}
 
@@ -76,6 +80,9 @@ final class RowHash {
   private static long extendByText(long hash, Rows rows, long cell) {
     int offset = Rows.offset(cell);
     int length = Rows.length(cell);
+    if (length > LONGEST_MIXED) {
+      return mix(mix(hash, ReadBack.checksum(rows.text, offset, length) & 0xffffffffL), length);
+    }
     for (int done = 0; done < length; done += Long.BYTES) {
       hash = mix(hash, rows.word(offset + done, length - done));
     }

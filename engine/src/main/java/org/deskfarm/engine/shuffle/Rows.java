@@ -55,6 +55,17 @@ public final class Rows {
     textSize += length;
   }
 
+  /** As {@link #setText}, over the field's present text if it fits there. */
+  public void replaceText(int row, int field, byte[] bytes, int offset, int length) {
+    long cell = columns[field][row];
+    if (length > length(cell)) {
+      setText(row, field, bytes, offset, length);
+    } else {
+      System.arraycopy(bytes, offset, text, offset(cell), length);
+      columns[field][row] = textCell(offset(cell), length);
+    }
+  }
+
   /** The array that text cells point into. Adding text may replace it. */
   public byte[] text() {
     return text;

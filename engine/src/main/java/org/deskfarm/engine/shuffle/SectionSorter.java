@@ -33,7 +33,7 @@ final class SectionSorter {
     this.router = router;
     this.buckets = buckets;
     this.context = context;
-    long rowBytes = (layout.fields() + 1L) * Long.BYTES + Integer.BYTES + RowSorter.BYTES_PER_ROW;
+    long rowBytes = (layout.fields() + 2L) * Long.BYTES + Integer.BYTES + RowSorter.BYTES_PER_ROW;
     // Text grows by doubling.
     mostTextBytes = Math.max(1, memoryBytes / 4);
     mostRows = (int) Math.max(1, (layout.hasText() ? memoryBytes / 2 : memoryBytes) / rowBytes);

@@ -165,7 +165,9 @@ public class JavaJobsTest {
     @Override
     public void generate(int task, int tasks, Emitter out) {
       for (int each = task; each < longParameter("below", 0); each += tasks) {
-        out.set(name, "n" + each).set(remainder, each % 10).set(number, each).emit();
+        // A name that is longer than the one it replaces takes new memory.
+        String padded = "n" + each + " ".repeat(each % 7);
+        out.set(name, padded).set(remainder, each % 10).set(number, each).emit();
       }
     }
 
@@ -185,7 +187,7 @@ public class JavaJobsTest {
         reduced.increment();
         if (group.get(number) > best) {
           best = group.get(number);
-          bestName = group.get(name).toString();
+          bestName = group.get(name).toString().strip();
         }
       }
       out.append(bestName).endLine();

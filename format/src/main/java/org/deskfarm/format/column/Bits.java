@@ -51,24 +51,6 @@ public final class Bits {
     return at * Byte.SIZE + filled;
   }
 
-  /** As {@link #write}, for the values that {@code order} lists, from a byte on. */
-  public static void gather(
-      long[] values, int[] order, int from, int to, int width, long base, byte[] bytes, int start) {
-    long mask = width == 0 ? 0 : -1L >>> -width;
-    long carries = width == Long.SIZE ? 0 : -1;
-    int at = start;
-    int filled = 0;
-    long open = 0;
-    for (int i = from; i < to && width > 0; i++) {
-      open |= ((values[order[i]] - base) & mask) << filled;
-      Words.put(bytes, at, open);
-      filled += width;
-      at += filled >>> 3;
-      open = (open >>> (filled & -Byte.SIZE)) & carries;
-      filled &= 7;
-    }
-  }
-
   /** Reads what {@link #write} wrote. */
   public static int read(
       byte[] bytes, int start, int width, long base, long[] values, int from, int to) {
@@ -118,42 +100,6 @@ public final class Bits {
     return bit;
   }
 
-  /**
-   * Writes each value, shifted right and then below {@link #WIDEST}, as so many zeros and a one.
-   */
-  static int writeUnary(long[] values, int from, int to, int shift, byte[] bytes, int bit) {
-    int at = bit >>> 3;
-    int filled = bit & 7;
-    long open = bytes[at] & ~(-1L << filled);
-    for (int i = from; i < to; i++) {
-      filled += (int) values[i] >>> shift;
-      open |= 1L << filled++;
-      Words.put(bytes, at, open);
-      at += filled >>> 3;
-      open >>>= filled & -Byte.SIZE;
-      filled &= 7;
-    }
-    return at * Byte.SIZE + filled;
-  }
-
-  /** Adds what {@link #writeUnary} wrote to values that hold the bits that it shifted out. */
-  static int readUnary(byte[] bytes, int start, int shift, long[] values, int from, int to) {
-    int next = start;
-    int wordStart = start;
-    long word = peek(bytes, wordStart) & ~(-1L << WIDEST);
-    for (int i = from; i < to; i++) {
-      while (word == 0) {
-        wordStart += WIDEST;
-        word = peek(bytes, wordStart) & ~(-1L << WIDEST);
-      }
-      int one = wordStart + Long.numberOfTrailingZeros(word);
-      word &= word - 1;
-      values[i] += (long) (one - next) << shift;
-      next = one + 1;
-    }
-    return next;
-  }
-
   private static int writeWords(long[] values, int from, int to, long base, byte[] bytes, int at) {
     for (int i = from; i < to; i++) {
       Words.put(bytes, at + (i - from) * Long.BYTES, values[i] - base);
@@ -161,7 +107,7 @@ public final class Bits {
     return (at + (to - from) * Long.BYTES) * Byte.SIZE;
   }
 
-  private static long peek(byte[] bytes, int bit) {
+  static long peek(byte[] bytes, int bit) {
     return Words.at(bytes, bit >>> 3) >>> (bit & 7);
   }
 }

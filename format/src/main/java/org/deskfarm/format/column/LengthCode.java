@@ -1,12 +1,13 @@
 package org.deskfarm.format.column;
 
 import java.util.Arrays;
+import org.deskfarm.format.scan.Words;
 
 /**
  * A Rice code for the bit lengths of a column's codes. Lengths are ranked by their distance from a
- * usual length, perhaps after zero. A rank's low bits are written as they are, and the rest in
- * unary. That comes near the entropy of heavy-tailed amounts, and of gaps between sorted keys, and
- * needs no table for each column, so thousands of columns can be decoded in turn.
+ * usual length, perhaps after zero. A rank's high bits are written in unary, and then its low bits
+ * as they are. That comes near the entropy of heavy-tailed amounts, and of gaps between sorted
+ * keys, and needs no table for each column, so thousands of columns can be decoded in turn.
  *
  * <p>A code is one int: the usual length, whether zero comes first, and the number of low bits.
  */
@@ -42,6 +43,9 @@ final class LengthCode {
 
   private final int[] counts = new int[LENGTHS];
 
+  /** By a value's leading zeros: what is written for its length, above how many bits that is. */
+  private final long[] words = new long[Long.SIZE + 1];
+
   /** What the last call of {@link #choose} found best. */
   int code;
 
@@ -68,36 +72,67 @@ final class LengthCode {
         fewest = tryOrder(usual | ZERO_FIRST, count, width, fewest);
       }
     }
+    spellOut(width);
     return fewest + tailBits;
   }
 
-  /** Fills {@code ranks} for {@link #write}. */
-  static void rank(int code, long[] values, int count, long[] ranks) {
-    int order = code % ORDERS * LENGTHS;
-    for (int i = 0; i < count; i++) {
-      ranks[i] = RANKS[order + Bits.length(values[i])];
-    }
-  }
-
-  static int write(int code, long[] values, long[] ranks, int from, int to, byte[] out, int start) {
-    int lowBits = code >>> LOW_BITS_SHIFT;
-    int bit = Bits.write(ranks, from, to, lowBits, 0, out, start);
-    bit = Bits.writeUnary(ranks, from, to, lowBits, out, bit);
-    return Bits.writeTails(values, from, to, out, bit);
+  /** Writes the lengths of some values with the chosen code, and then their tails. */
+  int write(long[] values, int from, int to, byte[] out, int start) {
+    return Bits.writeTails(values, from, to, out, writeLengths(values, from, to, out, start));
   }
 
   static int read(int code, byte[] in, int start, long added, long[] values, int from, int to) {
-    int lowBits = code >>> LOW_BITS_SHIFT;
-    int bit = Bits.read(in, start, lowBits, 0, values, from, to);
-    bit = Bits.readUnary(in, bit, lowBits, values, from, to);
-    lookUp((code & (ORDERS - 1)) * LENGTHS, values, from, to);
+    int bit = readLengths(code, in, start, values, from, to);
     return Bits.readTails(in, bit, added, values, from, to);
   }
 
-  private static void lookUp(int order, long[] ranks, int from, int to) {
-    for (int i = from; i < to; i++) {
-      ranks[i] = BY_RANK[order + ((int) ranks[i] & (LENGTHS - 1))];
+  private void spellOut(int width) {
+    int lowBits = code >>> LOW_BITS_SHIFT;
+    for (int length = 0; length <= width; length++) {
+      int rank = RANKS[code % ORDERS * LENGTHS + length];
+      int zeros = rank >>> lowBits;
+      long word = (long) ((rank & ((1 << lowBits) - 1)) << 1 | 1) << zeros;
+      words[Long.SIZE - length] = word << Byte.SIZE | (zeros + 1 + lowBits);
     }
+  }
+
+  private int writeLengths(long[] values, int from, int to, byte[] out, int bit) {
+    int at = bit >>> 3;
+    int filled = bit & 7;
+    long open = out[at] & ~(-1L << filled);
+    for (int i = from; i < to; i++) {
+      long word = words[Long.numberOfLeadingZeros(values[i])];
+      open |= (word >>> Byte.SIZE) << filled;
+      Words.put(out, at, open);
+      filled += (int) word & 0xff;
+      at += filled >>> 3;
+      open >>>= filled & -Byte.SIZE;
+      filled &= 7;
+    }
+    return at * Byte.SIZE + filled;
+  }
+
+  /** Takes as many lengths from each word as it holds whole. */
+  private static int readLengths(int code, byte[] in, int start, long[] lengths, int from, int to) {
+    int lowBits = code >>> LOW_BITS_SHIFT;
+    int lowMask = (1 << lowBits) - 1;
+    int order = (code & (ORDERS - 1)) * LENGTHS;
+    int bit = start;
+    int wordEnd = start;
+    long word = 0;
+    for (int i = from; i < to; i++) {
+      int zeros = Long.numberOfTrailingZeros(word);
+      if (bit + zeros + lowBits >= wordEnd) {
+        word = Bits.peek(in, bit);
+        wordEnd = bit + Bits.WIDEST;
+        zeros = Long.numberOfTrailingZeros(word);
+      }
+      word >>>= zeros + 1;
+      lengths[i] = BY_RANK[order + ((zeros << lowBits | ((int) word & lowMask)) & (LENGTHS - 1))];
+      word >>>= lowBits;
+      bit += zeros + 1 + lowBits;
+    }
+    return bit;
   }
 
   private long tryOrder(int order, int count, int width, long fewestSoFar) {

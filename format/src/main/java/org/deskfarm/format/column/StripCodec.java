@@ -31,7 +31,6 @@ public final class StripCodec {
 
   private final Transform coded = new Transform();
   private final LengthCode lengths = new LengthCode();
-  private long[] ranks = {};
   private int usualTransform;
   private boolean triesLengths;
   private int valuesUntilTrial;
@@ -50,10 +49,6 @@ public final class StripCodec {
     boolean rising = rises(values, count);
     int transform = rising ? Transform.RISING : usualTransform;
     pack(transform, values, count, rising || triesLengths);
-    if (packing >= BY_LENGTH) {
-      ranks = ranks.length < count ? new long[coded.codes.length] : ranks;
-      LengthCode.rank(packing - BY_LENGTH, coded.codes, count, ranks);
-    }
     long base = Transform.zigzag(coded.base);
     int baseLength = Bits.nextByte(Bits.length(base));
     Words.put(out, at, transform | baseLength << LENGTH_SHIFT | packing << PACKING_SHIFT);
@@ -65,7 +60,7 @@ public final class StripCodec {
   public int write(int from, int to, byte[] out, int bit) {
     return packing < BY_LENGTH
         ? Bits.write(coded.codes, from, to, packing, 0, out, bit)
-        : LengthCode.write(packing - BY_LENGTH, coded.codes, ranks, from, to, out, bit);
+        : lengths.write(coded.codes, from, to, out, bit);
   }
 
   /** Reads a header that starts at a byte into a column's state, and returns the byte after it. */
