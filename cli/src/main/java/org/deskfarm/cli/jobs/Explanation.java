@@ -75,7 +75,8 @@ final class Explanation {
       findings.add("Stalled: " + JobText.stall(job.getStall()) + ".");
     }
     if (figures.getStalledMillis() > 0) {
-      findings.add("Absent PCs: waited " + duration(figures.getStalledMillis()) + " for data.");
+      findings.add(
+          "Stalls: waited " + duration(figures.getStalledMillis()) + " for data, slots or room.");
     }
     addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
     addSlowTask(findings, "reducer", job.getRangesDone(), figures.getReduceTimes());

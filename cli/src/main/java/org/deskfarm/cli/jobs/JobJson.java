@@ -87,6 +87,7 @@ public final class JobJson {
 
   private static JsonObject of(Stall stall) {
     var json = new JsonObject();
+    json.addProperty("reason", JobText.stall(stall));
     json.addProperty("chunks", stall.getChunks());
     json.add("files", JsonOption.strings(stall.getFilesList()));
     json.add("absent_peers", JsonOption.strings(stall.getAbsentPeersList()));

@@ -44,6 +44,9 @@ final class JobText {
   }
 
   static String stall(Stall stall) {
+    if (stall.getChunks() == 0) {
+      return "waiting, because " + stall.getObstacle();
+    }
     return "waiting for "
         + count(stall.getChunks(), "chunk")
         + " of "

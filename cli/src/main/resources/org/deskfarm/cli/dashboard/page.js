@@ -124,10 +124,7 @@ function showJobs() {
     count(job.leader_changes, 'change') + ' of leader',
   ].join(' · '))];
   if (job.failure) story.push(element('pre', 'bad', job.failure));
-  if (job.stall) {
-    story.push(element('p', 'warn',
-      `It can't reach ${job.stall.files.join(', ')}, and waits for PCs ${job.stall.absent_peers.join(', ')}.`));
-  }
+  if (job.stall) story.push(element('p', 'warn', `It is ${job.stall.reason}.`));
   byId('story').replaceChildren(...story);
 }
 

@@ -29,7 +29,7 @@ import org.deskfarm.format.wire.StoreRequest;
 
 /** One put's dealings with the coordinator. Any thread may add chunks. */
 final class Lease {
-  private static final long RENEW_SECONDS = 60;
+  private static final long RENEW_SECONDS = 10;
   private static final int MOST_OBJECTS_A_REQUEST = 256;
 
   private record Place(int file, long offset, int length, int checksum) {}

@@ -6,6 +6,7 @@ import org.deskfarm.core.store.Whereabouts;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Stall;
 
 /** A running job's status: what the log says, with what the leader sees of its attempts. */
@@ -14,6 +15,9 @@ final class Bulletin {
   private static final double MAP_SHARE = 0.7;
 
   private static final int NAMED = 10;
+
+  /** Long enough for extra copies and parity to have made way. */
+  private static final long STORING_MILLIS = 3_000;
 
   private Bulletin() {}
 
@@ -24,11 +28,27 @@ final class Bulletin {
         .setRunningAttempts(run.attempts().size())
         .setProgress(progress(run))
         .setTaskStatus(run.taskStatus());
-    Stall stall = stall(run, office.store);
-    if (stall.getChunks() > 0 && office.roster.settled()) {
+    Stall stall = stall(run, office.store).toBuilder().setObstacle(obstacle(run, office)).build();
+    if ((stall.getChunks() > 0 || !stall.getObstacle().isEmpty()) && office.roster.settled()) {
       status.setStall(stall);
     }
     return status.build();
+  }
+
+  /** What stops the job, other than absent input; empty if nothing does. */
+  static String obstacle(Run run, Office office) {
+    if (office.hands().isEmpty()) {
+      return "no PC that is present has a slot for tasks";
+    }
+    String refusal = office.store.writeRefusal();
+    long since = office.now() - STORING_MILLIS;
+    boolean refused =
+        !refusal.isEmpty()
+            && run.attempts().stream()
+                .anyMatch(
+                    each ->
+                        each.stage == Stage.STORING && !each.reported && each.stageSince < since);
+    return refused ? "its output can't be stored: " + refusal : "";
   }
 
   private static double progress(Run run) {

@@ -70,6 +70,7 @@ final class Office {
   /** Shares the trunk out afresh. */
   void paceTrunk() {
     trunk.tick(now());
+    store.trunkCarries(trunk.bytesPerSecond());
     trunk.floors().forEach(floor -> roster.allowTrunk(floor, trunk.allowance(floor)));
   }
 

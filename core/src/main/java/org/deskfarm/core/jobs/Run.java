@@ -309,7 +309,8 @@ final class Run implements Winners.Listener {
     // Holders may still be on their way to a leader that is new.
     List<TaskName> lost = office.roster.settled() ? due : List.of();
     planner.review(attempts.values(), lost, losses.anyNeeded(now));
-    if (attempts.isEmpty() && !planner.stranded().isEmpty()) {
+    if ((attempts.isEmpty() && !planner.stranded().isEmpty())
+        || (office.roster.settled() && !Bulletin.obstacle(this, office).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
     }
     tickedAt = now;

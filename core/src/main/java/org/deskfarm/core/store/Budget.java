@@ -41,6 +41,9 @@ final class Budget {
 
   private final Map<Lane, Double> bookedUntil = new HashMap<>();
 
+  /** What the link between floors has been found to carry. */
+  double trunkBitsPerSecond = Double.POSITIVE_INFINITY;
+
   boolean canReceive(Member target, long now) {
     return free(new Lane(Part.IN, target.floor(), target.name()), 0, now);
   }
@@ -79,7 +82,7 @@ final class Budget {
     return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
   }
 
-  private static Map<Lane, Double> fullSpeedMillis(List<Flow> flows, boolean summed) {
+  private Map<Lane, Double> fullSpeedMillis(List<Flow> flows, boolean summed) {
     var uses = new HashMap<Lane, Double>();
     var crossing = new TreeMap<String, Flow>();
     for (Flow flow : flows) {
@@ -125,8 +128,9 @@ final class Budget {
     return stated > 0 ? stated : USUAL_BITS_PER_SECOND;
   }
 
-  private static long trunk(Member member) {
+  private long trunk(Member member) {
     long stated = member.session.info().getTrunkBitsPerSecond();
-    return stated > 0 ? stated : port(member);
+    return (long)
+        Math.min(stated > 0 ? (double) stated : (double) port(member), trunkBitsPerSecond);
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.List;
 import org.deskfarm.core.env.Loop;
 
 /**
@@ -12,9 +13,7 @@ final class Headroom {
 
   private static final double HIGH_WATERMARK = 0.15;
 
-  /** After a write was refused, each disk makes room for at least this many of its size. */
-  private static final int REFUSED_WRITES = 2;
-
+  /** For this long after a write was refused, each disk makes room for one of its size. */
   private static final long REFUSAL_MILLIS = 60_000;
 
   private final Loop loop;
@@ -44,9 +43,15 @@ final class Headroom {
     return member.freeBytes() < low ? (long) halfway - member.freeBytes() : 0;
   }
 
+  /** Whether a write was refused lately, or evictions have failed to free most disks. */
+  boolean exhausted(List<Member> present) {
+    return loop.now() < refusedUntil
+        || 2 * present.stream().filter(member -> shortfall(member) > 0).count() > present.size();
+  }
+
   private double low(Member member) {
     double room = (double) member.session.disk().getUsedBytes() + member.freeBytes();
     boolean wanted = loop.now() < refusedUntil && refusedSize < room;
-    return Math.max(LOW_WATERMARK * room, wanted ? (double) REFUSED_WRITES * refusedSize : 0);
+    return Math.max(LOW_WATERMARK * room, wanted ? refusedSize + 1.0 : 0);
   }
 }

@@ -184,6 +184,14 @@ final class Puts {
     }
   }
 
+  /** The leases of the puts whose clients haven't been heard from for this long. */
+  List<Integer> silentFor(long millis) {
+    return byLease.values().stream()
+        .filter(put -> clock.elapsed - put.heard >= millis)
+        .map(put -> put.lease)
+        .toList();
+  }
+
   void expire() {
     byLease.values().stream()
         .filter(put -> clock.elapsed - put.heard >= KEPT_MILLIS)

@@ -101,6 +101,11 @@ final class Repairer {
     shuffling = value;
   }
 
+  void trunkCarries(double bytesPerSecond) {
+    lastCopyBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
+    routineBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
+  }
+
   void left(Peer peer) {
     if (shuffling) {
       inspector.suspect(peer);

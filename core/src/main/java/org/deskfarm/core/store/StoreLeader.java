@@ -14,6 +14,7 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
@@ -28,6 +29,9 @@ import org.deskfarm.format.wire.TimePassed;
 public final class StoreLeader implements Whereabouts, Roster.Listener {
   /** How often the passing of time is logged, and so how late anything expires. */
   static final long CLOCK_STEP_MILLIS = 10_000;
+
+  /** A running client renews its put every 10 s. */
+  private static final long SILENT_PUT_MILLIS = 30_000;
 
   /** From this many peers on, leading is a PC's whole job. */
   private static final int LARGE_OFFICE = 64;
@@ -129,6 +133,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     unloggedMillis += passed;
     if (unloggedMillis >= CLOCK_STEP_MILLIS) {
       logTime();
+      abortSilentPutsIfFull();
     }
   }
 
@@ -261,6 +266,26 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     custody.repairer.shuffling(shuffling);
     if (!shuffling) {
       placer.depots.emptied();
+    }
+  }
+
+  @Override
+  public String writeRefusal() {
+    return placer.writeRefusal();
+  }
+
+  @Override
+  public void trunkCarries(double bytesPerSecond) {
+    custody.repairer.trunkCarries(bytesPerSecond);
+  }
+
+  /** The chance to resume a put gives way to writes that need its room now. */
+  private void abortSilentPutsIfFull() {
+    if (placer.headroom.exhausted(members.everyReconciled())) {
+      for (int lease : catalogue.puts.silentFor(SILENT_PUT_MILLIS)) {
+        recorder.append(
+            StoreRecord.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)), () -> {});
+      }
     }
   }
 

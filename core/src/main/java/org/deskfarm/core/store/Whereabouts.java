@@ -30,6 +30,12 @@ public interface Whereabouts {
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 
+  /** Why writes are being refused; empty if none has been lately. */
+  String writeRefusal();
+
+  /** Repair's share of the link between floors is a share of this, if it is less than is stated. */
+  void trunkCarries(double bytesPerSecond);
+
   /** While a job is shuffling, repair keeps to a smaller share of each link. */
   void shuffling(boolean shuffling);
 

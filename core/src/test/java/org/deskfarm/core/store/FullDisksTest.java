@@ -6,11 +6,18 @@ import static org.deskfarm.core.store.FakeOffice.CHUNK_BYTES;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Eight disks, each with room for 100 chunks. */
 class FullDisksTest {
@@ -58,9 +65,13 @@ class FullDisksTest {
   void roomIsMadeForAnObjectLargerThanTheUsualHeadroom() {
     office.putProtected("/claims", 120);
     Place.Builder large = Place.newBuilder().setCount(1).setSize(35 * CHUNK_BYTES);
-    assertThatThrownBy(() -> office.place(large)).hasMessageContaining("have no room");
-    office.run(2_000);
+    assertThatThrownBy(() -> office.place(large))
+        .isInstanceOfSatisfying(
+            Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Refusal.Reason.FULL));
+    assertThat(office.leader().writeRefusal()).contains("8 of those have no room");
+    office.run(3_000);
     assertThat(office.place(large)).hasSize(1);
+    assertThat(office.leader().writeRefusal()).isEmpty();
   }
 
   @Test
@@ -74,6 +85,22 @@ class FullDisksTest {
     assertThat(claims)
         .allSatisfy(id -> assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id)));
     assertThat(office.orders).anyMatch(given -> given.order().hasDelete());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 300", "250, 0"})
+  void aPutWhoseClientHasDiedIsKeptOnlyWhileThereIsRoom(int chunks, int kept) {
+    int lease = office.begin(BeginPut.newBuilder().setPath("/big")).getLease();
+    office.send(lease, 0, chunks);
+    var renewal = StoreRequest.newBuilder().setAddChunks(AddChunks.newBuilder().setLease(lease));
+    for (int i = 0; i < 10; i++) {
+      office.run(10_000);
+      office.ask(renewal);
+    }
+    assertThat(office.copiesOnDisks()).isEqualTo(3 * chunks);
+
+    office.run(60_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(kept);
   }
 
   private List<Long> shuffle(int outputs) {

@@ -262,6 +262,17 @@ class RepairTest {
   }
 
   @Test
+  void theShareIsOfWhatTheTrunkWasFoundToCarry() {
+    double bytesPerSecond = FakeOffice.TRUNK_BITS_PER_SECOND / 8.0 / 3;
+    office.leader().shuffling(true);
+    office.leader().trunkCarries(bytesPerSecond);
+    LongStream.range(0, 100).forEach(_ -> office.store(Purpose.FILE, office.peers.subList(0, 2)));
+    office.run(180_000);
+    double fifth = 0.2 * bytesPerSecond * 180;
+    assertThat((double) office.status().getRepairBytes()).isBetween(0.9 * fifth, fifth);
+  }
+
+  @Test
   void lastCopiesOvertakeABacklog() {
     office.leader().shuffling(true);
     LongStream.range(0, 100).forEach(_ -> office.store(Purpose.FILE, office.peers.subList(0, 2)));
