@@ -29,7 +29,7 @@ final class ModelAttempt {
   final TaskName name;
   final long startedAt;
   Stage stage = Stage.FETCHING;
-  BitFlip flip = BitFlip.NONE;
+  BitFlip flip;
 
   private final ModelWork work;
   private final Office office;
@@ -54,6 +54,7 @@ final class ModelAttempt {
     code = Code.of(task.getProgram());
     this.order = order;
     startedAt = office.now();
+    flip = pc.defect == Pc.Defect.BAD_MEMORY ? BitFlip.draw(loop.random()) : BitFlip.NONE;
   }
 
   boolean running() {

@@ -21,6 +21,8 @@ final class Pc {
     CRASHES_TASKS,
     /** Tasks take 50 times as long. */
     CRAWLS,
+    /** Many of its attempts meet a {@link BitFlip}. */
+    BAD_MEMORY,
     /** Small messages get through, but no object does, in or out. */
     DROPS_STREAMS
   }
