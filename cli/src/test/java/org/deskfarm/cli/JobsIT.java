@@ -64,6 +64,25 @@ final class JobsIT {
   }
 
   @Test
+  void aPeerInQuarantineIsShownWithItsOutputsAndComputesNothingUntilItIsCleared() throws Exception {
+    farm.ok("gen", "claims", "/before", "--size", "1MB", "--remote");
+    for (int peer = 0; peer < 4; peer++) {
+      farm.ok("peer", "quarantine", peer, "--reason", "it <smokes>");
+    }
+    try {
+      assertThat(farm.ok("status").out()).contains("on 0 slots", "it <smokes>", "/before (job ");
+      assertThat(farm.ok("metrics").out()).contains("deskfarm_quarantined_peers 4.0");
+      assertThat(farm.ok("cat", "/before").out()).isNotEmpty();
+    } finally {
+      for (int peer = 0; peer < 4; peer++) {
+        farm.ok("peer", "clear", peer);
+      }
+    }
+    farm.ok("gen", "claims", "/after", "--size", "1MB", "--remote");
+    assertThat(farm.ok("status").out()).doesNotContain("quarantined");
+  }
+
+  @Test
   void thePeersGenerateTheSameClaimsAsTheClient() throws Exception {
     farm.ok("gen", "claims", "twin", "--size", "1MB", "--seed", 3);
     farm.ok("put", "twin", "/twin");
