@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * file costs it two references, however many chunks the file has.
  */
 public final class FileList {
+  private static final long FNV_PRIME = 0x100000001b3L;
+
   private final String[] names;
   private final Node[] files;
 
@@ -104,13 +106,9 @@ public final class FileList {
    */
   private static long id(String name, Node file) {
     PackedManifest manifest = file.packed();
-    long id = file.createdMillis;
-    if (manifest.chunkCount() > 0) {
-      // Small files share an object, and differ in where they lie in it.
-      id = ObjectIds.hash(manifest.object(0)) + manifest.chunk(0).getBodyStart();
-    }
+    long id = ObjectIds.hash(manifest.chunkCount() == 0 ? file.createdMillis : manifest.start());
     for (int i = 0; i < name.length(); i++) {
-      id = ObjectIds.hash(id) + name.charAt(i);
+      id = (id ^ name.charAt(i)) * FNV_PRIME;
     }
     return id;
   }

@@ -13,6 +13,7 @@ import java.util.RandomAccess;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.deskfarm.core.env.DamagedState;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
@@ -33,6 +34,7 @@ public final class PackedManifest {
   private final int[] checksums;
 
   private final long size;
+  private final long start;
   private final int longestChunk;
   private final boolean indivisible;
   private final boolean lineInEveryChunk;
@@ -44,6 +46,9 @@ public final class PackedManifest {
     checksums = new int[starts.length];
     Arrays.setAll(checksums, this::checksum);
     size = manifest.getSize();
+    Chunk first =
+        manifest.getChunksCount() == 0 ? Chunk.getDefaultInstance() : manifest.getChunks(0);
+    start = ObjectIds.hash(first.getObject().getId()) + first.getBodyStart();
     indivisible = manifest.getIndivisible();
     int longest = 0;
     boolean lines = true;
@@ -68,6 +73,11 @@ public final class PackedManifest {
 
   public long size() {
     return size;
+  }
+
+  /** A hash of where the file starts: its first object, and its place among small files there. */
+  long start() {
+    return start;
   }
 
   public int chunkCount() {

@@ -1,5 +1,7 @@
 package org.deskfarm.format.text;
 
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -7,22 +9,42 @@ import java.util.regex.Pattern;
  * is read whatever it is called.
  */
 public final class InputNames {
-  /** What systems, office programs and other engines leave beside data. */
-  private static final Pattern LITTER =
+  // What systems, office programs and other engines leave beside data. The leader classes a million
+  // names in one step, so an ordinary name must reach no regular expression.
+  private static final Set<String> LITTER_NAMES =
+      Set.of(
+          "thumbs.db",
+          "ehthumbs.db",
+          "desktop.ini",
+          "$recycle.bin",
+          "system volume information",
+          "icon\r",
+          "icon\uF00D");
+
+  private static final Set<String> LITTER_EXTENSIONS = Set.of(".laccdb", ".ldb");
+
+  /** Each starts with one of {@link #MARKS}. */
+  private static final Pattern MARKED_LITTER =
       Pattern.compile(
           """
           _SUCCESS | _temporary | _logs | _(common_|spark_)?metadata | _(started|committed)_\\d+
           | \\..*\\.crc | \\.git(keep|ignore|attributes)? | \\.ipynb_checkpoints | \\.Rhistory
-          | (eh)?thumbs\\.db | desktop\\.ini | \\$RECYCLE\\.BIN | System\\ Volume\\ Information
-          | .*[:\\uF03A](Zone\\.Identifier|SmartScreen|encryptable)([:\\uF03A]\\$DATA)?
           | \\.DS_Store | \\._.* | __MACOSX | \\.localized | \\.Trashes | \\.fseventsd
-          | \\.Spotlight-V100 | \\.TemporaryItems | Icon[\\r\\uF00D]
-          | ~\\$.* | ~.*\\.tmp | \\.~lock\\..* | .*\\.(laccdb|ldb)
+          | \\.Spotlight-V100 | \\.TemporaryItems
+          | ~\\$.* | ~.*\\.tmp | \\.~lock\\..*
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+  private static final String MARKS = "_.~";
+
+  /** An NTFS stream, as another file system shows it. */
+  private static final Pattern STREAM =
+      Pattern.compile(
+          "(?is).*[:\\uF03A](Zone\\.Identifier|SmartScreen|encryptable)([:\\uF03A]\\$DATA)?");
+
   /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
-  private static final Pattern STAND_IN = Pattern.compile("(?is).*\\.(lnk|xlk|wbk|crdownload)");
+  private static final Set<String> STAND_IN_EXTENSIONS =
+      Set.of(".lnk", ".xlk", ".wbk", ".crdownload");
 
   /** What a job does with a name. */
   public enum Kind {
@@ -37,11 +59,18 @@ public final class InputNames {
 
   /** Names that start with a dot or an underscore are hidden, as in Hadoop. */
   public static Kind kindOf(String name) {
-    if (LITTER.matcher(name).matches()) {
+    String lower = name.toLowerCase(Locale.ROOT);
+    String extension = lower.substring(Math.max(0, lower.lastIndexOf('.')));
+    boolean marked = !name.isEmpty() && MARKS.indexOf(name.charAt(0)) >= 0;
+    boolean colon = name.indexOf(':') >= 0 || name.indexOf('\uF03A') >= 0;
+    if (LITTER_NAMES.contains(lower)
+        || LITTER_EXTENSIONS.contains(extension)
+        || (marked && MARKED_LITTER.matcher(name).matches())
+        || (colon && STREAM.matcher(name).matches())) {
       return Kind.LITTER;
     }
     boolean hidden = name.startsWith("_") || name.startsWith(".");
-    return hidden || STAND_IN.matcher(name).matches() ? Kind.HIDDEN : Kind.INPUT;
+    return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
   }
 
   public static boolean isInput(String name) {
