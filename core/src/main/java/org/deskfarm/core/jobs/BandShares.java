@@ -15,10 +15,16 @@ import java.util.stream.IntStream;
 record BandShares(
     List<Floor> floors, double inputBytes, double shuffleBytes, double trunk, boolean pure) {
   /** {@code reach} is the part of the input that a present peer of the floor holds. */
-  record Floor(String name, int slots, long freeBytes, double reach) {}
+  record Floor(String name, int peers, int slots, long freeBytes, double reach) {}
 
   private static final double MAPPED_BYTES_PER_SLOT_SECOND = 200e6;
   private static final double REDUCED_BYTES_PER_SLOT_SECOND = 25e6;
+
+  /** A desktop's disk, which reads and writes in turn. */
+  private static final double DISK_BYTES_PER_SECOND = 100e6;
+
+  /** What a byte of input takes on disk. */
+  private static final double STORED_SHARE = 0.25;
 
   /** Three copies, and what the readers gather. */
   private static final int WRITES = 4;
@@ -62,7 +68,9 @@ record BandShares(
       double mapped = shares[i] == 0 ? 0 : Math.min(floor.reach, twice ? 1 : shares[i]);
       double computing = mapped * inputBytes / floor.slots / MAPPED_BYTES_PER_SLOT_SECOND;
       double arriving = shares[i] * (1 - mapped) * shuffleBytes / trunk;
-      seconds = Math.max(seconds, Math.max(computing, arriving));
+      double diskBytes = mapped * inputBytes * STORED_SHARE + WRITES * shares[i] * shuffleBytes;
+      double disks = diskBytes / floor.peers / DISK_BYTES_PER_SECOND;
+      seconds = Math.max(seconds, Math.max(Math.max(computing, disks), arriving));
     }
     return seconds;
   }

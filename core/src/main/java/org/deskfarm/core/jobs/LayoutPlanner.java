@@ -56,6 +56,7 @@ final class LayoutPlanner {
     int bit = office.floorBit(name);
     return new BandShares.Floor(
         name,
+        hands.size(),
         hands.stream().mapToInt(Hand::slots).sum(),
         hands.stream().mapToLong(hand -> hand.session.disk().getFreeBytes()).sum(),
         index.count(reach -> reach > 0 && (reach & bit) != 0)

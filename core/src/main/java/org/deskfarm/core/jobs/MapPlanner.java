@@ -151,7 +151,7 @@ final class MapPlanner {
         .allMatch(band -> backlog.pendingWeight(band) > bands.slots(band) * backlog.meanWeight());
   }
 
-  /** How long the slowest floor needs for its pending splits, at best. */
+  /** How long the slowest floor needs for its pending splits. */
   double secondsLeft(Backlog backlog) {
     return Tasks.bands(job.shuffle.allBands())
         .mapToDouble(

@@ -33,7 +33,8 @@ final class MapSizer {
   private long inputBytes;
   private long emittedBytes;
   private long millis;
-  private double quickest;
+  private long warmBytes;
+  private long warmMillis;
 
   MapSizer(Job job, Office office) {
     this.job = job;
@@ -57,11 +58,14 @@ final class MapSizer {
     return finishedOn.containsKey(peer);
   }
 
-  void mapFinished(long weight, TaskOutput output, long runMillis) {
+  void mapFinished(Session peer, long weight, TaskOutput output, long runMillis) {
     inputBytes += weight;
     emittedBytes += output.getEmittedBytes();
     millis += runMillis;
-    quickest = Math.max(quickest, 1000.0 * weight / Math.max(1, runMillis));
+    if (warm(peer)) {
+      warmBytes += weight;
+      warmMillis += runMillis;
+    }
   }
 
   /** Bytes of shuffle for each byte of input. */
@@ -71,9 +75,11 @@ final class MapSizer {
         : inputBytes == 0 ? sampledExpansion : (double) emittedBytes / inputBytes;
   }
 
-  /** What one slot maps in a second, at best. The first maps run in cold workers. */
+  /**
+   * What one slot maps in a second. A peer's first map runs in a cold worker, and doesn't count.
+   */
   double bytesPerSecond() {
-    return inputBytes == 0 ? USUAL_BYTES_PER_SECOND : quickest;
+    return warmMillis == 0 ? USUAL_BYTES_PER_SECOND : 1000.0 * warmBytes / warmMillis;
   }
 
   /** For a map that keeps {@code share} of what it emits. */

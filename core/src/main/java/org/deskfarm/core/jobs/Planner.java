@@ -249,7 +249,7 @@ final class Planner {
     TaskOutput output = done.getResult().getOutput();
     if (!attempt.task.hasRange()) {
       long weight = backlog.weight(attempt.task);
-      sizer.mapFinished(weight, output, done.getTimes().getRunMillis());
+      sizer.mapFinished(attempt.hand.session, weight, output, done.getTimes().getRunMillis());
       output.getRunsList().forEach(sizes::add);
       if (maps.crossingBytes(attempt.task, weight, attempt.hand) > 0) {
         crossings.finished(attempt, done.getTimes());
@@ -428,7 +428,8 @@ final class Planner {
   }
 
   private boolean worthImporting(long bytes, double waves) {
-    return 1000 * crossings.seconds((double) (importingBytes + bytes))
+    // It is reduced only once it is here, while its home would have begun by then.
+    return 2000 * crossings.seconds((double) (importingBytes + bytes))
         <= waves * stopwatch.reduces.meanMillis();
   }
 

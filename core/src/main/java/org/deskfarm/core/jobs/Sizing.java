@@ -14,6 +14,11 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   /** Several waves of reduces even out skew, and make a departure cheap. */
   private static final int REDUCES_PER_SLOT = 3;
 
+  /** Large reduces get more waves, since the last one leaves most slots idle. */
+  private static final int MOST_REDUCES_PER_SLOT = 8;
+
+  private static final long USUAL_INPUT_PER_REDUCE = 500_000_000;
+
   /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
   private static final long LEAST_INPUT_PER_PIECE = 64_000;
 
@@ -50,6 +55,11 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
         hasInput
             ? Math.clamp(mapBytes() / LEAST_INPUT_PER_PIECE, FEW_REDUCES, MAX_REDUCES)
             : MAX_REDUCES;
-    return Math.min(REDUCES_PER_SLOT * slots, most);
+    return Math.min(
+        most,
+        Math.clamp(
+            inputBytes / USUAL_INPUT_PER_REDUCE,
+            REDUCES_PER_SLOT * slots,
+            MOST_REDUCES_PER_SLOT * slots));
   }
 }

@@ -27,8 +27,14 @@ class BandSharesTest {
   }
 
   @Test
+  void whereDisksAreSlowerThanTheTrunkEachFloorWritesItsShare() {
+    assertThat(shares(37e6, true, floor(42, 0.89), floor(48, 0.95))[0])
+        .isCloseTo(0.46, within(0.03));
+  }
+
+  @Test
   void aFloorGetsNoMoreThanItsDisksCanTake() {
-    var cramped = new BandShares.Floor("cramped", 44, 40_000_000_000L, 1);
+    var cramped = new BandShares.Floor("cramped", 22, 44, 40_000_000_000L, 1);
 
     assertThat(shares(1e12, true, cramped, floor(44, 1))[0]).isBetween(0.15, 0.2);
   }
@@ -38,6 +44,6 @@ class BandSharesTest {
   }
 
   private static BandShares.Floor floor(int slots, double reach) {
-    return new BandShares.Floor("floor", slots, ROOMY, reach);
+    return new BandShares.Floor("floor", slots / 2, slots, ROOMY, reach);
   }
 }

@@ -14,6 +14,7 @@ final class CLibrary {
   static final MethodHandle PRCTL = function("prctl", 1);
   static final MethodHandle OPEN = function("open", 2);
   static final MethodHandle CLOSE = function("close", 5);
+  static final MethodHandle FADVISE = function("posix_fadvise", 5);
   static final MethodHandle PIPE = function("pipe", 5);
   static final MethodHandle EXECVP = function("execvp", 5);
   static final MethodHandle TRUNCATE = function("truncate", 5);

@@ -3,6 +3,7 @@ package org.deskfarm.engine.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import java.util.StringTokenizer;
 
 /** Reads /proc, and calls the C library. */
 final class LinuxPlatform implements Platform {
+  private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
+  private static final int FADV_DONTNEED = 4;
   private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
@@ -40,6 +43,21 @@ final class LinuxPlatform implements Platform {
   @Override
   public List<String> atLowPriority(List<String> command) {
     return portable.atLowPriority(command);
+  }
+
+  @Override
+  public void uncache(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor =
+          CLibrary.call(
+              CLibrary.OPEN,
+              arena.allocateFrom(file.toString()).address(),
+              READ_ONLY_CLOSE_ON_EXEC);
+      if (descriptor >= 0) {
+        CLibrary.call(CLibrary.FADVISE, descriptor, 0, 0, FADV_DONTNEED);
+        CLibrary.call(CLibrary.CLOSE, descriptor);
+      }
+    }
   }
 
   @Override

@@ -25,6 +25,11 @@ public interface Platform {
   /** Whether this is Windows's LocalSystem, which a service gets when its account is left out. */
   boolean runsAsLocalSystem();
 
+  /**
+   * A hint that the file won't be read again soon, so that the system needn't keep it in memory.
+   */
+  default void uncache(Path file) {}
+
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();
 

@@ -25,6 +25,8 @@ import org.deskfarm.format.wire.StoredObject;
 
 /** Writes the history, each day's claims and each night's output, where the store places them. */
 final class ProductStore implements Store {
+  private static final int NARROW_GROUP = 12;
+
   private static final String OUTPUT = "/risk";
 
   private final Office office;
@@ -103,7 +105,11 @@ final class ProductStore implements Store {
 
   @Override
   public boolean rebuildsOn(int floor, ObjectRef chunk) {
-    return office.coordinator.store.rebuildableOn(chunk.getId(), Desk.floorName(floor));
+    // The scheduler reads a wide group only with slots that would idle, which is not modelled.
+    Locations found =
+        office.coordinator.store.recipesOn(List.of(chunk.getId()), Desk.floorName(floor));
+    return found.getLocationsCount() > 0
+        && found.getLocations(0).getRecipe().getTermsCount() <= NARROW_GROUP;
   }
 
   @Override

@@ -143,6 +143,9 @@ final class AttemptRun implements Runnable {
     lap();
     TaskResult result = tools.workers().run(workload, this::tell);
     done.getTimesBuilder().setRunMillis(lap());
+    if (task.hasMap()) {
+      Thread.startVirtualThread(() -> space.mapped(workload.getExtentsList()));
+    }
     return result;
   }
 

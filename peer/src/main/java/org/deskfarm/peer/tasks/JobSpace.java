@@ -1,13 +1,17 @@
 package org.deskfarm.peer.tasks;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Extent;
@@ -19,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. */
 final class JobSpace {
+  /** A job that reads more than this part of the PC's memory won't find it there the next time. */
+  private static final int MEMORY_PER_CACHED_INPUT = 16;
+
   private final long job;
   private final Tools tools;
   private final Path codeFolder;
   private final ReentrantLock fetchingCode = new ReentrantLock();
   private volatile @Nullable List<Extent> code;
   private final Map<Band, Gathering> gatherings = new HashMap<>();
+  private final AtomicLong mappedBytes = new AtomicLong();
   private boolean closed;
 
   JobSpace(long job, Tools tools) {
@@ -53,6 +61,20 @@ final class JobSpace {
       return extents;
     } finally {
       fetchingCode.unlock();
+    }
+  }
+
+  /** A map has read these. A large input makes way for the shuffle, which is about to be read. */
+  void mapped(List<Extent> input) {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long total = mappedBytes.addAndGet(input.stream().mapToLong(Extent::getLength).sum());
+    if (total > memory / MEMORY_PER_CACHED_INPUT) {
+      input.stream()
+          .map(Extent::getFile)
+          .distinct()
+          .map(Path::of)
+          .forEach(Platform.CURRENT::uncache);
     }
   }
 
