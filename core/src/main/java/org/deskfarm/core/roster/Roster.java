@@ -59,6 +59,7 @@ public final class Roster {
   private final Map<String, Session> present = new LinkedHashMap<>();
   private final Map<Link, Session> byLink = new HashMap<>();
   private final Set<Session> unflushed = new LinkedHashSet<>();
+  private final Lateness lateness = new Lateness();
   private final long openedAt;
   private long attentiveSince;
   private long awakeAt;
@@ -182,10 +183,11 @@ public final class Roster {
     noteAwake(now);
     leniency = Timing.leniency(log.seating().getSize());
     busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
+    long patience = Math.max(leniency * Timing.PATIENCE_MILLIS, lateness.patienceMillis(now));
     int silentCalls = 0;
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
-      if (silence > session.beatMillis + leniency * Timing.PATIENCE_MILLIS) {
+      if (silence > session.beatMillis + patience) {
         evict(session, "it was silent for " + silence + " ms");
         if (silentCalls++ < SILENT_CALLS_PER_TICK) {
           callSilent(session);
@@ -246,6 +248,9 @@ public final class Roster {
       // Ticks that wait behind a crowd's reports are no pause. Taken for one, they would stop all
       // repair and keep sleepers present, for as long as the leader was busy.
       noteAwake(loop.now());
+    }
+    if (session.nextReport > 0) {
+      lateness.note(loop.now() - Math.max(session.dueAt, attentiveSince), loop.now());
     }
     session.nextReport++;
     session.nextSilentCallAt = Long.MIN_VALUE;

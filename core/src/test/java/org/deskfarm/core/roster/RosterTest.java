@@ -105,6 +105,28 @@ class RosterTest implements Replica.Log, Roster.Listener {
   }
 
   @Test
+  void oneLatePeerMakesTheLeaderMorePatientWithAllForAWhile() {
+    var late = new Pc(true);
+    var later = new Pc(true);
+    loop.run(3_000);
+    pause(late, 1_000);
+
+    pause(later, 3_000);
+    assertThat(roster.session(later.name)).isNotNull();
+
+    loop.run(180_000);
+    pause(later, 3_000);
+    assertThat(roster.session(later.name)).isNull();
+  }
+
+  private void pause(Pc pc, long millis) {
+    pc.asleep = true;
+    loop.run(millis);
+    pc.asleep = false;
+    loop.run(500);
+  }
+
+  @Test
   void theWarningsEndWhenThePeerIsHeardAgain() {
     var slow = new Pc(true);
     loop.run(3_000);
