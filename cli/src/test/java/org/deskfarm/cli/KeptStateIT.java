@@ -38,7 +38,9 @@ final class KeptStateIT {
       assertThat(farm.ok("job", "list").out()).containsPattern("committed.*nightly");
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
-      assertThat(resumed.number("finished_maps_rerun")).isZero();
+      // The first release's map outputs have no checks of their records, so they are made again.
+      boolean first = archive.endsWith("deskfarm-0.1.0.tar.gz");
+      assertThat(resumed.number("finished_maps_rerun") > 0).isEqualTo(first);
       assertThat(farm.ok("cat", "/lines").out().strip()).isEqualTo(expected("lines"));
 
       farm.ok("run", "risk", "--input", "/files/claims", "--output", "/again", "--reducers", 2);

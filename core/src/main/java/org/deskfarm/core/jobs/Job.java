@@ -157,6 +157,16 @@ final class Job {
                 || (shuffle.mapsOnce() && winner.getTask().getBands() != 0));
   }
 
+  /**
+   * Carries on a job of release 0.1.0. What it has written of its output stands if it has no
+   * reducers.
+   */
+  void restart() {
+    revoke(_ -> spec.getReducers() > 0);
+    shuffle.restart();
+    story.tasksChanged(winners);
+  }
+
   /** Has all that a PC won done again. */
   void discardWorkOf(String peer) {
     revoke(winner -> winner.getPeer().equals(peer));

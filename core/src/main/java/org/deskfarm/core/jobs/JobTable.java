@@ -129,7 +129,7 @@ public final class JobTable {
       case LAYOUT -> job.layOut(record.getLayout());
       case MOVE -> job.shuffle.move(record.getMove());
       case REVOKE -> job.revoke(record.getRevoke());
-      case ABANDON -> job.end(JobState.FAILED, record.getAbandon(), time);
+      case RESTART -> job.restart();
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case SUBMIT, KIND_NOT_SET -> {}
     }

@@ -320,10 +320,7 @@ final class Run implements Winners.Listener {
     BandMove move = planner.dueMove();
     if (job.shuffle.legacy()) {
       awaitingLog = true;
-      append(
-          JobRecord.newBuilder()
-              .setAbandon("the cluster was upgraded while the job ran; submit it again"),
-          () -> {});
+      append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
     } else if (move != null) {
       awaitingLog = true;
       append(
@@ -356,7 +353,7 @@ final class Run implements Winners.Listener {
   }
 
   private void openFeeds() {
-    if (job.shuffle.laidOut() && job.spec.getReducers() > 0) {
+    if (job.shuffle.laidOut() && !job.shuffle.legacy() && job.spec.getReducers() > 0) {
       job.shuffle.bands().forEach(band -> feeds.add(new Feed(job, office, band.getNumber())));
     }
   }

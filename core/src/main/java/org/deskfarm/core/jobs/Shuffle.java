@@ -39,7 +39,7 @@ final class Shuffle {
     return image.clone();
   }
 
-  /** Whether release 0.1.0 began the job. Its records are replayed, but it can't be carried on. */
+  /** Whether release 0.1.0 began the job. Its records are replayed, and then it restarts. */
   boolean legacy() {
     return !image.getBanded();
   }
@@ -101,6 +101,13 @@ final class Shuffle {
       image.addAllBoundaries(layout.getBoundariesList());
       image.addAllBandRanges(layout.getBandRangesList()).addAllFloors(layout.getFloorsList());
     }
+  }
+
+  void restart() {
+    int wanted = ranges.boundaries().isEmpty() ? wantedRanges() : ranges.count();
+    image.clear().setBanded(true).setWantedRanges(wanted);
+    ranges = new KeyRanges(partitions, List.of());
+    bands = cut(ranges, List.of());
   }
 
   void move(BandMove move) {
