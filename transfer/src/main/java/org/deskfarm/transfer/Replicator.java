@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,9 +37,16 @@ final class Replicator {
   /** A whole number of a stream's frames. */
   private static final long PROGRESS_BYTES = 4L * BulkStream.BODY_BYTES;
 
+  /** More than a client or a peer writes at once. */
+  private static final int MOST_REFUSED = 1_024;
+
   private record Sending(List<Contact> targets, long since) {}
 
   private final Map<Write, Sending> underway = new ConcurrentHashMap<>();
+
+  /** By object, the copies that a refused write had made. Their disks may have no room for more. */
+  private final SequencedMap<Long, Map<String, Copy>> refused = new LinkedHashMap<>();
+
   private final Holders holders;
   private final Placer placer;
 
@@ -50,8 +58,7 @@ final class Replicator {
   StoredObject store(ObjectRef object, ByteBuffer bytes, Place wish)
       throws IOException, InterruptedException {
     var write = new Write(object, wish, null, stream -> stream.send(bytes.duplicate()));
-    write.tryFirst(Set.of());
-    return write.complete();
+    return carryOut(write, () -> write.tryFirst(Set.of()));
   }
 
   StoredObject store(ObjectRef object, Path file, Place wish, LongConsumer progress)
@@ -65,11 +72,37 @@ final class Replicator {
       if (local != null && (!wish.hasFloor() || wish.getFloor().equals(holders.floor()))) {
         // This peer syncs its own copy while the others receive theirs.
         Set<String> self = Set.of(local.identity().getPeer());
-        Parallel.both(() -> write.record(adopt(local, object, file)), () -> write.tryFirst(self));
-      } else {
-        write.tryFirst(Set.of());
+        return carryOut(
+            write,
+            () ->
+                Parallel.both(
+                    () -> write.record(adopt(local, object, file)), () -> write.tryFirst(self)));
+      }
+      return carryOut(write, () -> write.tryFirst(Set.of()));
+    }
+  }
+
+  /** A write that is repeated after a refusal goes on from the copies that it has. */
+  private StoredObject carryOut(Write write, Parallel.Step firstTry)
+      throws IOException, InterruptedException {
+    long id = write.object.getId();
+    synchronized (refused) {
+      write.copies.putAll(refused.getOrDefault(id, Map.of()));
+      refused.remove(id);
+    }
+    try {
+      if (write.copies.isEmpty()) {
+        firstTry.run();
       }
       return write.complete();
+    } catch (Refused refusal) {
+      synchronized (refused) {
+        refused.put(id, write.copies);
+        if (refused.size() > MOST_REFUSED) {
+          refused.pollFirstEntry();
+        }
+      }
+      throw refusal;
     }
   }
 

@@ -112,6 +112,20 @@ class WritingTest extends OfficeTest {
   }
 
   @Test
+  void aWriteThatIsRepeatedAfterARefusalCountsTheCopiesThatFilledTheirDisks() throws Exception {
+    open("");
+    office.add("a", 1_500_000);
+    office.add("a", 1_500_000);
+    office.add("a", 1000);
+    Sample sample = Sample.of(1_000_000);
+    assertThatThrownBy(() -> office.put(sample)).isInstanceOf(Refused.class);
+
+    office.add("a", 1_500_000);
+
+    assertThat(office.put(sample)).containsExactlyInAnyOrder("0", "1", "3");
+  }
+
+  @Test
   void aDiskThatFillsMidWriteStopsAtTheReserveAndKeepsNothing() throws Exception {
     open("aaaa");
     peer(1).volume.free.set(TestPeer.RESERVE + 10_000_000);
