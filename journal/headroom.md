@@ -17,5 +17,8 @@ Extra copies go before parity: one is made again by a single read, and a parity 
 be evicted while one of the three that stay is away. Otherwise, with 45% of the PCs away, only one chunk in eleven could give any room
 to the night's job.
 
+A test on real peers then found a job that still waited for ever. Its output was already on three disks, but each new try at storing
+it began afresh, and those copies had taken the room. A write that is repeated now goes on from the copies that it has.
+
 A put that is refused for room is aborted, since resuming it would fail in the same way. One whose client has died can still be resumed
 for a day, unless most disks are short of room: then it is aborted after 30 s of silence.
