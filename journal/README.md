@@ -68,6 +68,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Starting JVMs quickly](start-up.md)
 - [Where a short command's second went](command-start-up.md)
 - [One worker for all slots](worker-processes.md), and what its flags are worth
+- [Keeping Java tasks apart](isolating-tasks.md), and what each degree of it costs
 - [Cold tasks](cold-tasks.md), and warming a worker up
 - [Sealing frames](cold-aes-gcm.md) in a JVM that lives a few seconds
 - [What a cluster's first jobs pay for](first-jobs.md)

@@ -1,7 +1,7 @@
 # One worker for all slots, and what its flags are worth
 
 The 8 GB job gives each of 12 peers about 30 maps and two cores, so starting a JVM and compiling the
-job are a large share of its time. The question was how many JVMs to pay for, and how to set them up.
+job are a large share of its time. (What tasks may share was [decided again](isolating-tasks.md) later.) The question was how many JVMs to pay for, and how to set them up.
 
 ## Method
 

@@ -20,8 +20,8 @@ import org.deskfarm.format.wire.Task;
  * journal/isolating-tasks.md has the alternatives and their costs.
  */
 public final class Isolator {
-  /** The jars of one folder of shipped files, and the classes that stateless jobs share. */
-  private record Loaded(JobCode code, JobLoader shared) {}
+  /** The jars of one folder of shipped files. */
+  private record Loaded(JobCode code, Loaders loaders) {}
 
   private final Path workingFolder;
   private final Map<Path, Loaded> loaded = new HashMap<>();
@@ -37,12 +37,15 @@ public final class Isolator {
     JavaProgram program = task.getProgram().getJava();
     Loaded job = load(task, shipped);
     if (!program.getSelfContained()) {
-      return runAlone(job.code(), shipped, body);
+      return runAlone(job, shipped, body);
     } else if (program.getStateless()) {
-      return body.apply(job.shared());
+      return body.apply(job.loaders().shared());
     }
-    try (JobLoader loader = job.code().newLoader()) {
+    JobLoader loader = job.loaders().borrow();
+    try {
       return body.apply(loader);
+    } finally {
+      job.loaders().giveBack(loader);
     }
   }
 
@@ -51,7 +54,7 @@ public final class Isolator {
     return spent;
   }
 
-  private <T> T runAlone(JobCode code, Path shipped, Function<ClassLoader, T> body)
+  private <T> T runAlone(Loaded job, Path shipped, Function<ClassLoader, T> body)
       throws IOException {
     spent = true;
     if (!adoptsOrphans) {
@@ -60,21 +63,22 @@ public final class Isolator {
     }
     ShippedFiles.provide(shipped, workingFolder);
     ProcessState before = new ProcessState();
-    JobLoader loader = code.newLoader();
+    JobLoader loader = job.loaders().borrow();
     Thread.currentThread().setContextClassLoader(loader);
     try {
       return body.apply(loader);
     } finally {
-      spent = !(before.isUnchanged() && clearUp(code, loader));
+      spent = !(before.isUnchanged() && clearUp(job, loader));
     }
   }
 
   /** Returns whether that leaves nothing of the task. */
-  private boolean clearUp(JobCode code, JobLoader loader) {
-    try (loader) {
-      if (code.reachOf(loader.defined()).exceeds(Reach.WORKER)) {
+  private boolean clearUp(Loaded job, JobLoader loader) {
+    try {
+      if (job.code().reachOf(loader.defined()).exceeds(Reach.WORKER)) {
         return false;
       }
+      job.loaders().giveBack(loader);
       Folders.empty(workingFolder);
       return Files.isDirectory(workingFolder);
     } catch (IOException stillInUse) {
@@ -92,7 +96,7 @@ public final class Isolator {
         }
       }
       JobCode code = new JobCode(jars);
-      known = new Loaded(code, code.newLoader());
+      known = new Loaded(code, new Loaders(code));
       loaded.put(shipped, known);
     }
     return known;

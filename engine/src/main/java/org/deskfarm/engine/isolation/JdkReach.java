@@ -54,11 +54,19 @@ final class JdkReach {
       java/lang/ProcessHandle.current java/lang/ProcessHandle.pid
       java/net/URL java/net/URLConnection java/net/InetAddress java/net/MalformedURLException
       java/security/ javax/crypto/ javax/crypto/spec/
-      java/sql/Date java/sql/Time java/sql/Timestamp
+      java/net/Inet4Address java/net/Inet6Address java/net/InetSocketAddress
+      java/sql/Blob java/sql/Date java/sql/Time java/sql/Timestamp java/awt/geom/
+      java/beans/ConstructorProperties java/beans/Transient java/beans/PropertyChangeSupport
+      javax/xml/datatype/ javax/xml/namespace/ javax/xml/parsers/ javax/xml/stream/
+      javax/xml/transform/ javax/xml/transform/dom/ javax/xml/transform/stream/ javax/xml/xpath/
+      org/w3c/dom/ org/xml/sax/ org/xml/sax/helpers/ sun/misc/Unsafe
+      java/lang/ThreadGroup.<init> java/lang/ThreadGroup.getName
+      java/lang/ThreadGroup.uncaughtException java/nio/file/spi/
       java/util/logging/Level java/util/logging/Logger.getLogger java/util/logging/Logger.log
       java/util/logging/Logger.isLoggable java/util/logging/Logger.fine
       java/util/logging/Logger.info java/util/logging/Logger.warning
-      java/util/logging/Logger.severe
+      java/util/logging/Logger.severe java/util/logging/Logger.logp
+      java/util/logging/Logger.finer java/util/logging/Logger.finest
       """;
 
   private static final String PROCESS =
@@ -71,7 +79,7 @@ final class JdkReach {
       java/io/Console java/io/FileDescriptor java/io/ObjectInputFilter java/nio/channels/FileLock
       java/nio/channels/FileChannel.lock java/nio/channels/FileChannel.tryLock
       java/security/Security java/security/Provider java/security/SecureClassLoader
-      java/time/zone/ZoneRulesProvider
+      java/time/zone/ZoneRulesProvider sun/misc/Unsafe.allocateMemory
       org/deskfarm/api/Column.all org/deskfarm/api/Column.id
       """;
 

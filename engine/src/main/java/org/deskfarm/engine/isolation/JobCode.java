@@ -26,7 +26,7 @@ import java.util.Set;
 /** A job's jars, and what the classes in them can reach, as their bytecode shows. */
 public final class JobCode implements Closeable {
   /** One class: its own reach, and the classes of the job that it names. */
-  private record Footprint(Reach reach, List<String> uses) {}
+  private record Footprint(Reach reach, Statics statics, List<String> uses) {}
 
   private final URL[] jars;
 
@@ -81,6 +81,10 @@ public final class JobCode implements Closeable {
     return reach;
   }
 
+  Statics staticsOf(String className) throws IOException {
+    return footprint(className.replace('.', '/')).statics();
+  }
+
   @Override
   public void close() throws IOException {
     files.close();
@@ -101,7 +105,7 @@ public final class JobCode implements Closeable {
   }
 
   private static Footprint unknown() {
-    return new Footprint(Reach.PROCESS, List.of());
+    return new Footprint(Reach.PROCESS, Statics.VARIABLES, List.of());
   }
 
   private ClassModel parse(String name) throws IOException {
@@ -115,7 +119,8 @@ public final class JobCode implements Closeable {
   }
 
   private Footprint read(ClassModel type) throws IOException {
-    Reach reach = Constants.only(type) ? Reach.INSTANCE : Reach.CLASSES;
+    Statics statics = Statics.of(type);
+    Reach reach = statics == Statics.CONSTANTS ? Reach.INSTANCE : Reach.CLASSES;
     Set<String> uses = new HashSet<>();
     List<ClassEntry> supertypes = new ArrayList<>(type.interfaces());
     type.superclass().ifPresent(supertypes::add);
@@ -130,7 +135,7 @@ public final class JobCode implements Closeable {
         uses.add(named.asInternalName());
       }
     }
-    return new Footprint(reach, List.copyOf(uses));
+    return new Footprint(reach, statics, List.copyOf(uses));
   }
 
   /** The reach that naming a member adds by itself. A class of the job is noted, to be read. */

@@ -8,7 +8,7 @@ public enum Reach {
   /** The objects that the task made. Tasks share a worker and the job's compiled classes. */
   INSTANCE,
 
-  /** Static fields. Tasks share a worker, and each loads the job's classes anew. */
+  /** Static fields. Tasks share a worker, and each has classes that are as good as new. */
   CLASSES,
 
   /**

@@ -20,6 +20,8 @@ class JobCodeTest {
       INSTANCE enum K { A, B } int f(K k) { assert k != null; switch (k) { case A: return 1; } return 0; }
       INSTANCE record P(int x) {} String f() { System.out.println(new P(1)); return "a" + new Random(); }
       INSTANCE long f(List<Long> l) throws Exception { Thread.sleep(1); return l.stream().count(); }
+      INSTANCE static final double R = r(); static double r() { return Math.sqrt(2); }
+      CLASSES static final double R = r(); static double r() { return Math.random(); }
       CLASSES static long total;
       CLASSES static final Map<String, Long> M = new HashMap<>();
       CLASSES static final long[] A = {0};

@@ -54,6 +54,11 @@ class IsolationTest {
           static final int[] COUNT = {0};
           Object probe() throws Exception { COUNT[0]++; Thread.sleep(100); return COUNT[0]; }
         }
+        public static class Table extends Probe {
+          static final long[][] RATES = rates();
+          static long[][] rates() { return new long[][] {{4}}; }
+          Object probe() { return RATES[0][0] + " " + System.identityHashCode(RATES); }
+        }
         public static class Scratch extends Probe {
           Object probe() throws Exception {
             String found = new TreeSet<>(List.of(new File(".").list())).toString();
@@ -183,6 +188,11 @@ class IsolationTest {
     assertThat(output(run("Static", ""))).isEqualTo("1");
 
     assertThat(starts).hasValue(1);
+  }
+
+  @Test
+  void classesWhoseArraysAreUnchangedAreKept() throws Exception {
+    assertThat(output(run("Table", ""))).startsWith("4 ").isEqualTo(output(run("Table", "")));
   }
 
   @Test
