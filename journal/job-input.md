@@ -53,6 +53,11 @@ The first column is from an earlier review, which used the same harness.
 because a file's name keeps it, and a purge first finishes all pinning. So a purge in the first five minutes of such
 a job can still stop a seat for up to 1.5 s, and one enormous file is pinned in one step.
 
+**Another:** deciding on the leader was thought to be free. With a million small files it took 4.3 s, three of them
+in one regular expression for litter. The leader was deposed before it logged, the next did the same, and most submits
+timed out. With set look-ups and a cheaper id it takes 0.7 s, and applying it 1 s; 12 such jobs were then all admitted,
+in 3 to 8 s each, on three real peers. It is still one step, and so is the commit of such a put, at 7 s.
+
 ## What fits
 
 `Footprint` adds up an estimate, and the leader refuses what would pass the smallest heap among the seats. Reading
