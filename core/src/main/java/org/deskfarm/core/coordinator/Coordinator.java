@@ -26,7 +26,7 @@ import org.deskfarm.format.wire.SnapshotHead;
 
 /** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
 public final class Coordinator implements Replica {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
   private static final int PART_BYTES = 1 << 20;
 
   /** Time stands still rather than go back by less than this. It is part of the log's format. */
@@ -84,7 +84,7 @@ public final class Coordinator implements Replica {
   public void restore(List<ByteString> snapshot) {
     try {
       var head = SnapshotHead.parseFrom(snapshot.getFirst());
-      if (head.getVersion() != SNAPSHOT_VERSION) {
+      if (head.getVersion() < 1 || head.getVersion() > SNAPSHOT_VERSION) {
         throw new IllegalStateException(
             "the catalogue has format " + head.getVersion() + ", which needs a newer deskfarm");
       }

@@ -1,0 +1,86 @@
+# PCs with bad memory
+
+## The problem
+
+Flipping random bits in running processes of 0.1.0 gave wrong results with exit status 0: 21 of 85 puts, 17 jobs in
+478 flips of workers, and 24 of 114 parity objects. One bit in the leader's copy of a manifest lost a file for good, by way of a
+snapshot. A PC with 16 stuck bits spoiled 15 of 30 jobs, and kept working. Sealed objects always held: the gaps were wherever
+data lay in the clear. Everything here was measured on a 32-core machine at a load of 20 to 90.
+
+## Checks that overlap
+
+Each check starts before the last one ends. A checksum that is taken after the previous one has been verified leaves a gap.
+
+- **Text.** The cutter checksums bytes before they enter its 22 MB buffer, not after, or a stuck bit would be in the
+  checksum too. A chunk's end isn't known until it is cut, and Java's CRC32C can't be copied or combined. So the parts get their
+  checksums first, and then the whole buffer is compared with what arrived.
+- **The seal** is decoded with the reader's own code. Comparing sums of the columns' values would be several times cheaper, since
+  spelling is 70% of the decoding. But it trusts the splitting of rows, and so proves nothing about the text. It was not built.
+- **Parity.** A CRC is linear over GF(2), but not over GF(256). The XOR of a block's 1 KB runs is, so it goes through the same
+  multiplications as the block. One fold of a whole object would let a stuck bit cancel itself between blocks.
+- **A holder** verified each block and then wrote it. It now writes first.
+- **Manifests** have a checksum for each chunk, taken in memory and never stored. A stored one would turn a damaged file into a
+  snapshot that stops every seat. Instead the sender checks each part of a snapshot, and each log entry, before it leaves.
+
+| Random flips | Flips | Wrong, with exit 0 | Otherwise |
+|---|---|---|---|
+| In `put`, up to five in each of 100 | 426 | 0 | 47 puts failed |
+| In peers that build parity | 1,434 | 0 of 72 parity objects | 35 peers died; one round needed a restart of all |
+| In workers, before input tables were checked | 1,001 | 0 of 60 jobs | 29 jobs retried a task |
+| In workers, after | 1,164 | 0 of 70 jobs | 28 jobs retried a task |
+
+With several flips in a put or a task, one that is caught can hide one that would not have been. The check of input tables rests on
+arithmetic, not on these runs: about 150 KB of a worker was exposed there, which is one flip in 1,500.
+
+## What the checks cost
+
+| | Before | After |
+|---|---|---|
+| Put of 1 GB of claims: the client's CPU seconds | 20.4, 22.1, 22.9 | 25.0, 29.4, 31.5 |
+| The same, in seconds | 3.6, 3.7, 4.0 | 3.8, 4.5, 4.7 |
+| Put of 500 MB of random bytes, in seconds | 3.5, 3.7, 5.7 | 2.9, 3.3, 3.4 |
+| `cat` of the claims: CPU seconds | 7.7, 7.8, 8.2 | 7.8, 8.1, 8.5 |
+
+These ran on loopback, so they show only that the client still takes in more than a 1 Gb/s port carries.
+
+In 5,475 CPU samples of the warm risk job, reading its output back was 5.6% of the engine, checking input tables 1.3%, and the
+cutter's checksums 0.1%. The shuffle's hashes come on top. **That misses the aim of 5% for all checks**, as a share of the engine alone.
+Spelling numbers straight into their rows, with no slot in between, is the next thing to try.
+
+## Catching the PC
+
+The candidates were a second run of some tasks on another PC, a job with a known answer, and a test of memory. All three were scored
+on the same processes: a warm JVM of 172 MB with a worker's heap, in which bits were then held at 1. It ran the engine's warm-up job,
+and then the memory test. A second run can only catch what is wrong with no failure, so that is what was counted for it.
+
+| 40 processes each | 1 stuck bit | 16 stuck bits | CPU |
+|---|---|---|---|
+| A second run would have differed | 0 | 0 | The share that is run again |
+| The known job failed one of the engine's checks | 13 | 29 | 350 ms |
+| The known job failed in some other way | 1 | 6 | |
+| **The memory test found a stuck bit** | 19 | 36 | 25 ms |
+| The JVM crashed | 1 | 4 | |
+
+We had expected to choose between the first two. But once data is checked, a bad PC's answers are seldom silently wrong, so a sample of 2% has
+almost nothing to find. And a difference is no evidence: a map may be random, and two of three runs may agree by luck. The known job
+found only one process that the memory test missed, at 14 times the cost. Only the memory test went into the product; the others never left that harness.
+
+It runs in the worker, not beside it. One bad bit in 16 GB matters only while a worker has its page, and a new process would get other pages.
+It covers the nursery, since Java can't overwrite live objects. The blocks are held weakly, because a collection would otherwise promote 48 MB of
+garbage for each test. A ring of a few megabytes would never have left the processor's cache.
+
+What is lost: a processor that miscalculates only in the job's code. A second run is the one thing that could see that.
+
+## Evidence
+
+A failed check alone puts no PC in quarantine. One flip may never recur, and a job's native library can write anywhere. "Three strikes" would
+set aside a PC of three within one such job. So failures count only when they single a PC out, by a binomial bound on its share of the job's attempts.
+That is quick among thousands of PCs and slow among three, where the memory test does the work.
+
+The session of a PC ends before its quarantine is logged, and its next has no slots. So no result of its can follow the record that discards its work,
+and the scheduler needed no new rule.
+
+## A leader that finds damage
+
+It refuses the request, says why, and stops. Failing over in silence would be smoother, but nobody would learn that the PC needs looking at. The
+next command goes to another seat. Names and the table of objects still have no checksums, and seats don't compare their states.
