@@ -2,6 +2,7 @@ package org.deskfarm.engine.process;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ final class OtherPlatform implements Platform {
         ? command
         : Stream.concat(Stream.of("nice", "-n", "10"), command.stream()).toList();
   }
+
+  @Override
+  public void uncache(Path file) {}
 
   @Override
   public List<String> jvmFlags() {

@@ -28,7 +28,7 @@ public interface Platform {
   /**
    * A hint that the file won't be read again soon, so that the system needn't keep it in memory.
    */
-  default void uncache(Path file) {}
+  void uncache(Path file);
 
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();
