@@ -19,6 +19,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Streaming](streaming-contract.md): being Hadoop where scripts can tell
 - [Hadoop's defaults and command lines](hadoop-defaults.md): one reducer, whole files, and Windows's pipes
 - [Checking shipped files](shipped-files.md)
+- [PCs with bad memory](unsound-pcs.md): checks that overlap, and three ways to catch one
 - [The fault simulator](simulator.md), and the real and planted bugs that it caught
 - [Testing the promises](audit.md) on real processes, through power cuts and old disks
 - [An audit from the outside](outside-audit.md), through the command line alone
