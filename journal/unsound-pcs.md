@@ -25,6 +25,7 @@ Each check starts before the last one ends. A checksum that is taken after the p
 | Random flips | Flips | Wrong, with exit 0 | Otherwise |
 |---|---|---|---|
 | In `put`, up to five in each of 100 | 426 | 0 | 47 puts failed |
+| In `put`, up to two in each of 110 | 176 | 0 | 27 puts failed |
 | In peers that build parity | 1,434 | 0 of 72 parity objects | 35 peers died; one round needed a restart of all |
 | In workers, before input tables were checked | 1,001 | 0 of 60 jobs | 29 jobs retried a task |
 | In workers, after | 1,164 | 0 of 70 jobs | 28 jobs retried a task |
