@@ -54,6 +54,7 @@ public record JavaJob(
     SubmitJob.Builder submit = Jobs.newSubmit(className.substring(className.lastIndexOf('.') + 1));
     submit.addShipped(ShippedFile.newBuilder().setName(JAR).setPath(jar.toString()));
     submit.addAllShipped(files);
+    submit.addAllOutputColumns(shape().outputColumns());
     submit.setIndependentKeys(shape().independentKeys());
     submit.setEvenPartitions(shape().evenPartitions()).setPureMap(shape().pureMap());
     submit

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.job;
 
+import java.util.List;
 import java.io.Serializable;
 import org.deskfarm.format.wire.RecordKind;
 
@@ -19,5 +20,6 @@ public record JobShape(
     boolean independentKeys,
     boolean finishesReduces,
     boolean evenPartitions,
-    boolean pureMap)
+    boolean pureMap,
+    List<String> outputColumns)
     implements Serializable {}

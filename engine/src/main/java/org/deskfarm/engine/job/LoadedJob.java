@@ -53,7 +53,8 @@ final class LoadedJob extends Environment {
         job instanceof IndependentKeys && !finishesReduces(),
         finishesReduces(),
         schema.partitionFields() == schema.groupFields(),
-        job instanceof PureMap);
+        job instanceof PureMap,
+ List.copyOf(job.outputColumns()));
   }
 
   /** What {@code finishReduce} writes would come once for each range, not once for each part. */

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.job;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,9 +70,9 @@ class JobInspectorTest {
   @Test
   void tellsAJobsShape() throws Exception {
     assertThat(inspect(jar, "acme.Jobs$Totals", Map.of()))
-        .isEqualTo(new JobShape(RecordKind.CSV_ROWS, true, true, true, false, true, false));
+        .isEqualTo(new JobShape(RecordKind.CSV_ROWS, true, true, true, false, true, false, List.of()));
     assertThat(inspect(jar, "acme.Jobs$Dice", Map.of()))
-        .isEqualTo(new JobShape(RecordKind.LINES, false, false, false, false, true, false));
+        .isEqualTo(new JobShape(RecordKind.LINES, false, false, false, false, true, false, List.of()));
   }
 
   @ParameterizedTest
