@@ -8,7 +8,7 @@ import org.deskfarm.format.scan.Digits;
  */
 final class DateCache {
   private static final int ENTRY = 4;
-  private static final int FIRST_BITS = 8;
+  private static final int FIRST_BITS = 9;
   private static final int MOST_BITS = 17;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
@@ -35,11 +35,17 @@ final class DateCache {
     entries[at + 3] = date;
   }
 
-  /** Starts afresh, since what is still in use soon comes back. */
+  /** At its largest it starts afresh, since what is still in use soon comes back. */
   private void grow() {
-    bits = Math.min(bits + 3, MOST_BITS);
+    long[] old = bits < MOST_BITS ? entries : new long[0];
+    bits = Math.min(bits + 1, MOST_BITS);
     entries = new long[ENTRY << bits];
-    size = 1;
+    size = old.length == 0 ? 1 : size;
+    for (int at = 0; at < old.length; at += ENTRY) {
+      if (old[at + 3] != 0) {
+        System.arraycopy(old, at, entries, find(old[at], old[at + 1], old[at + 2]), ENTRY);
+      }
+    }
   }
 
   private int find(long first, long second, long third) {

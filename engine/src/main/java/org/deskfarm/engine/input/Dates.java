@@ -85,15 +85,20 @@ final class Dates {
   private final boolean allDigits;
   private final boolean hasWords;
 
-  /** False if the given pattern reads YYYY-MM-DD in some other way. */
+  /** False if the given pattern has the year, then the day, and then the month. */
   private final boolean plainIsIso;
 
   private final DateCache known = new DateCache();
   private final DateCache knownAsGiven = new DateCache();
-  private final Map<String, DateCache> byLayout = new HashMap<>();
+  private final Map<String, StoredDates.Learnt> byLayout = new HashMap<>();
   private final byte[] key = new byte[KEY_BYTES];
   private final byte[] buffer = new byte[Digits.DATE_LENGTH + LONGEST];
   private final Text respelled = new Text();
+
+  /**
+   * The certain spelling that last fitted, which is tried first. No two read one text differently.
+   */
+  private int lastSpelling;
 
   Dates(TextOptions options) {
     pattern = options.getDateFormat();
@@ -101,7 +106,7 @@ final class Dates {
     allDigits = pattern.matches("[yuMd]+(\\W[Hhk].*)?");
     hasWords = pattern.matches(".*(MMM|[LEe']|[^\\p{ASCII}]).*");
     given = pattern.isEmpty() ? null : new DatePattern(pattern);
-    plainIsIso = given == null || given.read("2001-02-03") == null;
+    plainIsIso = given == null || !pattern.matches("[^dM]*[yu].*d.*M.*");
   }
 
   static int epochDay(long date) {
@@ -110,6 +115,11 @@ final class Dates {
 
   static int year(long date) {
     return (int) (date >> Integer.SIZE);
+  }
+
+  /** Within its year. */
+  static long plusDays(long date, int days) {
+    return pack(year(date), epochDay(date) + days);
   }
 
   /** A real date as YYYY-MM-DD, or else {@code NOT_PLAIN}. */
@@ -162,12 +172,12 @@ final class Dates {
     return lookUp(known, column, text, length, true);
   }
 
-  /** For keys that are the parts of dates which were stored in this layout. */
-  DateCache cacheFor(String layout) {
+  /** What is known of dates that were stored in this layout. */
+  StoredDates.Learnt learnt(String layout) {
     if (byLayout.size() >= MOST_LAYOUTS) {
       byLayout.clear();
     }
-    return byLayout.computeIfAbsent(layout, _ -> new DateCache());
+    return byLayout.computeIfAbsent(layout, _ -> new StoredDates.Learnt());
   }
 
   boolean isGiven(String written) {
@@ -266,7 +276,9 @@ final class Dates {
     DatePattern.Reading reading = given == null ? null : given.read(written);
     if (reading == null && certainToo && plainIsIso) {
       for (int i = 0; reading == null && i < Spellings.CERTAIN.size(); i++) {
-        reading = Spellings.CERTAIN.get(i).read(written);
+        int spelling = (lastSpelling + i) % Spellings.CERTAIN.size();
+        reading = Spellings.CERTAIN.get(spelling).read(written);
+        lastSpelling = reading == null ? lastSpelling : spelling;
       }
     }
     if (reading == null || reading.date().getYear() > LAST_YEAR) {

@@ -270,17 +270,17 @@ public final class RowReader extends RecordReader implements Row {
     }
     if (!fits) {
       throw new BadRecordException(
-          "the row has %d field%s instead of %d; %s. %s"
+          "the row has %d field%s instead of %d. %s; %s"
               .formatted(
                   fields,
                   fields == 1 ? "" : "s",
                   fields == header.width() ? fieldCount : header.width(),
-                  header.describe(),
                   fields < fieldCount
                       ? "If it is a footer or a note, give --skip-prefix; if empty last fields are"
                           + " left off, --short-rows"
                       : "If the header leaves a column unnamed, as R's does, give --skip-rows 1"
-                          + " and name them all with --columns"));
+                          + " and name them all with --columns",
+                  header.describe()));
     }
     if (splitter.spansLines()
         && splitter.dialect.mayHaveStrayQuotes()

@@ -1,7 +1,7 @@
 package org.deskfarm.engine.job;
 
-import java.util.List;
 import java.io.Serializable;
+import java.util.List;
 import org.deskfarm.format.wire.RecordKind;
 
 /**

@@ -54,7 +54,7 @@ final class LoadedJob extends Environment {
         finishesReduces(),
         schema.partitionFields() == schema.groupFields(),
         job instanceof PureMap,
- List.copyOf(job.outputColumns()));
+        List.copyOf(job.outputColumns()));
   }
 
   /** What {@code finishReduce} writes would come once for each range, not once for each part. */

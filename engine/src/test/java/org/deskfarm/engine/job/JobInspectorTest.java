@@ -1,11 +1,11 @@
 package org.deskfarm.engine.job;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.deskfarm.engine.JobJars;
@@ -70,9 +70,11 @@ class JobInspectorTest {
   @Test
   void tellsAJobsShape() throws Exception {
     assertThat(inspect(jar, "acme.Jobs$Totals", Map.of()))
-        .isEqualTo(new JobShape(RecordKind.CSV_ROWS, true, true, true, false, true, false, List.of()));
+        .isEqualTo(
+            new JobShape(RecordKind.CSV_ROWS, true, true, true, false, true, false, List.of()));
     assertThat(inspect(jar, "acme.Jobs$Dice", Map.of()))
-        .isEqualTo(new JobShape(RecordKind.LINES, false, false, false, false, true, false, List.of()));
+        .isEqualTo(
+            new JobShape(RecordKind.LINES, false, false, false, false, true, false, List.of()));
   }
 
   @ParameterizedTest
