@@ -1,0 +1,77 @@
+# A band of the keys for each floor
+
+## Problem
+
+On [the Desks bed](desks-bed.md), with 19 of 64 PCs gone, release 0.1.0 took 412 s for 384 GB. It [kept the job to one floor](floors.md), so
+the other floor's cores and disks idled. All that this floor lacked had to cross in one direction: 8.5 GB went one way and 0.5 GB the other, and the
+trunk was busy last, when it should have been busy first. At 60 TB its scheduler also made up to 196,000 maps, and knew where too few of its splits were.
+
+## Options
+
+All on the same 64 machines, in the Evening, one run each, with right answers. The new builds had [two copies on each floor](two-copies-a-floor.md).
+
+| Design | Commit | Seconds | Maps done | GB across, each way | Written per byte of shuffle |
+|---|---|---|---|---|---|
+| One floor | `ebe29b8` | 412 | 321 | 0.5, 8.5 | 5.09 |
+| Bands; each split is mapped once, at the best shares | `3d580a5`, where the risk job's `PureMap` was not yet passed on | 231 | 174 | 3.9, 6.3 | 4.32 |
+| Bands; both floors map what both hold | `0faded4` | 150 | 108 | 2.8, 2.5 | 4.21 |
+| The same, with the three changes under "The disks" | `fae5716` | 128 | 103 | 3.3, 3.0 | 4.11 |
+
+Mapping twice gains 1.54 times by itself, so it stays. Mapping once stays too, since it is what an impure map gets.
+The step from 412 to 231 s is of three things together: bands, pacing, and the fourth copy, which cut what a floor lacks from 22 and 15% to 11 and 5%.
+By the bed's roofline the fourth copy alone is worth 135 against 87 s.
+
+## No switch between the two
+
+The first plan was to choose once or twice for each job, from a cost model. That needs the speed of the map, and the only early measure of it comes
+from cold workers, which are up to ten times too slow. So the choice is made for each map. Output that must cross goes first. Other output crosses
+only while the trunk would still finish before the slots do, and otherwise the floor maps its own band. With a wide trunk every split is then mapped once,
+and with a narrow one nearly every split twice, and no rate needs to be known beforehand.
+
+The floors' shares do have to be fixed before the first map. They come from a model with fixed, optimistic rates. That errs toward one floor
+for a slow job, which costs little, as the other floor still maps for it. An error the other way has no bound.
+
+## The ledger
+
+A map's name gains a mask of bands, and each band is tiled separately. Two maps that cover different bands of a split are safe together only if the split
+emitted the same records in both. So each reports a hash for each split, over all bands, and the second wins only if they agree.
+
+| On a difference | Verdict |
+|---|---|
+| Fail the job | One flipped bit among 4,000 PCs would cost the night |
+| Map everything again, once | The same, at half the price |
+| Throw both results out; map once for good after a second difference between other PCs, or after 16 | Chosen. A bad PC is a party to all its differences, and an impure map soon has two with no party in common |
+
+No PC is blamed for a difference, since a job's code can cause one.
+
+A lost map still runs again whole, under its old name. Putting out only the lost band would have given better locality, but its splits would
+then be grouped differently, the band's digest would change, and every finished reduce would be void.
+
+## The disks
+
+**A wrong guess:** that with the trunk relieved, cores would be the limit. In the 150-second run the workers used a third of them. Each floor's reads
+and writes added up to 100 MB/s for each PC throughout, so the cap is on their sum, as a real disk's is. 432 GB passed through 45 disks, which takes 96 s.
+
+| Seen | Change | Afterwards |
+|---|---|---|
+| The floor that lacked less got the larger band, and worked alone for the maps' last 25 s | Shares count the disks too | The floors' maps end within about 15 s of each other |
+| Reduces read 600 MB/s on a floor: the input had pushed the gathered pieces out of the page cache | A job that has read a sixteenth of the PC's memory drops its input from the cache | They read under 55 MB/s |
+| Reduces took up to 13 s, and the last 20 s used a tenth of the cores | Up to eight waves of reduces, not three | The longest takes 7 s |
+
+They were timed together, and gained 22 s. Maps ended 4 s sooner, and the reduces took 24 s, not 42. The third column shows each one's own effect.
+
+## What is left
+
+The roofline is 87 s. The maps take 103 s, and the disks are full for nearly all of it.
+
+| Idea | Disk bytes saved, of 410 GB | Why not yet |
+|---|---|---|
+| Read only the columns that the job uses | 60 | A table is sealed whole, so stored files would have to be written again |
+| Keep gathered pieces in memory | 47 | Workers read files. A file in `/dev/shm` would outlive a killed peer, in its owner's memory |
+| Gather only as the maps end, so that pieces are deleted before they are flushed | Up to 47 | Not tried. Runs would be needed for longer, so more maps would run again |
+
+## Jobs of the first release
+
+Its log holds commands, and its ranges were chosen while records were applied. `LegacyRanges` replays that, so that a commit that is only in
+the log still happens. A job that was still running was at first failed with a message. The test of the release's disks expects it to finish, so it now starts
+its maps again. Keeping its map outputs would need a reader for pieces without checks, and for maps with ranges of their own.

@@ -1,0 +1,23 @@
+# Ranges from a sample, before the first map
+
+## Problem
+
+Release 0.1.0 [took its ranges from its first 16 maps](key-ranges.md). At 60 TB that is 6 millionths of the input, and the largest range was 4.5 times an even share.
+Those maps also had sections of their own, which the feed, the gatherers and the engine all had to know of. And with [bands](bands.md), even the first map must know which keys go to which floor.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Bands of whole partitions, and ranges from early maps | `--reducers 1` would use one floor, and the early maps stay |
+| Cut partitions by a second hash | Needs no sample, but part files would no longer be sorted |
+| Tell running maps the boundaries just before they write | Saves a round, but a map for one band couldn't drop the other's records early |
+| A round of short sample tasks, which store nothing and are not logged | Chosen |
+
+Up to 256 tasks each map 4 MB from up to 16 of their peer's splits, drawn at random, and return 100 keys for each range between them. The round also warms the workers.
+Once half have answered, the rest get as long again. A task that fails is an empty sample, since the maps will report the fault properly.
+
+The round is left out where it can't help: when groups are hashed to partitions one by one and there are already enough of those. That is the risk job with default options, whose largest
+range on the Desks bed was 1.35 times the mean.
+
+A range is not split again later. The busiest key, which no boundary can help, sets the tail.
