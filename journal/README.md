@@ -62,6 +62,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Splitting CSV](csv-tokenizer.md): words, vectors and a cold JIT
 - [Shuffle encoding](shuffle-encoding.md): rows or packed columns
 - [Sorting and merging the shuffle](shuffle-sorting.md)
+- [Sorted runs](sorted-runs.md): one sort in the map, one pass in the reduce, and fewer bits
+- [Checking records](shuffle-checks.md) while they are in the clear
 - [Emitting in batches](emitting.md), and small things that didn't pay
 
 ## Cold JVMs

@@ -375,6 +375,8 @@ class SecurityIT {
             "sh map.sh",
             "--files",
             "map.sh",
+            "--encoding",
+            "bytes",
             "--memory",
             "32MB",
             "--maps",
@@ -392,6 +394,7 @@ class SecurityIT {
           "the laptop has written a run",
           () ->
               filesIn(laptop.resolve("scratch")).stream()
+                  .filter(file -> file.getParentFile().getName().equals("work"))
                   .anyMatch(
                       file -> file.getName().matches("\\p{XDigit}{16}") && file.length() > 1e6));
       assertThat(filesShowing(words, laptop)).isEmpty();

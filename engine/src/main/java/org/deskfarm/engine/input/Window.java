@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Marker;
 import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.text.ReadBack;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /**
  * The part of the input that is in memory, its {@link Marker marks}, and the current record in it.
@@ -110,7 +112,11 @@ final class Window {
   boolean refill() throws IOException {
     line = nextLine;
     if (checksum() != checksum) {
-      throw Changed.text();
+      // A job can reach these bytes, so this says nothing sure about the PC.
+      throw new TaskException(
+          Blame.PROGRAM,
+          "The input's text changed while it was read. Either the job wrote into what peekText gave"
+              + " it, or this PC's memory is faulty.");
     }
     if (ended) {
       return false;

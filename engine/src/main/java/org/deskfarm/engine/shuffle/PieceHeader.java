@@ -18,12 +18,18 @@ record PieceHeader(int partitions, int partition, long rows, int largestText) {
 
   static final int LONGEST_STRIP = 256;
 
+  /**
+   * Text compresses better in long stretches. Numbers gain more from a merge that fits the cache.
+   */
+  private static final int LONGEST_WITHOUT_TEXT = 64;
+
   private static final int SHORTEST_STRIP = 32;
   private static final int FEWEST_STRIPS = 32;
 
   /** Small pieces come in thousands, and a merge holds a strip of each. */
   int stripRows() {
-    return Integer.highestOneBit(Math.clamp(rows / FEWEST_STRIPS, SHORTEST_STRIP, LONGEST_STRIP));
+    int longest = largestText > 0 ? LONGEST_STRIP : LONGEST_WITHOUT_TEXT;
+    return Integer.highestOneBit(Math.clamp(rows / FEWEST_STRIPS, SHORTEST_STRIP, longest));
   }
 
   /** Describes this piece merged with another. */

@@ -46,6 +46,7 @@ final class PieceReader {
   private final long[] columns;
   private final int stripRows;
   private byte[] frame = {};
+  private Prediction[] predictions = {};
   private int position;
   private int limit;
   private long rowsLeft;
@@ -105,7 +106,7 @@ final class PieceReader {
   void read(Rows rows) throws IOException {
     try {
       if (rowsLeftInBlock == 0) {
-        readBlockHeader(rows.width);
+        readBlockHeader(rows);
       }
       readStrip(rows);
     } catch (IndexOutOfBoundsException beyondTheFrame) {
@@ -116,10 +117,17 @@ final class PieceReader {
     }
   }
 
-  private void readBlockHeader(int fields) throws IOException {
+  private void readBlockHeader(Rows rows) throws IOException {
+    int fields = rows.width;
     fill();
     rowsLeftInBlock = (int) number(Math.min(rowsLeft, PieceHeader.BLOCK_ROWS));
     MalformedException.unless(rowsLeftInBlock > 0, "a block is empty");
+    predictions = new Prediction[(int) number(fields)];
+    for (int i = 0; i < predictions.length; i++) {
+      predictions[i] = new Prediction((int) number(fields - 1), (int) number(fields - 1), word());
+      MalformedException.unless(
+          !rows.isText[predictions[i].field()], "a text is predicted from a number");
+    }
     for (int field = 0; field < fields; field++) {
       position = StripCodec.readHeader(frame, position, columns, field);
       MalformedException.unless(position <= limit, CUT_SHORT);
@@ -148,6 +156,9 @@ final class PieceReader {
       readTexts(rows, count);
     }
     partitioner.restore(rows, rows.size, rows.size + count, header.partition());
+    for (Prediction prediction : predictions) {
+      prediction.add(rows, rows.size, rows.size + count);
+    }
     rows.size += count;
     rowsLeftInBlock -= count;
     rowsLeft -= count;
@@ -180,6 +191,12 @@ final class PieceReader {
   }
 
   private long number(long most) {
+    long number = word();
+    MalformedException.unless(number >= 0 && number <= most, "it states an impossible size");
+    return number;
+  }
+
+  private long word() {
     long number = 0;
     int shift = 0;
     do {
@@ -187,7 +204,6 @@ final class PieceReader {
       number |= (frame[position] & 0x7fL) << shift;
       shift += 7;
     } while (frame[position++] < 0);
-    MalformedException.unless(number >= 0 && number <= most, "it states an impossible size");
     return number;
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.StripCodec;
@@ -23,7 +24,8 @@ final class PieceWriter {
   /** A compressor finds more in a larger frame. */
   private static final int TEXT_FRAME_BYTES = 64 << 10;
 
-  private static final int MOST_FIXED_BYTES = 32;
+  private static final int MOST_FIXED_BYTES = 40;
+  private static final int ROWS_PER_TRIAL = 65_536;
 
   private final Layout layout;
   private final Frames frames;
@@ -33,6 +35,8 @@ final class PieceWriter {
   private final long[] working = new long[PieceHeader.BLOCK_ROWS];
   private byte[] frame = new byte[MOST_FIXED_BYTES];
   private Partitioner partitioner;
+  private List<Prediction> predictions = List.of();
+  private long rowsUntilTrial;
   private int size;
   private int stripRows;
   private long rowsLeft;
@@ -88,8 +92,9 @@ final class PieceWriter {
 
   private void writeBlock(Rows rows, int[] order, int first) throws IOException {
     endFrameIfFull();
-    reserve(MOST_FIXED_BYTES + block.width * StripCodec.MAX_HEADER_BYTES);
+    reserve(MOST_FIXED_BYTES + block.width * (MOST_FIXED_BYTES + StripCodec.MAX_HEADER_BYTES));
     putNumber(block.size);
+    writePredictions();
     for (int field = 0; field < block.width; field++) {
       size = codecs[field].start(stored(field), block.size, frame, size);
     }
@@ -98,6 +103,24 @@ final class PieceWriter {
       int count = rows.rowsWithText(order, first + from, most, PieceHeader.STRIP_TEXT_BYTES);
       writeStrip(from, from + count);
       from += count;
+    }
+  }
+
+  private void writePredictions() {
+    if (rowsUntilTrial <= 0 && block.size >= Prediction.SMALLEST_SAMPLE) {
+      List<Prediction> found = Prediction.find(layout, block);
+      if (found.size() != predictions.size()) {
+        Arrays.setAll(codecs, _ -> new StripCodec());
+      }
+      predictions = found;
+      rowsUntilTrial = ROWS_PER_TRIAL;
+    }
+    rowsUntilTrial -= block.size;
+    putNumber(predictions.size());
+    for (Prediction prediction : predictions) {
+      putNumber(prediction.field());
+      putNumber(prediction.source());
+      putNumber(prediction.slope());
     }
   }
 
@@ -138,6 +161,11 @@ final class PieceWriter {
 
   /** A text's column is its lengths. */
   private long[] stored(int field) {
+    for (Prediction prediction : predictions) {
+      if (prediction.field() == field) {
+        return prediction.subtract(block, working);
+      }
+    }
     long[] cells = block.columns[field];
     if (!block.isText[field]) {
       return field == 0 ? partitioner.shorten(block, working) : cells;
@@ -151,7 +179,7 @@ final class PieceWriter {
   /** Seven bits to a byte, the lowest first. */
   private void putNumber(long number) {
     long rest = number;
-    for (; rest > 0x7f; rest >>>= 7) {
+    for (; rest >>> 7 != 0; rest >>>= 7) {
       frame[size++] = (byte) (rest | 0x80);
     }
     frame[size++] = (byte) rest;

@@ -47,7 +47,7 @@ public final class RecordSink {
   private final Router router;
   private final Limits limits;
   private final Receiver receiver;
-  private final @Nullable Folder folder;
+  private final @Nullable FoldTable foldTable;
   private final int mostWaiting;
 
   // For each row. A waiting row that was emitted with a hash has its partition for a section.
@@ -85,8 +85,10 @@ public final class RecordSink {
     rows = new Rows(layout);
     columns = rows.columns;
     sums = new SectionSums(router.sections());
-    folder =
-        foldOver == null ? null : new Folder(rows, foldOver.apply(rows), sums, limits.foldingBytes);
+    foldTable =
+        foldOver == null
+            ? null
+            : new FoldTable(rows, foldOver.apply(rows), sums, limits.foldingBytes);
     mostWaiting = Math.clamp(limits.batchBytes / bytesPerRow() / WAITING_DIVISOR, 1, MAX_WAITING);
     keyHashes = new long[mostWaiting];
     textStarts = new int[mostWaiting + 1];
@@ -162,8 +164,8 @@ public final class RecordSink {
   private void advance() {
     try {
       settle();
-      if (folder != null && folding()) {
-        folder.judge((double) usedBytes() / limits.foldingBytes);
+      if (foldTable != null && folding()) {
+        foldTable.judge((double) usedBytes() / limits.foldingBytes);
       }
       if (usedBytes() >= limitBytes()) {
         handOn();
@@ -182,7 +184,7 @@ public final class RecordSink {
     int count = open - from;
     Arrays.fill(hashes, from, open, RowHash.SEED);
     RowHash.extend(hashes, rows, from, open, 0, rows.keyFields);
-    if (folder != null) {
+    if (foldTable != null) {
       System.arraycopy(hashes, from, keyHashes, 0, count);
     }
     RowHash.extend(hashes, rows, from, open, rows.keyFields, rows.width);
@@ -192,12 +194,12 @@ public final class RecordSink {
     router.route(rows, sections, from, open);
     sums.add(hashes, sections, from, open);
     addToSplits(from);
-    if (folder != null && folding()) {
-      folder.take(count, keyHashes, textStarts, hashes, sections);
+    if (foldTable != null && folding()) {
+      foldTable.take(count, keyHashes, textStarts, hashes, sections);
     } else {
       rows.size = open;
-      if (folder != null) {
-        folder.pass(count);
+      if (foldTable != null) {
+        foldTable.pass(count);
       }
     }
     settled += count;
@@ -221,8 +223,8 @@ public final class RecordSink {
       }
     } finally {
       rows.clear();
-      if (folder != null) {
-        folder.clear();
+      if (foldTable != null) {
+        foldTable.clear();
       }
     }
   }
@@ -241,7 +243,7 @@ public final class RecordSink {
   }
 
   private boolean folding() {
-    return folder != null && !folder.isPaused();
+    return foldTable != null && !foldTable.isPaused();
   }
 
   private long limitBytes() {

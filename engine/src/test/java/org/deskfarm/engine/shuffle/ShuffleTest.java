@@ -231,6 +231,23 @@ class ShuffleTest {
   }
 
   @Test
+  void neitherThePartitionsBitsNorWhatAnotherFieldPredictsAreStored() throws IOException {
+    layout = new Layout(List.of(NUMBER, NUMBER, NUMBER), 1, 1);
+    partitions = 16;
+    var random = new SplittableRandom(1);
+    List<List<Object>> records = new ArrayList<>();
+    for (long key = -30_000; key < 30_000; key++) {
+      long price = random.nextLong(1 << 20);
+      records.add(List.of(key, price, random.nextLong(4) - 3 * price));
+    }
+
+    TaskOutput output = map(records);
+
+    assertThat(output.getEmittedBytes() * Byte.SIZE / records.size()).isEqualTo(1 + 20 + 2);
+    assertReduces(List.of(output), records);
+  }
+
+  @Test
   void regularKeysSpreadEvenly() throws IOException {
     layout = new Layout(List.of(NUMBER), 1, 1);
     partitions = 16;
@@ -243,7 +260,7 @@ class ShuffleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aSpillThatIsEmptiedOrCutShortFailsTheAttempt(boolean emptied) throws IOException {
+  void aSpillThatIsGoneOrCutShortFailsTheAttempt(boolean emptied) throws IOException {
     List<TaskOutput> maps = new ArrayList<>();
     for (int map = 0; map < 12; map++) {
       maps.add(map(numbered(50_000, 50_000 + map)));

@@ -118,19 +118,20 @@ final class LengthCode {
     int lowMask = (1 << lowBits) - 1;
     int order = (code & (ORDERS - 1)) * LENGTHS;
     int bit = start;
+    int fixedBits = 1 + lowBits;
     int wordEnd = start;
     long word = 0;
     for (int i = from; i < to; i++) {
       int zeros = Long.numberOfTrailingZeros(word);
-      if (bit + zeros + lowBits >= wordEnd) {
+      if (bit + zeros + fixedBits > wordEnd) {
         word = Bits.peek(in, bit);
         wordEnd = bit + Bits.WIDEST;
         zeros = Long.numberOfTrailingZeros(word);
       }
-      word >>>= zeros + 1;
-      lengths[i] = BY_RANK[order + ((zeros << lowBits | ((int) word & lowMask)) & (LENGTHS - 1))];
-      word >>>= lowBits;
-      bit += zeros + 1 + lowBits;
+      int rank = zeros << lowBits | ((int) (word >>> zeros >>> 1) & lowMask);
+      lengths[i] = BY_RANK[order + (rank & (LENGTHS - 1))];
+      word >>>= zeros + fixedBits;
+      bit += zeros + fixedBits;
     }
     return bit;
   }

@@ -1,7 +1,7 @@
 package org.deskfarm.engine.shuffle;
 
 /** Folds a sink's new records into earlier ones with their keys, for as long as that pays. */
-final class Folder {
+final class FoldTable {
   /** Folding pauses if, by the time the sink is full, it would save under one record in so many. */
   private static final int LEAST_GAIN_DIVISOR = 8;
 
@@ -23,7 +23,7 @@ final class Folder {
   private long folds;
   private long pausedFor;
 
-  Folder(Rows rows, RecordSink.Fold fold, SectionSums sums, long mostTextBytes) {
+  FoldTable(Rows rows, RecordSink.Fold fold, SectionSums sums, long mostTextBytes) {
     this.mostTextBytes = mostTextBytes;
     this.rows = rows;
     this.fold = fold;

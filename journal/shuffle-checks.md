@@ -1,0 +1,28 @@
+# Checking records while they are in the clear
+
+## The problem
+
+Office PCs have no ECC memory. Sealed objects are checked, but a worker held up to hundreds of megabytes of records that nothing checked: with version 0.1.0, 478 random bit flips in workers committed 17 wrong answers. The commit's digest proved which attempts a reduce had read, and not that it got their records.
+
+## The design
+
+Each record is hashed within 256 records of its emit, and the hashes are summed for each range. A sum doesn't care about order, so it holds through packing, sorting and merging. Each writer hashes the records again **after** it has encoded them, and seals the sum in the piece. The reduce hashes them **just before** the job sees them. [The format](../docs/formats/shuffle.md#checks) lists the checks.
+
+- **A sum for each range,** not for the map, because a flipped range number changes no record.
+- **Order is checked at the cursor,** because a flip in a sort's working memory changes no record either, and would cut a group in two. The same pass finds where groups start.
+- **A combiner changes records,** so each fold adds the change in its total's hash to the expected sum. A total that was damaged leaves the sum wrong for good.
+- **A reduce hashes once,** after the merge. Hashing each piece as it is decoded would name the faulty run at once, but would double the cost. Pieces are read again one by one only after a failure.
+- **Hashing after the job has read a block** would cover the last few kilobytes too. It was rejected: a job that wrote into a text would then get healthy PCs set aside. For the same reason, input text that changes is the job's failure, and is retried.
+
+## Measured
+
+[The manual](../docs/bad-memory.md#what-can-slip-through) has the rate of wrong answers on real workers. `BitFlipTest` flips bits in every array that a map or a reduce holds.
+
+Hashing, the order check and the sums of decoded columns take about 2.5% of the engine's samples in the risk job.
+
+## What can slip through
+
+- The 256 records on either side of the job's own code, and that code's own state.
+- The marks that split a window of text into fields, if they still give the right number of them.
+- Compiled code and constant tables, where a flip gives wrong values that are then hashed.
+- A piece that is damaged between its encoding and its sealing is caught, but only by its reader, so its map is run again.
