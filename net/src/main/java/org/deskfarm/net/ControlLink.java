@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One control connection. A frame is a four-byte length and a {@link Message}. An empty frame is a
- * receipt, sent by an end that has read something and has nothing to say.
+ * receipt, sent by an end that has read something and has nothing to say, or a {@link #pulseIfLate
+ * pulse}.
  *
  * <p>A link that gets no receipt for {@link #PATIENCE_TICKS} closes. That is far too slow to detect
  * failures, which heartbeats do; it spares a healed network the minutes of TCP's back-off.
@@ -41,16 +44,21 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   private static final int PATIENCE_TICKS = 4;
   private static final int IDLE_TICKS = 600 / TICK_SECONDS;
 
+  private static final long PULSE_MILLIS = 150;
+
   private final Identity remote;
   private final Loop loop;
   private final Supplier<@Nullable Receiver> receiver;
   private final AtomicLong unsent = new AtomicLong();
+  private volatile long pulsedAtNanos = System.nanoTime() - Long.MAX_VALUE / 2;
+
   private final AtomicLong undelivered = new AtomicLong();
 
   // Guarded by this.
   private List<Message> outbox = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean broken;
+  private @Nullable Future<?> pulses;
 
   // The connection's thread alone uses these.
   private boolean owesReceipt;
@@ -86,6 +94,36 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     }
   }
 
+  @Override
+  public synchronized void pulseIfLate() {
+    Channel to = channel;
+    if (to != null && !broken) {
+      stopPulses();
+      Future<?> started =
+          to.eventLoop()
+              .scheduleWithFixedDelay(
+                  () -> sendEmptyFrame(to), 2 * PULSE_MILLIS, PULSE_MILLIS, MILLISECONDS);
+      pulses = started;
+      // A loop that gets this far without another heartbeat has none to send.
+      loop.after(2 * PULSE_MILLIS, () -> started.cancel(false));
+    }
+  }
+
+  @Override
+  public boolean pulsedWithin(long millis) {
+    return System.nanoTime() - pulsedAtNanos <= MILLISECONDS.toNanos(millis);
+  }
+
+  private void stopPulses() {
+    if (pulses != null) {
+      pulses.cancel(false);
+    }
+  }
+
+  private static void sendEmptyFrame(Channel to) {
+    var _ = to.writeAndFlush(to.alloc().directBuffer(Integer.BYTES).writeInt(0));
+  }
+
   synchronized boolean isBroken() {
     return broken;
   }
@@ -94,6 +132,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     if (!broken) {
       broken = true;
       outbox.clear();
+      stopPulses();
       tell(listener -> listener.broken(this));
     }
   }
@@ -137,6 +176,8 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
         deliver(context.channel(), message, weight(size));
         // No handler wants it, but a decoder that passes nothing on reads on despite a pause.
         decoded.add(message);
+      } else {
+        pulsedAtNanos = System.nanoTime();
       }
     }
   }
@@ -202,7 +243,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   private void tick(Channel to) {
     if (owesReceipt) {
       owesReceipt = false;
-      var _ = to.writeAndFlush(to.alloc().directBuffer(Integer.BYTES).writeInt(0));
+      sendEmptyFrame(to);
     }
     if (++quietTicks > (awaitsReceipt ? PATIENCE_TICKS : IDLE_TICKS)) {
       var _ = to.close();

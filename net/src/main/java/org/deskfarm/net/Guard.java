@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Identity;
@@ -124,6 +126,15 @@ final class Guard extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     reason = describe(failure);
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateNotYetValidException
+          || cause instanceof CertificateExpiredException) {
+        reason = "a certificate is out of date by this PC's clock (" + cause.getMessage() + ")";
+        log.warn("Closing {}: {}", context.channel(), reason);
+        var _ = context.close();
+        return;
+      }
+    }
     // PCs vanish all day, so only what isn't the network's doing deserves a warning.
     if (failure instanceof IOException) {
       log.debug("Closing {}: {}", context.channel(), reason);

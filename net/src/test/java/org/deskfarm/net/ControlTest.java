@@ -11,6 +11,7 @@ import io.netty.handler.codec.DecoderException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -141,6 +142,34 @@ class ControlTest {
     assertThat(next(ann.broken)).isSameAs(link);
     assertThat(bob.arrivals).isEmpty();
     assertThat(next(ann.found)).isEqualTo(bob.contact);
+  }
+
+  @Test
+  void pulsesGoOnWhileTheLoopIsBusyAndStopWhenItIsFree() throws Exception {
+    Link link = ann.transport.to(bob.contact);
+    link.send(message(1, 0));
+    Link far = next(bob.arrivals).from();
+    var released = new CompletableFuture<Boolean>();
+    ann.loop.execute(
+        () -> {
+          link.pulseIfLate();
+          released.join();
+        });
+
+    // Receipts come at most once in 5 s, so three in a row are pulses.
+    long start = System.nanoTime();
+    for (int pulse = 0; pulse < 3; pulse++) {
+      while (!far.pulsedWithin(20)) {
+        Thread.sleep(1);
+      }
+      Thread.sleep(50);
+    }
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(9));
+    released.complete(true);
+    while (far.pulsedWithin(1_000)) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(60));
+      Thread.sleep(50);
+    }
   }
 
   @Test

@@ -8,4 +8,15 @@ public interface Link {
 
   /** Never blocks or fails. The message may be lost, but those that arrive are mostly in order. */
   void send(Message message);
+
+  /**
+   * Called with each heartbeat. If the loop is too busy for the next, the transport sends pulses in
+   * its place, so that the other end can tell a process that is busy from one that has stopped.
+   */
+  default void pulseIfLate() {}
+
+  /** Whether a pulse has arrived within so long. */
+  default boolean pulsedWithin(long millis) {
+    return false;
+  }
 }

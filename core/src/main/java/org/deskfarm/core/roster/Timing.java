@@ -36,14 +36,6 @@ public final class Timing {
   }
 
   /**
-   * A large office's seats are given this much longer to answer each other. They pause to collect
-   * garbage and take snapshots, and replacing one costs seconds.
-   */
-  public static long allowanceMillis(int peers) {
-    return Math.min(arrivalMillis(peers), 1_000);
-  }
-
-  /**
    * How many times longer a peer may be silent in a crowd. Some of so many are always pausing, and
    * each false alarm breaks its connections to everyone.
    */

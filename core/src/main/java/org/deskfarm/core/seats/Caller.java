@@ -9,7 +9,6 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Reply;
@@ -24,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class Caller implements Network.Receiver {
   private static final long TICK_MILLIS = 100;
 
-  /** Well above the second for which a leader may hold a request on purpose. */
+  /**
+   * Well above the second for which a leader may hold a request on purpose. A peer adds 2 ms for
+   * each peer.
+   */
   private static final long REPEAT_MILLIS = 2_500;
 
   private final Loop loop;
@@ -43,6 +45,7 @@ public final class Caller implements Network.Receiver {
     long patience;
     long repeatAt;
     @Nullable Link sentOn;
+    long sentInTerm;
 
     Pending(Request request, long patience, Consumer<Reply> answered, Runnable expired) {
       this.request = request;
@@ -120,10 +123,13 @@ public final class Caller implements Network.Receiver {
     }
   }
 
-  /** If a crowd repeated itself whenever a slow leader was heard again, it would never catch up. */
+  /**
+   * If everyone repeated themselves whenever a slow leader was heard again, it would never catch
+   * up.
+   */
   private void sendToNewLeader(Pending call) {
     Contact leader = directory.leader();
-    if (directory.size() < Timing.CROWD
+    if (call.sentInTerm != directory.published().getTerm()
         || leader == null
         || !network.to(leader).equals(call.sentOn)) {
       send(call);
@@ -135,7 +141,8 @@ public final class Caller implements Network.Receiver {
     if (leader != null) {
       Link link = network.to(leader);
       call.sentOn = link;
-      call.repeatAt = loop.now() + REPEAT_MILLIS * Timing.leniency(directory.size());
+      call.sentInTerm = directory.published().getTerm();
+      call.repeatAt = loop.now() + REPEAT_MILLIS + 2L * directory.size();
       var request = call.request.toBuilder().setSeen(directory.seen());
       link.send(Message.newBuilder().setRequest(request).build());
     }

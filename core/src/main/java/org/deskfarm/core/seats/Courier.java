@@ -84,6 +84,9 @@ final class Courier {
   void send(Link link, SeatMessage.Builder message) {
     message.setSender(contact).setBoot(boot).setProtocol(protocol).setClockMillis(loop.wallClock());
     link.send(Message.newBuilder().setSeat(message).build());
+    if (message.hasBeat() || message.hasEcho()) {
+      link.pulseIfLate();
+    }
   }
 
   /** Answers as the member that was addressed, unless the answer names another. */

@@ -34,7 +34,7 @@ public final class Directory implements Network.Receiver {
   /** The leader is quiet once a beat is this late. */
   private static final long LATE_MILLIS = 50;
 
-  static final long DOUBT_MILLIS = 200;
+  private static final long DOUBT_MILLIS = 200;
   private static final long ANSWER_MILLIS = 700;
   private static final long ROLL_CALL_MILLIS = 1_500;
 
@@ -100,6 +100,11 @@ public final class Directory implements Network.Receiver {
     return question.hasSender() ? seating.getSize() : 0;
   }
 
+  /** A millisecond for each peer, up to a second, for the collector's pauses on a loaded seat. */
+  long allowanceMillis() {
+    return Math.min(size(), 1_000);
+  }
+
   /** The newest known seating, with the newest addresses, and no leader if it is suspected. */
   public Seating seating() {
     var current = seating.toBuilder().clearLeader().clearSeats().clearStandbys().clearPeers();
@@ -138,13 +143,13 @@ public final class Directory implements Network.Receiver {
     loop.after(
         DOUBT_MILLIS,
         () -> {
-          if (heardAt < askedAt && size() < Timing.CROWD) {
+          if (heardAt < askedAt) {
             // They will then tell this process of a successor as soon as there is one.
-            seating.getSeatsList().forEach(seat -> ask(addresses.current(seat)));
+            search.askSomeSeats();
           }
         });
     loop.after(
-        ANSWER_MILLIS + Timing.allowanceMillis(size()),
+        ANSWER_MILLIS + allowanceMillis(),
         () -> {
           checking = false;
           if (heardAt < askedAt) {
@@ -157,9 +162,8 @@ public final class Directory implements Network.Receiver {
   public void rollCall(Consumer<RollCall> result) {
     var sheet = new RollCall.Sheet();
     rollCalls.add(sheet);
-    search.askAround(true);
-    // The first answers may name seats that this process had not heard of.
-    loop.after(ROLL_CALL_MILLIS / 2, () -> search.askAround(true));
+    search.askEveryone(); // The first answers may name seats that this process had not heard of.
+    loop.after(ROLL_CALL_MILLIS / 2, search::askEveryone);
     loop.after(
         ROLL_CALL_MILLIS,
         () -> {

@@ -16,11 +16,8 @@ final class Elections {
   static final long LEAST_PATIENCE_MILLIS = 600;
   private static final long MOST_PATIENCE_MILLIS = 2_000;
 
-  /** Replacing a crowd's leader that is swamped costs far more than waiting for it. */
-  private static final int CROWD_PATIENCE_IN_USUAL_GAPS = 8;
-
-  /** The usual gap is a mean over about this long, so that one pause hardly moves it. */
-  private static final double USUAL_GAP_SPAN_MILLIS = 8_000;
+  /** A leader whose process runs is given this long to finish whatever keeps it from beating. */
+  static final long BUSY_PATIENCE_MILLIS = 15_000;
 
   /** How much of a long gap between beats is remembered at the next: half is left after 7 s. */
   private static final double GAP_DECAY = 0.99;
@@ -43,7 +40,7 @@ final class Elections {
   private @Nullable Member leader;
   private long heardAt;
   private double longestGap;
-  private double usualGap;
+
   private long standAt;
   private long voteMillis = LEAST_VOTE_MILLIS;
   private int awaitedTerm;
@@ -68,7 +65,7 @@ final class Elections {
   void heard(Link link, Member from) {
     long gap = from.equals(leader) ? Math.min(loop.now() - heardAt, MOST_PATIENCE_MILLIS) : 0;
     longestGap = Math.max((double) gap, longestGap * GAP_DECAY);
-    usualGap += (gap - usualGap) * gap / USUAL_GAP_SPAN_MILLIS;
+
     heardAt = loop.now();
     leaderLink = link;
     leader = from;
@@ -123,14 +120,13 @@ final class Elections {
 
   void tick(long allowanceMillis) {
     // A leader that has lately been slow but alive, as under a heavy job, is given longer.
-    long patience = Math.min((long) (2 * longestGap), MOST_PATIENCE_MILLIS);
-    if (allowanceMillis > 0) {
-      patience = Math.max(patience, (long) (CROWD_PATIENCE_IN_USUAL_GAPS * usualGap));
-    }
-    if (hasLeader()
-        && loop.now() - heardAt > Math.max(patience, LEAST_PATIENCE_MILLIS + allowanceMillis)) {
-      // Whatever swamped this leader awaits the next, with a crowd's handshakes on top.
-      usualGap = MOST_PATIENCE_MILLIS;
+    long patience =
+        Math.clamp(
+            (long) (2 * longestGap), LEAST_PATIENCE_MILLIS + allowanceMillis, MOST_PATIENCE_MILLIS);
+    long silence = loop.now() - heardAt;
+    if (leaderLink != null
+        && silence > patience
+        && (silence > BUSY_PATIENCE_MILLIS || !leaderLink.pulsedWithin(patience))) {
       giveUp();
     } else if (consensus.candidate() && consensus.diskLagMillis() > 0) {
       // Its ballots have not even left yet.

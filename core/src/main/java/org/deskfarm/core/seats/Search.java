@@ -4,18 +4,24 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Seating;
 
-/** Whom to ask for the leader, and how often, for as long as the {@link Directory} has none. */
+/**
+ * Whom to ask for the leader, and how often, for as long as the {@link Directory} has none. Every
+ * peer searches at once, and each first question costs a seat a handshake. So the more peers there
+ * are, the smaller is each one's share of the questions.
+ */
 final class Search {
   private static final long FIRST_GAP_MILLIS = 100;
   private static final long LONGEST_GAP_MILLIS = 1_000;
   private static final int STRANGERS_PER_ROUND = 8;
 
-  /** For this long, a peer in a crowd asks nobody but seats, and keeps to one that answers. */
-  private static final long RESTRAINT_MILLIS = 5_000;
+  /** How many searchers' full rounds a seat can answer without falling behind. */
+  private static final int ROUNDS_BORNE = 100;
+
+  /** Seats nearly always know, so nobody else is asked for this long, and 1 ms for each peer. */
+  private static final long RESTRAINT_MILLIS = 250;
 
   /** The local network is asked after this long, and then at doubling gaps. */
   private static final long FIRST_DISCOVERY_MILLIS = 3_000;
@@ -30,8 +36,8 @@ final class Search {
   private long discoverAt;
   private boolean seatAnswered;
 
-  /** Which seat a peer in a crowd asks, for as long as it answers. */
-  private int favourite;
+  /** The first of the seats that are asked. It is kept while one answers, as is the connection. */
+  private int firstSeat;
 
   Search(Loop loop, Directory directory) {
     this.loop = loop;
@@ -43,9 +49,8 @@ final class Search {
       searching = true;
       gap = FIRST_GAP_MILLIS;
       begunAt = loop.now();
-      discoverAt = begunAt + FIRST_DISCOVERY_MILLIS + Timing.arrivalMillis(directory.size()) * 2;
-      // A crowd shares its questions among the seats, so it needs less time than for one leader.
-      loop.after(Timing.turnMillis(directory.size(), loop.random()) / 4, this::round);
+      discoverAt = begunAt + FIRST_DISCOVERY_MILLIS + 2L * directory.size();
+      loop.after(loop.random().nextLong(directory.size() / 4 + 1), this::round);
     }
   }
 
@@ -53,59 +58,66 @@ final class Search {
     seatAnswered = true;
   }
 
-  /**
-   * Asks many at once and waits for none, so a frozen peer holds nothing up.
-   *
-   * @param widely whether to ask others besides the seats
-   */
-  void askAround(boolean widely) {
+  /** Asks this process's share of the seats, which may be none. */
+  void askSomeSeats() {
+    firstSeat = loop.random().nextInt();
+    ask(seats(share(directory.published().getSeatsCount())));
+  }
+
+  /** Asks every member, and a few other peers. */
+  void askEveryone() {
     Seating seating = directory.published();
-    AddressBook addresses = directory.addresses();
-    Set<Contact> asked = new LinkedHashSet<>();
-    seating.getSeatsList().forEach(seat -> asked.add(addresses.current(seat)));
-    if (asked.isEmpty() || widely) {
-      seating.getStandbysList().forEach(standby -> asked.add(addresses.current(standby)));
-      asked.addAll(addresses.next(STRANGERS_PER_ROUND));
-    }
-    asked.forEach(directory::ask);
+    Set<Contact> asked = seats(seating.getSeatsCount());
+    asked.addAll(seating.getStandbysList());
+    asked.addAll(directory.addresses().next(STRANGERS_PER_ROUND));
+    ask(asked);
   }
 
   private void round() {
     searching = !directory.hasLeader();
-    if (searching && loop.now() >= discoverAt) {
-      discoverAt = loop.now() + Math.min(loop.now() - begunAt, LONGEST_DISCOVERY_GAP_MILLIS);
-      directory.discover();
+    if (!searching) {
+      return;
     }
-    if (searching && directory.size() >= Timing.CROWD) {
-      askSparingly();
-      long pause = Timing.arrivalMillis(directory.size()) / 2;
-      loop.after(Math.clamp(pause, Directory.DOUBT_MILLIS, LONGEST_GAP_MILLIS), this::round);
-    } else if (searching) {
-      // Seats nearly always know, and a first connection to anyone else costs a handshake.
-      askAround(gap > 2 * FIRST_GAP_MILLIS);
-      loop.after(gap, this::round);
-      gap = Math.min(LONGEST_GAP_MILLIS, gap * 3 / 2);
-    }
-  }
-
-  /** If thousands asked every seat, the handshakes would keep the seats from hearing each other. */
-  private void askSparingly() {
     Seating seating = directory.published();
-    AddressBook addresses = directory.addresses();
+    long elapsed = loop.now() - begunAt;
+    boolean widely = seating.getSeatsCount() == 0 || elapsed >= RESTRAINT_MILLIS + directory.size();
+    if (!seatAnswered || widely) {
+      firstSeat = loop.random().nextInt();
+    }
+    Set<Contact> asked = seats(Math.max(1, share(seating.getSeatsCount())));
     if (seating.hasLeader()) {
-      directory.ask(addresses.current(seating.getLeader()));
+      asked.add(seating.getLeader());
     }
-    List<Contact> seats = seating.getSeatsList();
-    boolean impatient = loop.now() - begunAt > RESTRAINT_MILLIS;
-    if (!seatAnswered || impatient) {
-      favourite = loop.random().nextInt();
-    }
-    if (!seats.isEmpty()) {
-      directory.ask(addresses.current(seats.get(Math.floorMod(favourite, seats.size()))));
-    }
-    if (!seatAnswered && impatient) {
-      addresses.next(1).forEach(directory::ask);
+    if (widely) {
+      asked.addAll(seating.getStandbysList().subList(0, share(seating.getStandbysCount())));
+      asked.addAll(
+          directory.addresses().next(Math.max(seatAnswered ? 0 : 1, share(STRANGERS_PER_ROUND))));
     }
     seatAnswered = false;
+    ask(asked);
+    if (loop.now() >= discoverAt) {
+      discoverAt = loop.now() + Math.min(elapsed, LONGEST_DISCOVERY_GAP_MILLIS);
+      directory.discover();
+    }
+    loop.after(Math.min(LONGEST_GAP_MILLIS, Math.max(gap, directory.size() / 2)), this::round);
+    gap = Math.min(LONGEST_GAP_MILLIS, gap * 3 / 2);
+  }
+
+  private int share(int questions) {
+    return questions * ROUNDS_BORNE / (ROUNDS_BORNE + directory.size());
+  }
+
+  private Set<Contact> seats(int count) {
+    List<Contact> seats = directory.published().getSeatsList();
+    Set<Contact> some = new LinkedHashSet<>();
+    for (int turn = 0; turn < Math.min(count, seats.size()); turn++) {
+      some.add(seats.get(Math.floorMod((long) firstSeat + turn, seats.size())));
+    }
+    return some;
+  }
+
+  /** Asks all at once and waits for none, so a frozen peer holds nothing up. */
+  private void ask(Set<Contact> peers) {
+    peers.stream().map(directory.addresses()::current).distinct().forEach(directory::ask);
   }
 }

@@ -3,7 +3,6 @@ package org.deskfarm.core.seats;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
@@ -310,7 +309,7 @@ final class Seat {
     }
     tickedAt = loop.now();
     if (chair == null) {
-      elections.tick(Timing.allowanceMillis(directory.size()));
+      elections.tick(directory.allowanceMillis());
       return;
     }
     standDownIfUnfit(chair);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.SeatEcho;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +117,16 @@ final class Turnout {
     return seen != null
         && seen.standing != SeatEcho.Standing.LAPSED
         && seen.standing != SeatEcho.Standing.DORMANT
-        && loop.now() - seen.heardAt <= millis;
+        && aliveWithin(seen, millis);
+  }
+
+  /** A member whose loop is busy sends pulses in place of echoes. */
+  private boolean aliveWithin(Seen seen, long millis) {
+    long silence = loop.now() - seen.heardAt;
+    return silence <= millis
+        || (silence <= Elections.BUSY_PATIENCE_MILLIS
+            && seen.link != null
+            && seen.link.pulsedWithin(millis));
   }
 
   /** Whether a member is known to vote: it has answered lately, and this beat or a later one. */
@@ -127,6 +135,7 @@ final class Turnout {
     return seen != null
         && seen.link != null
         && seen.echoedBeat >= beat
+        && loop.now() - seen.heardAt <= SILENT_MILLIS
         && heardWithin(member, SILENT_MILLIS);
   }
 
@@ -138,11 +147,15 @@ final class Turnout {
       seen.currentAt = now;
       seen.everReady = true;
     }
-    long silence = now - seen.heardAt - Timing.allowanceMillis(directory.size());
-    if (seen.unreachable || silence > GONE_MILLIS || seen.standing == SeatEcho.Standing.RETIRING) {
+    long allowance = directory.allowanceMillis();
+    if (seen.unreachable
+        || !aliveWithin(seen, allowance + GONE_MILLIS)
+        || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
     } else if (seen.standing == SeatEcho.Standing.DORMANT
-        || silence > (seen.everReady || seen.link == null ? SILENT_MILLIS : LOADING_MILLIS)) {
+        || !aliveWithin(
+            seen,
+            allowance + (seen.everReady || seen.link == null ? SILENT_MILLIS : LOADING_MILLIS))) {
       return Health.SILENT;
     } else if (seen.standing == SeatEcho.Standing.LAPSED) {
       return Health.LAPSED;

@@ -18,6 +18,7 @@ public final class VirtualLoop implements Loop {
   private long wallClockShift;
   private long frozenAt;
   private int freezes;
+  private int busySpells;
   private boolean clockStopped;
   private boolean dead;
 
@@ -44,6 +45,23 @@ public final class VirtualLoop implements Loop {
       originMillis += clockStopped ? timeline.millis() - frozenAt : 0;
       timeline.after(0, this::drain);
     }
+  }
+
+  /** Runs nothing for so long, as during one long action. The process's other threads carry on. */
+  public void occupy(long millis) {
+    busySpells++;
+    freeze(false);
+    timeline.after(
+        millis,
+        () -> {
+          busySpells--;
+          thaw();
+        });
+  }
+
+  /** Whether only the loop stands still, and has done since before this moment. */
+  boolean occupiedSince(long millis) {
+    return !dead && frozenAt <= millis && busySpells > 0 && freezes == busySpells;
   }
 
   public void kill() {

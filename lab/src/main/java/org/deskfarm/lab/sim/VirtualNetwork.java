@@ -27,6 +27,7 @@ public final class VirtualNetwork {
   }
 
   private static final long CONNECT_MILLIS = 5_000;
+  private static final long PULSE_MILLIS = 300;
 
   private final Timeline timeline;
   private final RandomGenerator random;
@@ -146,6 +147,9 @@ public final class VirtualNetwork {
     private final Identity remote;
     private @Nullable End far;
     private long lastArrival;
+    private long heartbeatAt = Long.MIN_VALUE / 2;
+    private long pulsedAt = Long.MIN_VALUE / 2;
+
     private boolean broken;
 
     End(Port owner, Identity remote) {
@@ -176,6 +180,23 @@ public final class VirtualNetwork {
           target.arrive(message);
         }
       }
+    }
+
+    @Override
+    public void pulseIfLate() {
+      heartbeatAt = timeline.millis();
+    }
+
+    /** Pulses are not events: whether they would be arriving is worked out when someone asks. */
+    @Override
+    public boolean pulsedWithin(long millis) {
+      if (!broken
+          && far != null
+          && far.owner.loop.occupiedSince(far.heartbeatAt + PULSE_MILLIS)
+          && reaches.test(far.owner, owner)) {
+        pulsedAt = timeline.millis();
+      }
+      return timeline.millis() - pulsedAt <= millis;
     }
 
     private void arrive(Message message) {

@@ -415,17 +415,44 @@ class SeatsTest {
     assertThat(client.await(true, 2_700)).isPresent();
   }
 
-  @Test
-  void aCrowdKeepsALeaderThatGetsEverSlower() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 4_000})
+  void aBusyLeaderIsKeptAndABusySeatIsNotMoved(int size) {
     var office = new Office(1, 12);
-    office.claimedSize = 4_000;
+    office.claimedSize = size;
     office.timeline.runFor(10_000);
-    for (long pause = 500; pause < 8_000; pause += pause / 4) {
-      office.leader().freezeFor(pause);
+    List<Pc> seats = office.seats();
+    for (long pause : List.of(8_000, 500, 2_000, 12_000)) {
+      office.leader().loop.occupy(pause);
+      office.timeline.runFor(pause + 150);
+      office.followers().subList(0, 4).forEach(pc -> pc.loop.occupy(pause));
       office.timeline.runFor(pause + 150);
     }
     office.client().change();
     assertThat(office.reigns).isEqualTo(1);
+    assertThat(office.seats()).isEqualTo(seats);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 4_000})
+  void leadersThatFreezeInTurnAreEachReplacedWithinThreeSecondsHoweverBusyTheyWere(int size) {
+    var office = new Office(1, 12);
+    office.claimedSize = size;
+    Client client = office.client();
+    office.timeline.runFor(10_000);
+    for (int turn = 0; turn < 3; turn++) {
+      office.leader().loop.occupy(8_000);
+      office.timeline.runFor(8_300);
+      office.leader().freezeFor(90_000);
+      assertThat(client.await(true, 2_700)).isPresent();
+    }
+  }
+
+  @Test
+  void aLeaderWhoseLoopHangsIsReplacedInTheEnd() {
+    var office = new Office(1, 12);
+    office.leader().loop.occupy(600_000);
+    assertThat(office.client().await(true, 17_000)).isPresent();
   }
 
   @Test
