@@ -11,6 +11,9 @@ import org.deskfarm.format.wire.CopyPiece;
  * a disk; callbacks run on the loop.
  */
 public interface CopyShelf {
+  /** This peer may come to lead, and its first answer should not have to wait for a key. */
+  default void prepareToSeal() {}
+
   /** Encrypts a piece so that no peer can read it, only the cluster's administrator. */
   CopyPiece seal(CopyLabel label, ByteString content);
 

@@ -64,6 +64,7 @@ final class Seat {
     loop = ports.loop();
     courier = ports.courier();
     directory = ports.directory();
+    ports.shelf().prepareToSeal();
     clock = new AgreedClock(loop);
     probe = new LeaderProbe(loop, ports.network());
     charter = stored.charter();

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -39,8 +40,8 @@ public final class CopyFile implements CopyShelf {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("catalogue-copy").daemon().factory());
 
-  /** Made on the loop when this peer first leads. */
-  private @Nullable CatalogueSeal seal;
+  /** Only the loop sets it. */
+  private @Nullable CompletableFuture<CatalogueSeal> seal;
 
   /** Only the background thread touches it. */
   private @Nullable LogFile draft;
@@ -54,11 +55,24 @@ public final class CopyFile implements CopyShelf {
   }
 
   @Override
-  public CopyPiece seal(CopyLabel label, ByteString content) {
+  public void prepareToSeal() {
     if (seal == null) {
-      seal = new CatalogueSeal(credentials);
+      seal =
+          CompletableFuture.supplyAsync(
+              () -> {
+                var made = new CatalogueSeal(credentials);
+                // The first use loads the cipher's library.
+                var _ = made.seal(CopyLabel.getDefaultInstance(), ByteString.EMPTY);
+                return made;
+              },
+              task -> Thread.ofPlatform().name("sealing-key").daemon().start(task));
     }
-    return seal.seal(label, content);
+  }
+
+  @Override
+  public CopyPiece seal(CopyLabel label, ByteString content) {
+    prepareToSeal();
+    return Objects.requireNonNull(seal).join().seal(label, content);
   }
 
   @Override
