@@ -30,6 +30,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Driving MicroRaft](driving-microraft.md) from one loop
 - [Keeping a majority](seat-moves.md) through the storm
 - [Letting a restarted seat keep its log](readmission.md)
+- [Keepers](keepers.md): making an acknowledged change outlive every seat
+- [Leaders that are half broken](sick-leaders.md): wrong clocks, closed ports, long actions and new addresses
 - [Sessions](sessions.md): one rule for every late or repeated message
 - [A job's input](job-input.md), by reference, and what fits in a seat
 - [Snapshots](catalogue-snapshots.md) that don't stop the leader

@@ -68,7 +68,7 @@ reign, which few reigns reach in a 45 s storm. Each seed now ends with a fault t
 
 | Code | Seeds that stall, of 2,000 |
 |---|---|
-| Promote first | 7 (201, 218, 513, 959, 1034, 1397, 1603), at the commit "Hold a minority of the seats asleep at the end of every seed" |
+| Promote first | 7 (201, 218, 513, 959, 1034, 1397, 1603), at c74128f |
 | Stand down first, after a fresh answer from a majority | 0 |
 
 A wrong guess: the check first failed 65 seeds, and as many after the fix. Its client was new, and the one address that it
