@@ -65,10 +65,10 @@ def write_with_cpu(lines_sql: str, folder: Path) -> tuple[float, float]:
     return seconds, (used() - middle) - (middle - start)
 
 
-def lines_of(pattern: Path) -> str:
+def lines_of(pattern: Path, longest: int = 2_000_000) -> str:
     options = "header = false, auto_detect = false, delim = E'\\x01', quote = '', columns = {line: 'VARCHAR'}"
-    return f"SELECT line FROM read_csv('{pattern}', {options})"
+    return f"SELECT line FROM read_csv('{pattern}', {options}, max_line_size = {longest})"
 
 
 def of_files(pattern: Path) -> str:
-    return fingerprint(lines_of(pattern))
+    return fingerprint(lines_of(pattern, longest=30_000_000))
