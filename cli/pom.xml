@@ -87,6 +87,13 @@
                   </excludes>
                 </filter>
                 <filter>
+                  <!-- Its newer binding links all of zstd's functions at first use, for 0.3 s of each process. The JNI one doesn't. -->
+                  <artifact>com.github.luben:zstd-jni</artifact>
+                  <excludes>
+                    <exclude>META-INF/versions/**</exclude>
+                  </excludes>
+                </filter>
+                <filter>
                   <!-- Only the generator, for `gen claims`. Example jobs ship through the store. -->
                   <artifact>org.deskfarm:deskfarm-examples</artifact>
                   <includes>
