@@ -32,3 +32,29 @@ CPU-s/GB for a cold map and reduce, medians of four, against 9.65 and 4.87:
 | That first one, with no loop unrolling or predication | 10.46 | 5.41 | |
 
 Training the ahead-of-time cache on a whole peer's share was no better than training it on 4 MB.
+
+## The warm-up is gone
+
+The made-up job had become the risk job under other names, and what started it was 50 MB arriving on a peer:
+the benchmark's put, and then its run. On a real night no PC has just had 50 MB. So it flattered one job in one
+benchmark. It and the forecast were removed, and the start-up cache is now trained on a table with a column of
+each type. A first job straight after a put loses the gain shown above. The code is last in `0ac24e9`.
+
+A cold worker was then profiled on [ordinary jobs](ordinary-jobs.md). In a grouping of 0.4 GB, three workers
+took 11 CPU seconds cold and 2.6 warm. For each worker, the difference was about 0.9 s of C2, 0.4 of C1, 0.7 of
+running code that was not yet optimised, and 0.5 of starting. A further 0.3 s, and the compiling that it caused,
+was zstd-jni 1.6 linking every function of its library through the foreign function API at first use. The
+packaged jar now has only its JNI binding, which also spares peers and commands.
+
+Workers' CPU seconds in a first job: single runs in turn, three peers of one core, at a load near 70.
+
+| | Grouping, 0.4 GB | Risk job, 1 GB |
+|---|---|---|
+| Before | 13.3 | 16.8 |
+| zstd through JNI (chosen) | 11.1 | 15.5 |
+| That, and C1's thresholds five to ten times as high | 11.6 | 16.4 |
+| That first one, and less inlining in C1 | 10.5 | 15.7 |
+| That first one, and replaying the cache's profiles | 13.2 | 17.2 |
+
+What is left is under three CPU seconds for each worker, once. It matters to small jobs and not to a night.
+The JDK's cache holds no compiled code yet, which is what would remove it.

@@ -54,7 +54,7 @@ class Ours:
         print(f"cold: {phases(reports[0])}\nwarm: {phases(reports[-1])}")
 
     def restarted(self) -> None:
-        """A first job that no put has warned the peers of."""
+        """A first job on peers that have just been started."""
         costs = []
         for _ in range(self.bed.cold_runs - 1):
             self.farm.restart()

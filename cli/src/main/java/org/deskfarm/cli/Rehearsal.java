@@ -1,23 +1,20 @@
 package org.deskfarm.cli;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.jar.JarFile;
-import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import org.deskfarm.cli.jobs.Examples;
 import org.deskfarm.cli.text.Terminal;
-import org.deskfarm.client.JavaJob;
-import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.engine.worker.WorkerRehearsal;
 import org.deskfarm.lab.local.EmbeddedCluster;
 
@@ -27,6 +24,8 @@ import org.deskfarm.lab.local.EmbeddedCluster;
  */
 public final class Rehearsal {
   private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
+  private static final String LINE_JOB = "org.deskfarm.examples.WordCount";
+  private static final int ROWS = 40_000;
 
   private final Path folder;
 
@@ -48,14 +47,15 @@ public final class Rehearsal {
 
   private int perform() throws Exception {
     loadOwnClasses();
-    Path claims = folder.resolve("claims");
-    command("gen", "claims", claims.toString(), "--size", "4MB", "--seed", "1");
-    runTasks(claims);
+    Path table = Files.writeString(Files.createDirectories(folder).resolve("table.csv"), table());
+    // The cluster's tasks run in other processes, where the cache wouldn't see them.
+    WorkerRehearsal.run(Examples.jar(), LINE_JOB, table);
     try (var cluster = new EmbeddedCluster(folder.resolve("cluster"), 3)) {
       String profile = "--profile=" + cluster.profile();
-      command(profile, "put", claims.toString(), "/claims");
-      command(profile, "run", "risk", "--input", "/claims", "--output", "/risk");
-      command(profile, "get", "/risk", folder.resolve("risk").toString());
+      String jar = "--jar=" + Examples.jar();
+      command(profile, "put", table.toString(), "/in");
+      command(profile, "run", jar, "--class=" + LINE_JOB, "--input=/in", "--output=/out");
+      command(profile, "get", "/out", folder.resolve("out").toString());
       command(profile, "ls");
       command(profile, "status", "--json");
     }
@@ -68,13 +68,16 @@ public final class Rehearsal {
     }
   }
 
-  /** The cluster's tasks run in other processes, where the cache wouldn't see them. */
-  private static void runTasks(Path claims) throws IOException, InvalidJobException {
-    JavaJob risk = Examples.risk(Map.of());
-    try (Stream<Path> files = Files.list(claims);
-        InputStream csv = Files.newInputStream(files.sorted().toList().getFirst())) {
-      WorkerRehearsal.run(risk.jar(), risk.className(), csv);
+  /** A column of each usual type. The cache takes classes from it, and no compiled code. */
+  private static String table() {
+    var random = new SplittableRandom(1);
+    var text = new StringBuilder("number,real,date,word,text\n");
+    for (int row = 0; row < ROWS; row++) {
+      text.append(random.nextInt()).append(',').append(random.nextDouble()).append(',');
+      text.append(LocalDate.ofEpochDay(random.nextInt(20_000))).append(",w").append(row % 7);
+      text.append(",\"a, ").append(Long.toHexString(random.nextLong())).append("\"\n");
     }
+    return text.toString();
   }
 
   /** Those for failures and for other commands, which a calm run never reaches. */

@@ -20,7 +20,6 @@ import java.util.concurrent.Future;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.job.LocalWorkloads;
-import org.deskfarm.engine.job.WarmUp;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.JavaProgram;
@@ -107,9 +106,6 @@ final class EngineBenchmark {
     for (Workload map : maps) {
       inputBytes += map.getTask().getMap().getSplits(0).getChunks(0).getLength();
     }
-    if (Boolean.getBoolean("warmUp")) {
-      warmUp();
-    }
     for (int round = 1; round <= rounds; round++) {
       Path scratch = Files.createTempDirectory(folder, "round");
       System.out.printf("round %d", round);
@@ -120,13 +116,6 @@ final class EngineBenchmark {
       System.out.printf("  shuffle %.2f bytes an input record%n", (double) shuffled / records);
       Folders.delete(scratch);
     }
-  }
-
-  /** As a spare worker does, and then waits for the compiler to finish. */
-  private static void warmUp() throws Exception {
-    WarmUp.run(Path.of(System.getProperty("java.io.tmpdir")), new TaskContext(TASK_MEMORY));
-    Thread.sleep(2000);
-    System.out.printf("warm-up %.1f CPU-s  ", cpuSeconds());
   }
 
   private static double cpuSeconds() {

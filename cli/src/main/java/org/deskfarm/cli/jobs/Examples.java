@@ -22,7 +22,7 @@ public final class Examples {
     return JavaJob.inspect(jar(), "org.deskfarm.examples.GenerateClaims", parameters);
   }
 
-  private static Path jar() throws IOException {
+  public static Path jar() throws IOException {
     String jar = System.getProperty(JAR_PROPERTY);
     if (jar == null) {
       throw new IOException("the launcher did not set " + JAR_PROPERTY + " to the examples' jar");

@@ -9,8 +9,6 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.deskfarm.engine.TaskContext;
-import org.deskfarm.engine.job.WarmUp;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
@@ -33,9 +31,6 @@ public final class WorkerMain {
   private final TaskRunner runner = new TaskRunner(folder);
   private final HeapCap heapCap = new HeapCap();
 
-  /** Until its first task comes, a worker has the JIT compile the engine. */
-  private final TaskContext warmUp = new TaskContext(64 << 20);
-
   /** Whether the task at hand may hold memory outside the heap. Scripts are watched one by one. */
   private volatile boolean alone;
 
@@ -54,7 +49,6 @@ public final class WorkerMain {
     Runtime.getRuntime().addShutdownHook(new Thread(worker::beforeExit));
     Thread.ofPlatform().name("watch").start(() -> worker.orDie(worker::watch));
     Thread.ofPlatform().name("report").start(() -> worker.orDie(worker::sendResults));
-    Thread.ofPlatform().name("warm-up").start(worker::warmUp);
     worker.orDie(worker::obey);
   }
 
@@ -77,14 +71,6 @@ public final class WorkerMain {
     }
   }
 
-  private void warmUp() {
-    try {
-      WarmUp.run(folder, warmUp);
-    } catch (IOException e) {
-      System.err.println("The worker could not warm up, and will start slowly: " + e);
-    }
-  }
-
   private void obey() throws IOException {
     for (byte[] message; (message = link.receive(Integer.MAX_VALUE)) != null; ) {
       WorkerOrder order = WorkerOrder.parseFrom(message);
@@ -98,7 +84,6 @@ public final class WorkerMain {
   }
 
   private void start(Workload workload) {
-    warmUp.cancel();
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
     running.put(attempt, task);

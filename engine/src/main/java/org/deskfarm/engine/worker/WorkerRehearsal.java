@@ -6,7 +6,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.CsvJob;
+import org.deskfarm.api.DateField;
+import org.deskfarm.api.DoubleField;
+import org.deskfarm.api.Emitter;
+import org.deskfarm.api.LongField;
+import org.deskfarm.api.Row;
+import org.deskfarm.api.TextField;
 import org.deskfarm.engine.isolation.TaskJvm;
+import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.engine.job.LocalJob;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessTree;
@@ -14,7 +24,6 @@ import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
-import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -24,7 +33,7 @@ import org.deskfarm.format.wire.Workload;
 
 /**
  * Does a worker's work in this process, so that an ahead-of-time cache that is being recorded takes
- * in the classes and profiles that workers need.
+ * in the classes that workers need.
  */
 public final class WorkerRehearsal {
   private static final int REDUCERS = 4;
@@ -40,19 +49,18 @@ public final class WorkerRehearsal {
     runner = new TaskRunner(folder);
   }
 
-  /** Runs a CSV job from a jar, and then a Streaming job, over some input. */
-  public static void run(Path jar, String className, InputStream csv) throws IOException {
+  /** Runs a job on lines from a jar, a job on rows and a Streaming job, over a CSV file. */
+  public static void run(Path jar, String className, Path table)
+      throws IOException, InvalidJobException {
     Path folder = Files.createTempDirectory("deskfarm-rehearsal-");
-    try {
+    try (InputStream csv = Files.newInputStream(table)) {
       WorkerRehearsal rehearsal = new WorkerRehearsal(folder);
       rehearsal.shipment.add("job.jar", Files.readAllBytes(jar));
       rehearsal.workloads.put("/rehearsal.csv", csv, ChunkCutter.DEFAULT_CHUNK_SIZE);
       Program.Builder program = Program.newBuilder().setMemoryBytes(256 << 20);
-      rehearsal.runJob(
-          program
-              .clone()
-              .setRecords(RecordKind.CSV_ROWS)
-              .setJava(JavaProgram.newBuilder().setClassName(className)));
+      rehearsal.runJob(program.clone().setJava(JavaProgram.newBuilder().setClassName(className)));
+      var rows = LocalJob.of(EachType.class).input(table).reducers(REDUCERS);
+      var _ = rows.run();
       // A mapper that every PC has, and no reducer.
       String mapper = Path.of(System.getProperty("java.home"), "bin", "java").toString();
       rehearsal.runTask(
@@ -89,5 +97,22 @@ public final class WorkerRehearsal {
       throw new IllegalStateException(result.getFailure().getMessage() + "\n" + result.getLog());
     }
     return result.getOutput();
+  }
+
+  /** Reads, shuffles and writes a value of each type. Public only because jobs must be. */
+  public static final class EachType extends CsvJob {
+    private final TextField word = groupBy().textField();
+    private final DateField date = sortBy().dateField();
+    private final LongField number = value().longField();
+    private final DoubleField real = value().doubleField();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      out.set(word, row.getText(Column.named("word")))
+          .set(date, row.getDate(Column.named("date")))
+          .set(number, row.getLong(Column.named("number")))
+          .set(real, row.getDouble(Column.named("real")))
+          .emit();
+    }
   }
 }

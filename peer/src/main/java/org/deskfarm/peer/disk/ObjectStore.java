@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
@@ -36,7 +35,6 @@ final class ObjectStore implements LocalStore {
   private final Holdings holdings;
   private final ObjectLocks locks = new ObjectLocks();
   private final AtomicLong uses = new AtomicLong();
-  private volatile LongConsumer arrivals = _ -> {};
 
   ObjectStore(String peer, ObjectFolder folder, Volume volume, Holdings holdings)
       throws IOException {
@@ -45,10 +43,6 @@ final class ObjectStore implements LocalStore {
     this.volume = volume;
     this.holdings = holdings;
     folder.list().forEach((id, size) -> holdings.add(id, size, () -> true));
-  }
-
-  void onArrival(LongConsumer listener) {
-    arrivals = listener;
   }
 
   /** Counts the objects that were looked up to be read, or were written. */
@@ -264,7 +258,6 @@ final class ObjectStore implements LocalStore {
       volume.syncFile(file);
       file.close();
       install(object, temporary, wanted);
-      arrivals.accept(object.getSize());
     }
 
     @Override

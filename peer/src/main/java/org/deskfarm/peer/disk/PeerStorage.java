@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Contact;
@@ -69,11 +68,6 @@ public final class PeerStorage implements Storage, Closeable {
 
   void startScrubbing(Duration shortestRest) {
     background.execute(new Scrubber(store, shortestRest));
-  }
-
-  /** The listener hears the size of each object that comes from elsewhere, once it is synced. */
-  public void onArrival(LongConsumer listener) {
-    store.onArrival(listener);
   }
 
   /** Random, drawn when the folder was first used. */

@@ -18,7 +18,7 @@ public final class TaskHost implements Work {
   private final Map<Long, Thread> attempts = new HashMap<>();
   private final Map<Long, JobSpace> jobs = new HashMap<>();
 
-  /** Deletes whatever an earlier process left in the scratch space, and looks out for jobs. */
+  /** Deletes whatever an earlier process left in the scratch space. */
   public TaskHost(Tools tools) {
     this.tools = tools;
     // Each attempt changes the folder. If the last was recent, its job is probably still running.
@@ -28,7 +28,6 @@ public final class TaskHost implements Work {
     if (idleMillis < RECENT.toMillis()) {
       tools.workers().warm();
     }
-    tools.storage().onArrival(new JobForecast(System::nanoTime, tools.workers()::warm)::arrived);
   }
 
   @Override

@@ -1,0 +1,3 @@
+# Ordinary jobs
+
+`bench/ordinary` has nine jobs that are not the risk job, each with the same step in SQL for DuckDB.
