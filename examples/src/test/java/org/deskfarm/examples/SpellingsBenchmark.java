@@ -173,6 +173,7 @@ public final class SpellingsBenchmark {
       default -> {}
     }
     if (streaming) {
+      program.setMemoryBytes(4 * TASK_MEMORY);
       program.putParameters(
           "stream.csv.columns",
           "txn_id,policy_id,claim_id,loss_date,txn_date,paid_cents,reserve_cents");

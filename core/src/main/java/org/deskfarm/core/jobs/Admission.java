@@ -2,8 +2,10 @@ package org.deskfarm.core.jobs;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.FileList;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.Selection;
@@ -55,6 +57,7 @@ final class Admission {
     checkOptions(job);
     Selection.Input input = storage.select(job.getInputsList());
     checkApart(job, input);
+    checkOptionsAreUsed(job, input.files());
     ChosenFiles ids = input.files().ids();
     var admitted =
         Admitted.newBuilder()
@@ -97,6 +100,17 @@ final class Admission {
     within("maps", job.getMaps(), job.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
     if (!job.getPartSuffix().matches("[\\w.-]{0,20}")) {
       throw new Refused(Reason.INVALID, "a part file's name can't end in " + job.getPartSuffix());
+    }
+  }
+
+  private static void checkOptionsAreUsed(SubmitJob job, FileList files) {
+    var heads = IntStream.range(0, files.count()).mapToObj(i -> files.manifest(i).head().build());
+    String unused = UnusedOptions.find(job.getProgram().getText(), heads.iterator());
+    if (unused != null) {
+      throw new Refused(
+          Reason.INVALID,
+          "%s would apply to no file: each, such as %s, was stored with its own way of reading it. Leave the option off, or give it to put"
+              .formatted(unused, files.path(0)));
     }
   }
 

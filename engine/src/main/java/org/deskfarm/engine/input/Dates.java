@@ -9,6 +9,7 @@ import java.time.Year;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
@@ -85,6 +86,9 @@ final class Dates {
   private final boolean allDigits;
   private final boolean hasWords;
 
+  /** What follows the given pattern's first number; 0 if it starts in some other way. */
+  private final byte separator;
+
   /** False if the given pattern has the year, then the day, and then the month. */
   private final boolean plainIsIso;
 
@@ -104,6 +108,8 @@ final class Dates {
     pattern = options.getDateFormat();
     firstYear = options.getFirstYear();
     allDigits = pattern.matches("[yuMd]+(\\W[Hhk].*)?");
+    Matcher start = Pattern.compile("(?:dd?|MM?|[yu]+)([-/. ])").matcher(pattern);
+    separator = start.lookingAt() ? (byte) start.group(1).charAt(0) : 0;
     hasWords = pattern.matches(".*(MMM|[LEe']|[^\\p{ASCII}]).*");
     given = pattern.isEmpty() ? null : new DatePattern(pattern);
     plainIsIso = given == null || !pattern.matches("[^dM]*[yu].*d.*M.*");
@@ -186,7 +192,7 @@ final class Dates {
 
   /** A date in the given format as YYYY-MM-DD, with any time after it as it was; or else null. */
   @Nullable Text respell(Column column, Text text) {
-    if (text.length() < SHORTEST || text.length() > LONGEST) {
+    if (text.length() < SHORTEST || text.length() > LONGEST || !startsAsGiven(text)) {
       return null;
     }
     int length = lengthWithoutTime(text);
@@ -234,6 +240,15 @@ final class Dates {
       before--;
     }
     return before - start;
+  }
+
+  /** Most values that are no dates lack the separator that follows the first number. */
+  private boolean startsAsGiven(Text text) {
+    boolean found = separator == 0;
+    for (int i = 1; i < SHORTEST; i++) {
+      found |= text.byteAt(i) == separator;
+    }
+    return found;
   }
 
   /** Spares the formatter most of the values that are no dates. */

@@ -257,6 +257,17 @@ public final class RowReader extends RecordReader implements Row {
     return value.wrap(value.bytes(), value.offset() + start, end - start);
   }
 
+  private String advice(int fields) {
+    if (fields < fieldCount) {
+      return "If it is a footer or a note, give --skip-prefix; if empty last fields are left off,"
+          + " --short-rows";
+    }
+    return fields == fieldCount + 1 && fieldCount > 1
+        ? "If the header leaves a column unnamed, as R's does, give --skip-rows 1 and name them all"
+            + " with --columns"
+        : "If a title or notes come before the header, give --skip-rows or --skip-prefix";
+  }
+
   private void checkShape() {
     int fields = splitter.fields();
     if (fieldCount == 0) {
@@ -275,11 +286,7 @@ public final class RowReader extends RecordReader implements Row {
                   fields,
                   fields == 1 ? "" : "s",
                   fields == header.width() ? fieldCount : header.width(),
-                  fields < fieldCount
-                      ? "If it is a footer or a note, give --skip-prefix; if empty last fields are"
-                          + " left off, --short-rows"
-                      : "If the header leaves a column unnamed, as R's does, give --skip-rows 1"
-                          + " and name them all with --columns",
+                  advice(fields),
                   header.describe()));
     }
     if (splitter.spansLines()

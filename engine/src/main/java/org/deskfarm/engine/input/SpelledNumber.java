@@ -19,8 +19,11 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
   private static final Pattern UNGROUPED = pattern("", "\\.");
   private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[1-9]\\d{0,2}\\.\\d{3}");
 
-  /** With thousands and then decimals, each mark can only be what it is. */
-  private static final Pattern BOTH_MARKS = Pattern.compile("\\d,\\d{3}\\.\\d|\\d\\.\\d{3},\\d");
+  /**
+   * With thousands and then decimals, each mark can only be what it is. The reverse, 1.250,50,
+   * needs its option all the same, since the 2.000 in the next row would be read as two.
+   */
+  private static final Pattern BOTH_MARKS = Pattern.compile("\\d,\\d{3}\\.\\d");
 
   /** Excel's accounting format. A dash with no padding more often means that nothing is known. */
   private static final Pattern ACCOUNTING_ZERO =

@@ -15,7 +15,7 @@ public enum FileKind {
   XZ("compressed with xz", "\\xfd7zXZ\\x00"),
   ZSTANDARD("compressed with zstd", "\\x28\\xb5\\x2f\\xfd"),
   LZ4("compressed with lz4", "\\x04\\x22\\x4d\\x18"),
-  ZLIB("compressed with deflate", "x[\\x9c\\xda]|x\\x01(?!\\p{Print}{4})"),
+  ZLIB("compressed with deflate", "x[\\x9c\\xda]|x\\x01.{0,32}[\\x80-\\xff]"),
   SNAPPY("compressed with snappy", "\\xff\\x06\\x00\\x00sNaPpY"),
   /** Two lengths of under 16 MB, and then a block. */
   HADOOP_BLOCKS("compressed by Hadoop", "(\\x00(?!\\x00{3}).{3}){2}[^\\x00]|\\x00{4}\\z"),
