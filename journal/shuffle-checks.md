@@ -16,13 +16,8 @@ Each record is hashed within 256 records of its emit, and the hashes are summed 
 
 ## Measured
 
-[The manual](../docs/bad-memory.md#what-can-slip-through) has the rate of wrong answers on real workers. `BitFlipTest` flips bits in every array that a map or a reduce holds.
+[The manual](../docs/bad-memory.md#what-can-slip-through) has the rate of wrong answers on real workers. A separate trial of the risk job, with workers of 218 MB, took 1,682 flips in 180 jobs: 40 jobs retried a task, and none failed or was wrong. An attempt that fails hides its other flips, so that flatters the rate a little. `BitFlipTest` flips bits in every array that a map or a reduce holds.
 
 Hashing, the order check and the sums of decoded columns take about 2.5% of the engine's samples in the risk job.
 
-## What can slip through
-
-- The 256 records on either side of the job's own code, and that code's own state.
-- The marks that split a window of text into fields, if they still give the right number of them.
-- Compiled code and constant tables, where a flip gives wrong values that are then hashed.
-- A piece that is damaged between its encoding and its sealing is caught, but only by its reader, so its map is run again.
+Beyond the manual's list, a flip can slip through in the 256 records on either side of the job's own code. A piece that is damaged between its encoding and its sealing is caught, but only by its reader.

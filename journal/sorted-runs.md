@@ -43,7 +43,7 @@ With 20 reducers and 22 MB maps the last two steps were measured apart: 116.0, t
 
 A hash scatters a piece's keys, so with *P* partitions each gap is log₂ *P* bits longer than in a range of keys. Adding the low bits to the hash of the rest takes that back, and spreads keys as evenly. The price is that a number goes to another part file than it did.
 
-Huffman codes were not built: each piece would need its own tables, and 25,000 of them don't fit in any cache. Writing a rank's unary and low bits as two streams (`3f8e628`) or as one (`a17322e`) cost the same in all: about 23 + 15 ns a row to write and read, against 14 + 21. One stream is less code. Fractions of a bit in uniform columns would give about 1.5 bits more, and were left.
+Huffman codes were not built: each piece would need its own tables, and 25,000 of them don't fit in any cache. Writing a rank's unary and low bits as two streams (`3f8e628`) or as one (`a17322e`) cost the same in all: about 23 + 15 ns a row to write and read, against 14 + 21. One stream is less code. Putting each value's own bits straight after its rank was tried too, and not landed: it has the fewest instructions, but each value then waits for the one before, and warm reduces took 2.0 against 1.8. Fractions of a bit in uniform columns would give about 1.5 bits more, and were left.
 
 ## What it costs
 

@@ -338,21 +338,25 @@ class SecurityIT {
   void aLaptopsDiskShowsNoRecordBeforeDuringOrAfterAJob() throws Exception {
     var random = new Random(1);
     Set<Long> words = new HashSet<>();
-    Path secrets = Files.createDirectory(folder.resolve("secrets")).resolve("records");
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(secrets))) {
-      byte[] record = new byte[400];
-      for (int count = 0; count < 200_000; count++) {
-        for (int i = 0; i < record.length; i++) {
-          record[i] = (byte) random.nextInt(14, 256);
+    Path secrets = Files.createDirectory(folder.resolve("secrets"));
+    // One file for each map, so that the laptop gets one.
+    for (int file = 0; file < 4; file++) {
+      try (OutputStream out =
+          new BufferedOutputStream(Files.newOutputStream(secrets.resolve("records-" + file)))) {
+        byte[] record = new byte[400];
+        for (int count = 0; count < 50_000; count++) {
+          for (int i = 0; i < record.length; i++) {
+            record[i] = (byte) random.nextInt(14, 256);
+          }
+          record[record.length - 1] = '\n';
+          // Not its start, which a sorted run may store only in part.
+          words.add(ByteBuffer.wrap(record).getLong(200));
+          out.write(record);
         }
-        record[record.length - 1] = '\n';
-        // Not its start, which a sorted run may store only in part.
-        words.add(ByteBuffer.wrap(record).getLong(200));
-        out.write(record);
       }
     }
     words.add(ByteBuffer.wrap("LOGGED-SECRET".getBytes(UTF_8)).getLong());
-    assertThat(filesShowing(words, secrets.getParent())).hasSize(1);
+    assertThat(filesShowing(words, secrets)).hasSize(4);
     Path release = folder.resolve("release");
     Files.writeString(
         folder.resolve("map.sh"),

@@ -107,13 +107,14 @@ public final class StripCodec {
     }
   }
 
-  /** Codes the values, chooses their packing, and returns how many bits they will take. */
+  /** Codes the values, chooses their packing, and returns how many bits a sample takes. */
   private long pack(int transform, long[] values, int count, boolean tryLengths) {
     int width = coded.apply(transform, values, count);
-    long atOneWidth = (long) count * width;
+    int sample = Math.min(count, 2 * SAMPLE);
+    long atOneWidth = (long) sample * width;
     long byLength =
         tryLengths && width > 1 && width <= LengthCode.LONGEST
-            ? lengths.choose(coded.codes, count, width)
+            ? lengths.choose(coded.codes, sample, width)
             : atOneWidth;
     packing = byLength < atOneWidth ? BY_LENGTH + lengths.code : width;
     return Math.min(byLength, atOneWidth);
