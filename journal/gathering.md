@@ -30,7 +30,8 @@ On the Desks bed a range has under 1,000, and bytes written are 4.1 for each byt
 |---|---|---|
 | A home | As long as gathering its ranges again would take, if the maps have longer than that to run | A sleeper keeps what it has, and a wrong guess costs at most twice the best choice |
 | A run's holders, while other maps are pending | Up to two minutes | Running the map again later costs no more than now |
-| The same, once reduces have run, for a map not declared pure | The reduces' work so far, up to two minutes | Its second output may differ, which voids them all |
+| The same, once reduces have run, for a map not declared pure, if a holder fell silent | The reduces' work so far, up to two minutes | Its second output may differ, which voids them all |
 | A band's floor | As long as the job has run, up to two minutes | Moving it may mean mapping it all again |
 
-These were set by that argument, and not tuned.
+These were set by that argument, and not tuned. The third weighs waiting against the slots' time and not the job's, so it errs toward the fourth promise. At first it
+applied to killed holders too, and an audit saw a 20-second job stand for two minutes, with no stall shown.

@@ -19,7 +19,7 @@ tuning (`memory`, `speculative`, `shuffle`). This also catches `mapreduce.job.re
 
 | Case | Hadoop | Here, and why |
 |---|---|---|
-| A reducer stops reading | Passes if the rest fits the pipe | The same up to 64 KiB, and `head` at any size. Allowing every reducer would let a stray `break` drop most of a partition. |
+| A reducer stops reading | Passes if the rest fits the pipe | Only `head` may. Allowing 64 KiB, as a pipe does, made failure depend on how partitions were cut. Allowing every reducer would let a stray `break` drop most of a partition. |
 | A combiner with a key of two fields | Splits its lines at the first tab, which undoes the sort | Keeps both fields where one separator serves throughout |
 | A combiner's line lacks the reducer's separator | All key, but stays in its partition | Split as a mapper's. We partition again, so its value would have chosen the reducer. |
 | `DoubleValueSum` | Depends on the order of the values | Exact, and rounded once. The combiner passes on the sum as a few doubles that add up to it. |

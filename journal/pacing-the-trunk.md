@@ -21,6 +21,9 @@ and overshoots by its own share for a quarter of a second. Giving idle peers a s
 The speed is found from round trips of pings, which travel behind the data but are answered by the network thread, so a slow disk doesn't show in them.
 A peer reports only its shortest one, and most witnesses must agree, so one sleeper is not a queue. Round trips within the floor are the control for busy PCs.
 
+**A wrong guess:** that floors are close. An audit gave the controller a steady 70 ms, as to another building. It took that for a queue, and since its memory of the
+link's best rate faded, it cut 18 Gb/s to 2 Mb/s in 15 minutes. It now subtracts the shortest round trip ever seen, and never goes below 60% of the best rate.
+
 ## Results
 
 On the Desks bed, whose trunk carries 40 MB/s each way, the job that maps once kept one direction at 37 to 40 MB/s, headers included, for 130 s.

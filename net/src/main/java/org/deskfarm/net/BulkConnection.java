@@ -309,6 +309,10 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void announce(BulkStream stream) {
+    if (stream.id() == 0) {
+      // Ahead of any data, so that the link's delay without a queue is known.
+      signal(PING, 0, clock());
+    }
     signal(OPEN, stream.id(), stream.crossesFloors() ? 1 : 0);
     stream.connected();
   }

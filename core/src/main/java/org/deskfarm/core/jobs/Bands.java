@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Which floors can work for a job just now, and which of its bands each of them reads. */
 final class Bands {
   /** A floor with so much less than the largest has as good as emptied. */
-  private static final int WEAKNESS = 8;
+  private static final int WEAKNESS = 4;
 
   private static final long LEAST_GRACE_MILLIS = 1_000;
 

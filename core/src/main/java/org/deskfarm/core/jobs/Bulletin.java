@@ -40,6 +40,12 @@ final class Bulletin {
     if (office.hands().isEmpty()) {
       return "no PC that is present has a slot for tasks";
     }
+    List<String> holders = run.losses.awaitedHolders(office.now());
+    if (!holders.isEmpty()
+        && run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
+      return "finished work is on PCs that are away, and is done again if none is back soon: "
+          + String.join(", ", holders.stream().limit(NAMED).toList());
+    }
     String refusal = office.store.writeRefusal();
     long since = office.now() - STORING_MILLIS;
     boolean refused =

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.TaskName;
@@ -15,18 +16,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Settles it when two floors' maps of a split disagree. Either a PC computed wrongly, or the map is
- * not pure. Both results are thrown out. If it then happens between other PCs too, or keeps
- * happening, the map is taken to be impure, and each split is mapped once for all bands.
+ * not pure. Both results are thrown out. A PC that disagrees with several others loses all its work
+ * in the job. If it happens between other PCs too, or keeps happening, the map is taken to be
+ * impure, and each split is mapped once for all bands.
  */
 final class Disputes {
   private static final Logger log = LoggerFactory.getLogger(Disputes.class);
   private static final int MOST = 16;
 
+  private static final int WITNESSES = 3;
+
   private final Job job;
+  private final Consumer<String> distrust;
   private final Set<String> parties = new HashSet<>();
+
+  /** The PCs that have been a party to every dispute. */
+  private final Set<String> always = new TreeSet<>();
+
   private int count;
 
-  Disputes(Job job) {
+  Disputes(Job job, Consumer<String> distrust) {
+    this.distrust = distrust;
     this.job = job;
   }
 
@@ -44,13 +54,24 @@ final class Disputes {
     others.forEach(map -> pcs.add(map.getPeer()));
     boolean impure = ++count >= MOST || (count > 1 && Collections.disjoint(parties, pcs));
     parties.addAll(pcs);
+    if (count == 1) {
+      always.addAll(pcs);
+    }
+    always.retainAll(pcs);
+    Set<String> culprit = count >= WITNESSES && always.size() == 1 ? always : Set.of();
+    culprit.forEach(distrust);
     log.warn(
         "Job {}: PCs {} disagree on what a split emits. {}",
         job.id(),
         pcs,
         impure ? "Its map is not pure, so each split is mapped once" : "It is mapped again");
     return Ousting.newBuilder()
-        .addAllAttempts(others.stream().map(Winner::getAttempt).toList())
+        .addAllAttempts(
+            job.winners
+                .all()
+                .filter(winner -> others.contains(winner) || culprit.contains(winner.getPeer()))
+                .map(Winner::getAttempt)
+                .toList())
         .setMapOnce(impure)
         .build();
   }

@@ -40,10 +40,6 @@ final class Hand {
     return load;
   }
 
-  long attemptsOf(long job) {
-    return attempts.stream().filter(attempt -> attempt.job == job).count();
-  }
-
   void order(JobOrder.Builder order) {
     session.order(order.build());
   }

@@ -1,8 +1,11 @@
 package org.deskfarm.core.jobs;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.Whereabouts;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.Winner;
@@ -40,6 +43,9 @@ final class Losses {
   /** The outputs that are out of reach, needed or not, by winning attempt. */
   private final Map<Long, Loss> losses = new LinkedHashMap<>();
 
+  /** The peers that last left by falling silent, as one that sleeps or is cut off does. */
+  private final Set<String> sleepers = new HashSet<>();
+
   private long allNeededUntil = Long.MIN_VALUE;
   private boolean surveyDue = true;
   private long nextSurveyAt = Long.MIN_VALUE;
@@ -50,7 +56,12 @@ final class Losses {
   }
 
   /** An output is often gone for seconds before a reducer's new home asks for it. */
-  void peerLeft() {
+  void peerLeft(String peer, boolean silently) {
+    if (silently) {
+      sleepers.add(peer);
+    } else {
+      sleepers.remove(peer);
+    }
     surveyDue = true;
   }
 
@@ -72,6 +83,15 @@ final class Losses {
 
   boolean any() {
     return !losses.isEmpty();
+  }
+
+  /** The absent holders of the outputs that the job is waiting for. */
+  List<String> awaitedHolders(long now) {
+    return losses.values().stream()
+        .filter(loss -> isNeeded(loss, now) && now - loss.since > NEED_LASTS_MILLIS)
+        .flatMap(loss -> awayHolders(loss.winner))
+        .distinct()
+        .toList();
   }
 
   boolean anyNeeded(long now) {
@@ -105,7 +125,7 @@ final class Losses {
 
   /**
    * While a holder may be back, waiting is free until the other maps end. A map that isn't known to
-   * be pure may cost the reduces too.
+   * be pure may cost the reduces too, which are worth sparing if a holder seems only to sleep.
    */
   private long grace(Winner winner, long slackMillis, long reducedMillis) {
     long grace = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
@@ -114,9 +134,16 @@ final class Losses {
             .anyMatch(id -> !store.readable(id) && store.awayHolders(id).isEmpty())) {
       return grace;
     }
-    long affordable =
-        slackMillis > 2 * grace ? NAP_MILLIS : job.spec.getPureMap() ? 0 : reducedMillis;
+    boolean spareReduces =
+        !job.spec.getPureMap() && awayHolders(winner).anyMatch(sleepers::contains);
+    long affordable = slackMillis > 2 * grace ? NAP_MILLIS : spareReduces ? reducedMillis : 0;
     return Math.max(grace, Math.min(affordable, NAP_MILLIS));
+  }
+
+  private Stream<String> awayHolders(Winner winner) {
+    return Tasks.objects(winner.getOutput()).stream()
+        .filter(id -> !store.readable(id))
+        .flatMap(id -> store.awayHolders(id).stream());
   }
 
   private boolean isNeeded(Loss loss, long now) {

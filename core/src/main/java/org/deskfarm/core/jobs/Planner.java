@@ -125,6 +125,11 @@ final class Planner {
     return homes.left(hand, slackMillis());
   }
 
+  /** The job gives the peer no more work, unless it has no other. */
+  void distrust(String peer) {
+    suspects.banForGood(peer);
+  }
+
   void peersChanged() {
     index.invalidate();
   }
@@ -174,7 +179,12 @@ final class Planner {
     }
     int perSlot =
         stopwatch.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
-    if (hand.attemptsOf(job.id()) >= (long) perSlot * hand.slots() || !trusted(hand, now)) {
+    // Reduces may be waiting for the very maps that are pending, so they never keep one out.
+    long attempts =
+        hand.attempts.stream()
+            .filter(each -> each.job == job.id() && (reducing() || !each.task.hasRange()))
+            .count();
+    if (attempts >= (long) perSlot * hand.slots() || !trusted(hand, now)) {
       return null;
     }
     TaskName task = reducing() ? reduce(hand, search) : map(hand, search, now);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
@@ -85,7 +86,7 @@ final class Run implements Winners.Listener {
     this.changed = changed;
     planner = new Planner(job, office);
     losses = new Losses(job, office.store);
-    disputes = new Disputes(job);
+    disputes = new Disputes(job, planner::distrust);
     openFeeds();
     job.winners.watch(this);
     tickedAt = office.now();
@@ -265,10 +266,10 @@ final class Run implements Winners.Listener {
   }
 
   /** Of any peer, whether or not it has slots. */
-  void peerLeft(String name) {
-    losses.peerLeft();
+  void peerLeft(Session peer) {
+    losses.peerLeft(peer.name(), peer.quiet(office.now()));
     planner.peersChanged();
-    feeds.forEach(feed -> feed.left(name));
+    feeds.forEach(feed -> feed.left(peer.name()));
   }
 
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */

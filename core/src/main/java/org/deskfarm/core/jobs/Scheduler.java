@@ -139,7 +139,7 @@ final class Scheduler {
   }
 
   void left(Session session) {
-    runs.values().forEach(run -> run.peerLeft(session.name()));
+    runs.values().forEach(run -> run.peerLeft(session));
     Hand hand = office.leave(session);
     if (hand != null) {
       stirred.remove(hand);

@@ -1,7 +1,9 @@
 package org.deskfarm.core.jobs;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** The peers that one job should keep away from: those that can't run it, or fail all of it. */
@@ -13,6 +15,7 @@ final class Suspects {
 
   private final Map<String, Integer> failuresInARow = new HashMap<>();
   private final Map<String, Long> bannedAt = new HashMap<>();
+  private final Set<String> bannedForGood = new HashSet<>();
   private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
 
   void succeeded(String peer) {
@@ -30,9 +33,13 @@ final class Suspects {
     }
   }
 
+  void banForGood(String peer) {
+    bannedForGood.add(peer);
+  }
+
   boolean banned(String peer, long now) {
     Long since = bannedAt.get(peer);
-    return since != null && now - since < BAN_MILLIS;
+    return bannedForGood.contains(peer) || (since != null && now - since < BAN_MILLIS);
   }
 
   /** 0 for a peer that nothing is held against; higher the worse it is for this task. */

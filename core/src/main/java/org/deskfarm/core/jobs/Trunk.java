@@ -26,7 +26,10 @@ final class Trunk {
 
   static final long WINDOW_MILLIS = 1_000;
 
-  /** A round trip across floors is queued if it takes this much longer than four within one. */
+  /**
+   * A round trip across floors is queued if it takes this much longer than the shortest, plus four
+   * within one.
+   */
   private static final int QUEUE_MILLIS = 60;
 
   private static final int NEAR_DELAYS = 4;
@@ -43,7 +46,8 @@ final class Trunk {
   /** A queue lowers the speed no further than to this part of the most that the link delivered. */
   private static final double LEAST_OF_PEAK = 0.6;
 
-  private static final double PEAK_DECAY = 0.99;
+  /** Reports don't line up with windows, so the peak is of a mean over about this many. */
+  private static final int PEAK_WINDOWS = 3;
 
   /** By floor and then peer, the latest use of those that have any. */
   private final Map<String, Map<PeerInfo, TrunkUse>> uses = new TreeMap<>();
@@ -53,7 +57,12 @@ final class Trunk {
   private final Map<PeerInfo, Boolean> sawQueue = new LinkedHashMap<>();
   private double statedRate = Double.POSITIVE_INFINITY;
   private double measuredRate = Double.POSITIVE_INFINITY;
+  private double recentRate;
   private double peakRate;
+
+  /** The shortest round trip across floors yet, which is the distance and no queue. */
+  private int baseDelayMillis = Integer.MAX_VALUE;
+
   private boolean heldBack;
   private int calmWindows;
   private long windowStart;
@@ -101,7 +110,8 @@ final class Trunk {
     inflow.merge(peer.getContact().getFloor(), use.getReceivedBytes(), Long::sum);
     heldBack |= wantsMore(use);
     if (use.hasFarDelayMillis()) {
-      int usual = QUEUE_MILLIS + NEAR_DELAYS * use.getNearDelayMillis();
+      baseDelayMillis = Math.min(baseDelayMillis, use.getFarDelayMillis());
+      int usual = baseDelayMillis + QUEUE_MILLIS + NEAR_DELAYS * use.getNearDelayMillis();
       sawQueue.merge(peer, use.getFarDelayMillis() > usual, Boolean::logicalAnd);
     }
   }
@@ -113,7 +123,8 @@ final class Trunk {
     }
     long bytes = inflow.values().stream().mapToLong(Long::longValue).max().orElse(0);
     double delivered = bytes * 1000.0 / millis;
-    peakRate = Math.max(delivered, bytes < FEWEST_BYTES ? peakRate : PEAK_DECAY * peakRate);
+    recentRate += (delivered - recentRate) / (peakRate == 0 ? 1 : PEAK_WINDOWS);
+    peakRate = Math.max(peakRate, recentRate);
     int witnesses = Collections.frequency(sawQueue.values(), true);
     if (witnesses >= FEWEST_WITNESSES && 2 * witnesses > sawQueue.size() && bytes >= FEWEST_BYTES) {
       if (Double.isInfinite(measuredRate)) {

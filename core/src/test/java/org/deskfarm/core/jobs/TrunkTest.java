@@ -42,6 +42,7 @@ class TrunkTest {
 
   @Test
   void aMeasureRisesOnlyWhileSendersWantMore() {
+    window(10, 1, 5, 1_500_000, 0);
     window(10, 1, 400, 1_500_000, 0);
     window(10, 1, 5, 100_000, 0);
     assertThat(trunk.bytesPerSecond()).isLessThan(15e6);
@@ -54,8 +55,8 @@ class TrunkTest {
 
   @Test
   void aQueueThatIsNotOursNeverStopsTheJob() {
-    window(10, 1, 400, 1_500_000, 0);
-    for (int second = 0; second < 30; second++) {
+    window(10, 1, 5, 1_500_000, 0);
+    for (int second = 0; second < 3_600; second++) {
       window(10, 1, 400, (long) trunk.bytesPerSecond() / 10, 900);
     }
 
@@ -64,11 +65,13 @@ class TrunkTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
+    "another building, 10, 1, 70, 1500000",
     "busy PCs, 10, 200, 500, 1500000",
     "a floor that is cut off, 10, 1, 500, 0",
     "one slow port, 1, 1, 500, 1500000"
   })
   void nothingElseIsTakenForAFullTrunk(String cause, int peers, int near, int far, long bytes) {
+    window(peers, 1, cause.equals("another building") ? far : 5, bytes, 0);
     for (int second = 0; second < 5; second++) {
       window(peers, near, far, bytes, 0);
     }

@@ -25,7 +25,6 @@ final class ScriptInput extends OutputStream {
 
   // The feeding thread alone uses these, until it has ended.
   private boolean ending;
-  private long bytesWritten;
   private boolean controlZ;
 
   private volatile boolean unread;
@@ -73,7 +72,7 @@ final class ScriptInput extends OutputStream {
   }
 
   private boolean mustBeRead() {
-    return controlZ || !tolerance.covers(lines(), bytesWritten);
+    return controlZ || !tolerance.covers(lines());
   }
 
   /** Whether the input had a byte that the script may have taken for its end, through no fault. */
@@ -92,7 +91,6 @@ final class ScriptInput extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    bytesWritten += length;
     if (pipe.mayEndAtControlZ() && !controlZ) {
       controlZ = IntStream.range(offset, offset + length).anyMatch(at -> bytes[at] == CONTROL_Z);
     }

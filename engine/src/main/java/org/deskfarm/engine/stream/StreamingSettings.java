@@ -137,12 +137,9 @@ public final class StreamingSettings {
 
   /** How much input a reducer may leave unread. To stop early is the very purpose of head. */
   Tolerance reducerTolerance() {
-    if (given.has(UNREAD_INPUT_FAILS)) {
-      return Tolerance.NONE;
-    }
-    return new File(reducer.getFirst()).getName().equals("head")
+    return !given.has(UNREAD_INPUT_FAILS) && new File(reducer.getFirst()).getName().equals("head")
         ? Tolerance.ANY
-        : Tolerance.ONE_PIPE;
+        : Tolerance.NONE;
   }
 
   private static List<String> command(List<String> words) {

@@ -60,11 +60,11 @@ class BrokenScriptsTest {
   }
 
   @Test
-  void aMapperMayIgnoreADummyLineButACombinerMayNot() throws IOException {
+  void onlyAMapperMayIgnoreADummyLine() throws IOException {
     job.input("x".repeat(200_000)).mapper("echo made up");
     assertThat(job.run(0)).containsExactly("made up\t\n");
-    job.combiner("true");
-    assertFails(1, Blame.PROGRAM, "The combiner exited without reading");
+    job.reducer("true");
+    assertFails(1, Blame.PROGRAM, "The reducer exited without reading");
   }
 
   @Test
