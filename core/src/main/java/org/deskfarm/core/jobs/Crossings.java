@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskTimes;
 
 /**
@@ -14,6 +15,7 @@ final class Crossings {
   private static final double MAPS_AHEAD = 1.5;
 
   private static final double SECONDS_AHEAD = 1;
+  private static final double LONGEST_MAP_SECONDS = 45;
 
   /** An attempt that has stood still for this long isn't about to use the trunk. */
   private static final long STUCK_MILLIS = 5_000;
@@ -31,6 +33,11 @@ final class Crossings {
   /** From a crossing map's start until it has something to send. */
   private double leadSeconds = 1;
 
+  /**
+   * Of the job's other maps. While they fill the slots, nothing new can be started for the trunk.
+   */
+  private double mapSeconds;
+
   Crossings(Office office) {
     this.office = office;
     startedAt = office.now();
@@ -46,6 +53,17 @@ final class Crossings {
   }
 
   void review(Collection<Attempt> attempts) {
+    mapSeconds =
+        attempts.stream()
+            .filter(
+                each -> each.stage == Stage.COMPUTING && each.fraction > 0 && !each.task.hasRange())
+            .mapToDouble(
+                each ->
+                    Math.min(
+                        (office.now() - each.stageSince) / 1000.0 / each.fraction,
+                        LONGEST_MAP_SECONDS))
+            .average()
+            .orElse(0);
     waiting.clear();
     for (Attempt attempt : attempts) {
       boolean stuck = office.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
@@ -66,7 +84,7 @@ final class Crossings {
 
   /** How much work the trunk should have in hand. */
   double horizonSeconds() {
-    return MAPS_AHEAD * leadSeconds + SECONDS_AHEAD;
+    return MAPS_AHEAD * leadSeconds + SECONDS_AHEAD + mapSeconds / 2;
   }
 
   boolean hasRoom(String floor) {

@@ -110,9 +110,8 @@ class HadoopCompatibilityTest {
   }
 
   @Test
-  void aReducerMayStopEarlyIfItIsHeadOrItsInputFitsAPipe() throws IOException {
-    assertThat(job.input("b\na\n").reducer("sed 1q").run(1)).containsExactly("a\t\n");
-    job.set(StreamingSettings.UNREAD_INPUT_FAILS, "true");
+  void aReducerMayStopEarlyOnlyIfItIsHead() throws IOException {
+    job.input("b\na\n").reducer("true");
     assertThatThrownBy(() -> job.run(1)).hasMessageContaining("without reading");
     var large = new ScriptJob(folder).input("row\n".repeat(200_000)).mapper("cat");
     assertThat(large.reducer("head -n 1").run(1)).containsExactly("row\t\n");
