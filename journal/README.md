@@ -51,7 +51,11 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 ## Moving bytes under churn
 
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
-- [Crossing between floors](floors.md), or keeping a job to one
+- [A band of the keys for each floor](bands.md), and mapping on both
+- [Pacing the trunk](pacing-the-trunk.md)
+- [Gathering](gathering.md) from a shared feed, and how long to wait for those who are away
+- [Ranges from a sample](sampling-ranges.md)
+- [Keeping a job to one floor](floors.md), as the first release did
 - [From 24 peers to 1,000](fleet.md): connections, false alarms, a swamped leader and the storm
 - [Reducing big partitions in key ranges](key-ranges.md)
 - [Where a storm's seconds go](storm.md)
