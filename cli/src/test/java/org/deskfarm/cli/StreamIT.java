@@ -61,6 +61,26 @@ final class StreamIT {
   }
 
   @Test
+  void theLimitOnCountersIsForTheWholeJob() throws Exception {
+    Samples.text(
+        folder.resolve("count.sh"),
+        "cat; seq 600 | sed \"s/.*/reporter:counter:g,${OWN:+$mapreduce_task_partition}n&,1/\""
+            + " >&2\n");
+    for (int file = 0; file < 20; file++) {
+      Samples.text(folder.resolve("twenty/" + file), "a\n");
+    }
+    farm.ok("put", "twenty", "/twenty");
+    List<Object> job =
+        List.of(
+            "stream", "--mapper=sh count.sh", "--files=count.sh", "--input=/twenty", "--maps=20");
+
+    assertThat(farm.ok(with(job, "--output", "/same-names")).err())
+        .containsPattern("g\\.n600 +20\\b");
+    assertThat(farm.refused(with(job, "--cmdenv", "OWN=1", "--output", "/own-names")))
+        .contains("1000 counters");
+  }
+
+  @Test
   void filesKeepHowToReadThemAndOutputsKeepTheirColumns() throws Exception {
     Files.writeString(
         folder.resolve("de.csv"),
