@@ -49,7 +49,9 @@ record Decimal(boolean quoted, byte mark, int scale, int leastDecimals) implemen
       }
       int markAt = at < start + minus ? end : at;
       int count = markAt == end ? 0 : end - markAt - 1;
-      mark = mark == 0 && markAt < end ? bytes[markAt] : mark;
+      if (mark == 0 && markAt < end) {
+        mark = (byte) (bytes[markAt] == ',' ? ',' : '.');
+      }
       long whole = Digits.number(bytes, start + minus, markAt);
       long fraction = markAt == end ? 0 : Digits.number(bytes, markAt + 1, end);
       widest = Math.max(widest, markAt - start - minus);
@@ -69,7 +71,7 @@ record Decimal(boolean quoted, byte mark, int scale, int leastDecimals) implemen
       least = Math.min(least, count);
       longestPadded = Math.max(longestPadded, bytes[end - 1] == '0' ? count : 0);
     }
-    if ((mark != '.' && mark != ',') || longestPadded > least) {
+    if (mark == 0 || longestPadded > least) {
       return null;
     }
     for (int row = 0; row < rows && least < most; row++) {

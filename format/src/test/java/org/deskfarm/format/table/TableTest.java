@@ -74,10 +74,25 @@ class TableTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"-0", "007", "-07", "+7", "7 ", "", "-", "\"7\"", "7.0", "12345678901234567"})
+      strings = {
+        "-0",
+        "007",
+        "-07",
+        "+7",
+        "7 ",
+        "",
+        "-",
+        "\"7\"",
+        "7.0",
+        "7\0001",
+        "-0.0",
+        "7.",
+        ".7",
+        "12345678901234567"
+      })
   void oneNumberThatIsSpelledOtherwiseKeepsItsSpelling(String odd) {
     for (int at : new int[] {0, 50}) {
-      String text = rows(i -> (i == at ? odd : "" + i) + ",x");
+      String text = rows(i -> (i == at ? odd : i == 70 ? odd.replace('\0', '.') : "" + i) + ",x");
       assertThat(roundTrip(text)).isEqualTo(text.length());
     }
   }
