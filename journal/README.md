@@ -65,6 +65,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 ## The engine
 
 - [Storing CSV by column](tables.md)
+- [Decimals, blanks and dates by column](spellings-by-column.md)
+- [Reading files as they were meant](reading-files.md): headers, quotes and encodings
 - [Splitting CSV](csv-tokenizer.md): words, vectors and a cold JIT
 - [Shuffle encoding](shuffle-encoding.md): rows or packed columns
 - [Sorting and merging the shuffle](shuffle-sorting.md)

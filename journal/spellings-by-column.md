@@ -1,0 +1,50 @@
+# Decimals, blanks and dates by column
+
+## The problem
+
+Tables kept only whole numbers and YYYY-MM-DD as values. Anything else was text, parsed for every row,
+often by a regular expression or by trying formatters until one didn't throw. The aim was 1.25 times the
+cost of plain values. [The current figures](../docs/input-files.md#speed) have the method; all runs here
+were on a machine with a load of 35 to 75, where a ratio moves by 0.2 from run to run.
+
+| Java maps, over plain | 0.1.0, one run | A cache of days (7bd79ab), two runs | A cache of months, five runs |
+|---|---|---|---|
+| `1234.00` | 10.0 | 1.12, 0.97 | 0.85 to 1.12 |
+| `05/31/2024` | 3.3 | 1.45, 1.37 | 1.04 to 1.28 |
+| `31May2024` | No result in 280 s | 1.66, 1.44 | 1.08 to 1.27 |
+| Timestamps | Refused | 1.40, 1.44 | 0.89 to 1.26 |
+| German dates and amounts | 4.4 | 1.38, 1.48 | 1.02 to 1.24 |
+| Doubles of 17 digits | 10.1 | 1.50, 1.25 | 1.24 to 1.63 |
+
+Plain maps cost 277 ns a row in 0.1.0 and about 450 when the second column was taken, because the engine
+had gained other work for each row, such as hashing it. That flatters the later ratios. In nanoseconds,
+`1234.00` went from 2,778 to about 400, and `05/31/2024` from 903 to about 430.
+
+## The design
+
+A put knows no types, and must give back the very bytes. So it stores a **template**: numbers and words
+between fixed bytes, each part in a run of its own. It never decides which part is the month. One kind of
+column thus serves every date spelling and timestamp, and a job that wants the day decodes no time.
+
+The reader has one parser of dates, on the JDK's formatters, and learns from it what the parts mean. A
+second, fast parser for each spelling would have had to agree with the first on every odd case.
+
+The first version remembered each day's parts. I expected ten years of days to cost nothing, but each map
+starts afresh, and parsed 3,650 dates, some several times as the cache grew, for 190,000 rows. Now one row
+shows which part is the day, and the cache holds 120 months.
+
+Decimals are scaled whole numbers. Zeros that all rows share are divided out, so `1234.00` is read by
+`getLong` as `1234` is. Blanks are a run of flags. Long doubles stay text, read by FastDoubleParser.
+
+## What the tests found
+
+The round-trip test passed its 3,000 seeds and failed in 200,000: a NUL between digits was taken for "no
+mark yet", and came back as a point. Run it with `-Dslow=true` after any change to a form.
+
+## Not done
+
+- **gzip** costs 2.4 times plain, and one map reads the whole file. Starting in the middle needs a bit
+  position in the stream, which the JDK's inflater can't take. Storing the unpacked rows beside the
+  file would solve both, for a second manifest and more disk. Neither was built.
+- **Scripts** with `--date-format` or `--decimal-mark` pay about 1.5 times in the engine, as every value
+  is tested and respelled as text. Giving them columns straight from the table would avoid that.
