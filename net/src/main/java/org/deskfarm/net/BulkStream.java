@@ -50,6 +50,11 @@ public final class BulkStream implements Closeable {
   /** With its header, a frame fills eight TLS records. */
   public static final int BODY_BYTES = 128 * 1024 - BulkConnection.HEADER_BYTES;
 
+  /**
+   * Waking a reader costs more than a TLS record does. The writer always has credit for this much.
+   */
+  private static final int WAKING_BYTES = WINDOW_BYTES / 4;
+
   private static final int TICK_MILLIS = 250;
   private static final int STUCK_TICKS = 300_000 / TICK_MILLIS;
 
@@ -70,6 +75,11 @@ public final class BulkStream implements Closeable {
   private @Nullable String ended;
   private long maySend = WINDOW_BYTES;
   private long mayArrive = WINDOW_BYTES;
+
+  /**
+   * What must still arrive before a waiting reader is woken. At each tick it takes what it finds.
+   */
+  private long awaitedBytes;
 
   // The receiving thread alone uses this.
   private int uncredited;
@@ -205,16 +215,22 @@ public final class BulkStream implements Closeable {
     if (pacer != null) {
       pacer.received(piece.readableBytes());
     }
-    change(
-        () -> {
-          mayArrive -= piece.readableBytes();
-          if (mayArrive < 0) {
-            throw new CorruptedFrameException(remote().name() + " sent more than it may");
-          }
-          if (!closed) {
-            inbox.add(piece.retain());
-          }
-        });
+    lock.lock();
+    try {
+      mayArrive -= piece.readableBytes();
+      if (mayArrive < 0) {
+        throw new CorruptedFrameException(remote().name() + " sent more than it may");
+      }
+      awaitedBytes -= piece.readableBytes();
+      if (!closed) {
+        inbox.add(piece.retain());
+      }
+      if (awaitedBytes <= 0) {
+        changed.signalAll();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   void credit(int bytes) {
@@ -240,7 +256,10 @@ public final class BulkStream implements Closeable {
 
   private ByteBuf take(long most) throws IOException {
     return await(
-        () -> !inbox.isEmpty(),
+        () -> {
+          awaitedBytes = Math.min(most, WAKING_BYTES);
+          return !inbox.isEmpty();
+        },
         () ->
             inbox.element().readableBytes() <= most
                 ? inbox.remove()

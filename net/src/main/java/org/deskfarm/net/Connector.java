@@ -104,6 +104,7 @@ final class Connector implements AutoCloseable {
                     .group(IoThreads.GROUP)
                     .channel(NioSocketChannel.class)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                    .option(ChannelOption.ALLOCATOR, Buffers.SHARED)
                     .disableResolver()
                     .handler(watching(() -> guard))
                     .connect(new InetSocketAddress(peer.getHost(), peer.getPort()))
@@ -122,6 +123,7 @@ final class Connector implements AutoCloseable {
         new ServerBootstrap()
             .group(IoThreads.GROUP)
             .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.ALLOCATOR, Buffers.SHARED)
             .childHandler(
                 watching(() -> new Guard(tls.toAnswerCaller(), authority, revocations, acceptor)))
             .bind(host, port)

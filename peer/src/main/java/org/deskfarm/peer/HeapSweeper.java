@@ -2,6 +2,7 @@ package org.deskfarm.peer;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.deskfarm.net.Buffers;
 
 /**
  * Keeps the heap near the size of what it holds. The serial collector grows the old generation to
@@ -34,6 +35,7 @@ final class HeapSweeper {
     long quietPeriods = 0;
     while (true) {
       LockSupport.parkNanos(PERIOD.toNanos());
+      Buffers.SHARED.trim();
       long bytes = usedBytes();
       quietPeriods = Math.abs(bytes - earlierBytes) < QUIET_BYTES ? quietPeriods + 1 : 0;
       if (bytes > survivedBytes + Math.min(survivedBytes, MOST_GROWTH_BYTES) + SLACK_BYTES

@@ -25,7 +25,7 @@ public final class Main {
 
   /** Starts this process's peer, which gives notice when the process exits. */
   public static void start(Path folder, Peer.Limits limits) throws InterruptedException {
-    // Netty's pools never shrink: they kept 30 MB after a job, and saved no time over malloc.
+    // For the few buffers that Netty takes by itself, since its pools never shrink.
     System.getProperties().putIfAbsent("io.netty.allocator.type", "unpooled");
     var running = new AtomicReference<Peer>();
     String host = open(folder, limits, running);

@@ -1,13 +1,13 @@
 package org.deskfarm.transfer;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.function.LongConsumer;
 import org.deskfarm.format.object.ObjectVerifier;
+import org.deskfarm.net.Buffers;
 import org.deskfarm.net.BulkStream;
 
 /** Bytes that come from elsewhere, once. They are good only if {@link #writeTo} returns. */
@@ -39,7 +39,7 @@ public interface Bytes {
   private static Bytes inBlocks(long length, BulkStream.Sink filler) {
     return sink -> {
       int size = (int) Math.min(length, BLOCK_BYTES);
-      ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(size);
+      ByteBuf memory = Buffers.SHARED.directBuffer(size);
       try {
         ByteBuffer block = memory.nioBuffer(0, size).slice();
         for (long left = length; left > 0; left -= size) {

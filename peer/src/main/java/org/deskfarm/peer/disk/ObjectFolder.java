@@ -103,7 +103,10 @@ final class ObjectFolder implements Closeable {
       Files.createDirectories(objects);
       volume.syncFolder(root);
     }
-    return Files.createDirectories(incoming).resolve(Long.toString(temporaries.incrementAndGet()));
+    if (!Files.isDirectory(incoming)) {
+      Files.createDirectories(incoming);
+    }
+    return incoming.resolve(Long.toString(temporaries.incrementAndGet()));
   }
 
   /** Gives a synced file its lasting name. Writers that finish together share one folder sync. */

@@ -26,6 +26,9 @@ final class JobSpace {
   /** A job that reads more than this part of the PC's memory won't find it there the next time. */
   private static final int MEMORY_PER_CACHED_INPUT = 16;
 
+  private static final long MEMORY_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
   private final long job;
   private final Tools tools;
   private final Path codeFolder;
@@ -66,10 +69,8 @@ final class JobSpace {
 
   /** A map has read these. A large input makes way for the shuffle, which is about to be read. */
   void mapped(List<Extent> input) {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long total = mappedBytes.addAndGet(input.stream().mapToLong(Extent::getLength).sum());
-    if (total > memory / MEMORY_PER_CACHED_INPUT) {
+    if (total > MEMORY_BYTES / MEMORY_PER_CACHED_INPUT) {
       input.stream()
           .map(Extent::getFile)
           .distinct()
