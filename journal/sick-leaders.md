@@ -38,6 +38,9 @@ Ten PCs in network namespaces, 200 MB, on a loaded machine. Seconds for the firs
 | Can't be reached by half of the PCs | It stayed, with 5 of 10 present | 4.1 | 3.9 |
 | Has its clock in 2099 (seven PCs, a small file) | None in 40 | 6 | |
 
+The simulator ends a third of its seeds with one of these two faults, unmended. With the median and the test switched
+off, 13 of seeds 1 to 60 failed: 7 for a wrong date and 6 for a client that was never served. With them, none of 1,200 did.
+
 ## A long action
 
 A member that was busy looked like one that was frozen. So a small cluster lost its leader to any action of 0.6 s, and a
