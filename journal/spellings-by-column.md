@@ -5,7 +5,7 @@
 Tables kept only whole numbers and YYYY-MM-DD as values. Anything else was text, parsed for every row,
 often by a regular expression or by trying formatters until one didn't throw. The aim was 1.25 times the
 cost of plain values. [The current figures](../docs/input-files.md#speed) have the method; all runs here
-were on a machine with a load of 35 to 75, where a ratio moves by 0.2 from run to run.
+were on a machine with a load of 35 to 95, where a ratio moves by 0.2 from run to run.
 
 | Java maps, over plain | 0.1.0, one run | A cache of days (7bd79ab), two runs | A cache of months, five runs |
 |---|---|---|---|
