@@ -80,7 +80,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Where a short command's second went](command-start-up.md)
 - [One worker for all slots](worker-processes.md), and what its flags are worth
 - [Keeping Java tasks apart](isolating-tasks.md), and what each degree of it costs
-- [Cold tasks](cold-tasks.md), and warming a worker up
+- [Ordinary jobs](ordinary-jobs.md) beside DuckDB
+- [Cold tasks](cold-tasks.md), and why workers are no longer warmed up
 - [Sealing frames](cold-aes-gcm.md) in a JVM that lives a few seconds
 - [What a cluster's first jobs pay for](first-jobs.md)
 - [Which processes get the optimising compiler](compilers.md)

@@ -61,6 +61,10 @@ The flags come from the user's own command, and a worker has one user. A false f
 With no state to leak, a worker serves any job and parameter, and a stateless job's classes are compiled
 once, not once for each slot.
 
+Paying for A on every static array, and for B on every shipped file, was still too much. So a loader is now kept
+(`0ac24e9`) if each class that it loaded has only constants, or arrays of them that still equal those of a loader
+which no task has changed. The table above is from before that.
+
 ## The link to the peer
 
 Moving the pipes to other descriptors needs different native calls on each system, and TCP on the loopback
