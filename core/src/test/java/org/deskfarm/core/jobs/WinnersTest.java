@@ -121,6 +121,26 @@ class WinnersTest {
   }
 
   @Test
+  void aRerunInOneBandMustAgreeWithTheOtherBandToo() {
+    banded.add(inBand(0, map(1, 10, 0, 1, 2, 3), 7));
+    banded.add(inBand(1, map(2, 20, 0, 1, 2, 3), 7));
+
+    assertThat(banded.admits(inBand(1, map(3, 21, 0, 1, 2, 3), 8), 2)).isFalse();
+    assertThat(banded.admits(inBand(1, map(3, 21, 0, 1, 2, 3), 7), 2)).isTrue();
+  }
+
+  @Test
+  void aReduceMustHaveReadItsOwnBandAndAllOfIt() {
+    banded.add(inBand(0, map(1, 10, 0, 1, 2, 3), 7));
+    banded.add(inBand(1, map(2, 20, 0, 1), 7));
+    assertThat(banded.admits(reduce(4, 1, 20), 0)).isFalse();
+
+    banded.add(inBand(1, map(3, 30, 2, 3), 7));
+    assertThat(banded.admits(reduce(4, 1, 10), 0)).isFalse();
+    assertThat(banded.admits(reduce(4, 1, 50), 0)).isTrue();
+  }
+
+  @Test
   void aRevokedMapTakesItsBandsReducesWithIt() {
     halfReduced();
 

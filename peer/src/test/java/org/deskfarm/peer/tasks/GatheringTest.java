@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,10 +12,13 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Transport;
+import org.deskfarm.transfer.Holders;
+import org.deskfarm.transfer.LocalStore;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +67,46 @@ class GatheringTest {
 
   @Test
   void anUnforeseenFailureOfAFetchFailsTheReduceInsteadOfHangingIt() throws Exception {
+    var edition = Edition.newBuilder();
+    edition.addPeersBuilder().setContact(SELF);
+    edition.addRunsBuilder().setObject(1).addHolders(0);
+    Requests oneRun =
+        request -> {
+          Thread.sleep(10);
+          Reply.Builder reply = Reply.newBuilder();
+          var news = reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
+          if (request.getJob().getMapOutputs().getFrom() == 0) {
+            news.addEditions(edition.build().toByteString());
+          }
+          return reply.build();
+        };
+    var brokenDisk =
+        (LocalStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LocalStore.class},
+                (_, _, _) -> {
+                  throw new IllegalStateException("unforeseen");
+                });
+    var credentials = Authority.create().issue(new Identity(Identity.Role.PEER, "pc"));
+    try (var loop = new EventLoop();
+        var transport = new Transport(credentials, loop);
+        var gathering =
+            new Gathering(
+                1,
+                BAND,
+                SELF,
+                oneRun,
+                new Transfers(new Holders(transport.streams(), "", brokenDisk), oneRun),
+                folder.resolve("pieces"))) {
+      assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("unforeseen");
+    }
+  }
+
+  @Test
+  void anUnforeseenFailureOfTheFeedFailsTheReduceInsteadOfHangingIt() throws Exception {
     Requests broken =
         _ -> {
           throw new IllegalStateException("unforeseen");

@@ -6,13 +6,19 @@ import org.deskfarm.format.wire.Program;
 
 /** What a simulated job's code is like. It travels in the program's parameters. */
 record Code(Kind kind, long taskMillis) {
+  /** The counter of records that maps have read. */
+  static final String COUNTER = "mapped";
+
   private static final int KEYS = 40;
+  private static final int RECORDS_PER_FICKLE_ONE = 50;
 
   enum Kind {
     /** Gives a record the same key each time. */
     STEADY,
     /** Draws each record's key afresh, so that no two runs of a map agree. */
     RANDOM,
+    /** Draws afresh for a rare record only, so that most runs of a map agree. */
+    FICKLE,
     /** Its first map always throws. */
     BROKEN
   }
@@ -31,7 +37,9 @@ record Code(Kind kind, long taskMillis) {
   }
 
   int key(long record, RandomGenerator random) {
-    return Math.floorMod(kind == Kind.RANDOM ? random.nextLong() : ObjectIds.hash(record), KEYS);
+    boolean drawn =
+        kind == Kind.RANDOM || (kind == Kind.FICKLE && record % RECORDS_PER_FICKLE_ONE == 0);
+    return Math.floorMod(drawn ? random.nextLong() : ObjectIds.hash(record), KEYS);
   }
 
   /** The one record that a task of a job without input makes. */

@@ -25,7 +25,8 @@ final class Faults {
   private final long longestMillis;
   private int hosts;
 
-  Faults(Office office) {
+  /** If {@code ofFloors}, there are also the faults that bands have to survive. */
+  Faults(Office office, boolean ofFloors) {
     this.office = office;
     random = office.timeline.random().split();
     disks = new DiskFaults(office, random, this::mend);
@@ -54,6 +55,16 @@ final class Faults {
             rarely(() -> disks.replace(victim())));
     while (kinds.isEmpty()) {
       all.stream().filter(_ -> random.nextBoolean()).forEach(kinds::add);
+    }
+    if (ofFloors) {
+      Stream.<Runnable>of(
+              () -> floor().forEach(pc -> takeAway(pc, Pc::crash)),
+              () -> floor().forEach(this::sleep),
+              this::cutFloorOff,
+              disks::destroyMapOutput,
+              rarely(this::stickBit))
+          .filter(_ -> random.nextBoolean())
+          .forEach(kinds::add);
     }
     if (random.nextInt(3) == 0) {
       Pc bad = victim();
@@ -120,6 +131,28 @@ final class Faults {
     var cut = new Wiring.Cut(side, others, random.nextInt(3) == 0);
     office.wiring.cut(cut);
     later(() -> office.wiring.heal(cut));
+  }
+
+  private void cutFloorOff() {
+    Set<String> side = new TreeSet<>(floor().stream().map(Pc::name).toList());
+    Set<String> others = new TreeSet<>(office.wiring.desks());
+    others.removeAll(side);
+    var cut = new Wiring.Cut(side, others, false);
+    office.wiring.cut(cut);
+    later(() -> office.wiring.heal(cut));
+  }
+
+  /** The PC is put in quarantine, and all that it has won is taken back. */
+  private void stickBit() {
+    List<ModelAttempt> running = office.attempts.stream().filter(ModelAttempt::running).toList();
+    if (!running.isEmpty()) {
+      pick(running).flip = BitFlip.STUCK;
+    }
+  }
+
+  private List<Pc> floor() {
+    String floor = pick(office.pcs).info.getContact().getFloor();
+    return office.pcs.stream().filter(pc -> pc.info.getContact().getFloor().equals(floor)).toList();
   }
 
   private void foulWeather() {

@@ -237,7 +237,9 @@ final class Ledger {
         "has keys out of place");
     JobFigures figures = status.getFigures();
     trace.require(
-        figures.getInputRecords() == expected.size() && figures.getOutputRecords() == actual.size(),
+        figures.getInputRecords() == expected.size()
+            && figures.getCountersOrDefault(Code.COUNTER, 0) == expected.size()
+            && figures.getOutputRecords() == actual.size(),
         "the job's figures miscount its records:",
         figures);
     requireSafe("promise 1: the output " + name, chunks);

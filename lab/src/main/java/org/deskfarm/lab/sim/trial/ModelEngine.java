@@ -42,6 +42,7 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
       rows.addAll(emitted);
     }
     output.setInputRecords(rows.size()).setEmittedBytes((long) rows.size() * Contents.RECORD_BYTES);
+    output.putCounters(Code.COUNTER, rows.size());
     if (map.getSampleKeys() > 0) {
       return sample(rows);
     }

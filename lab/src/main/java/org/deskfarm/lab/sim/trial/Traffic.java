@@ -23,11 +23,14 @@ final class Traffic {
 
   private final Office office;
   private final RandomGenerator random;
+  private final boolean banded;
   private int busy;
   private boolean stopped;
 
-  Traffic(Office office, int users) {
+  /** If {@code banded}, most of what they do is to run jobs that claim to be pure. */
+  Traffic(Office office, int users, boolean banded) {
     this.office = office;
+    this.banded = banded;
     random = office.timeline.random().split();
     for (busy = 0; busy < users; busy++) {
       pause(new User(office));
@@ -63,8 +66,8 @@ final class Traffic {
     Consumer<Reply> done = _ -> pause(user);
     var request = StoreRequest.newBuilder();
     List<Long> jobs = office.ledger.runningJobs();
-    switch (random.nextInt(20)) {
-      case 0, 1, 2, 3 -> user.put(name(), random.nextInt(12), done);
+    switch (random.nextInt(banded ? 40 : 20)) {
+      case 0, 1, 2, 3 -> user.put(name(), random.nextInt(banded ? MOST_INPUT_CHUNKS : 12), done);
       case 4, 5, 6 -> user.read(usedName(), done);
       case 7 ->
           user.change(request.setMove(Move.newBuilder().setFrom(usedName()).setTo(name())), done);
@@ -84,7 +87,7 @@ final class Traffic {
       }
       default -> {
         if (jobs.size() < MOST_JOBS) {
-          user.submit(job(), done);
+          user.submit(banded && random.nextInt(5) > 0 ? pureJob() : job(), done);
         } else {
           pause(user);
         }
@@ -116,6 +119,15 @@ final class Traffic {
       job.setMaps(1 + random.nextInt(16));
     }
     return job;
+  }
+
+  private SubmitJob.Builder pureJob() {
+    Code.Kind kind =
+        pick(List.of(Code.Kind.STEADY, Code.Kind.STEADY, Code.Kind.FICKLE, Code.Kind.RANDOM));
+    return job()
+        .setProgram(new Code(kind, pick(List.of(40, 300, 1_000))).toProgram())
+        .setPureMap(true)
+        .setReducers(pick(List.of(2, 3, 12, 60)));
   }
 
   private String name() {

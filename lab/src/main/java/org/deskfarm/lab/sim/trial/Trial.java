@@ -15,27 +15,25 @@ public final class Trial {
   /** From this seed on, offices are so large that the rules for crowds apply. */
   static final long FIRST_CROWD = 1_000_000;
 
+  /** From this seed on, floors are joined by a narrow trunk, so that jobs map for each band. */
+  static final long FIRST_BANDED = 2_000_000;
+
+  private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
   private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
+  private static final long NARROW_TRUNK = 200_000_000;
   private static final long STORM_MILLIS = 45_000;
 
   private Trial() {}
 
   /** {@code reader} gets the trace, line by line. It makes no difference to the run. */
   public static Outcome run(long seed, @Nullable Consumer<String> reader) {
-    var random = new SplittableRandom(~seed);
-    int[] sizes = seed < FIRST_CROWD ? SIZES : CROWDS;
-    var plan =
-        new Office.Plan(
-            sizes[random.nextInt(sizes.length)],
-            1 + random.nextInt(2),
-            1 + random.nextInt(3),
-            random.nextInt(3) == 0 ? 200_000_000 : 0);
+    Office.Plan plan = plan(seed);
     var office = new Office(seed, plan, reader);
     office.trace.note(plan);
     String failure = null;
     try {
-      play(office);
+      play(office, seed >= FIRST_BANDED);
     } catch (AssertionError violation) {
       failure = violation.getMessage();
     } catch (RuntimeException fault) {
@@ -46,11 +44,26 @@ public final class Trial {
     return new Outcome(seed, office.history.fingerprint(), office.now(), failure);
   }
 
-  private static void play(Office office) {
+  private static Office.Plan plan(long seed) {
+    var random = new SplittableRandom(~seed);
+    if (seed >= FIRST_BANDED) {
+      int pcs = BANDED_SIZES[random.nextInt(BANDED_SIZES.length)];
+      return new Office.Plan(
+          pcs, pcs >= 9 && random.nextInt(3) == 0 ? 3 : 2, 1 + random.nextInt(2), NARROW_TRUNK);
+    }
+    int[] sizes = seed < FIRST_CROWD ? SIZES : CROWDS;
+    return new Office.Plan(
+        sizes[random.nextInt(sizes.length)],
+        1 + random.nextInt(2),
+        1 + random.nextInt(3),
+        random.nextInt(3) == 0 ? NARROW_TRUNK : 0);
+  }
+
+  private static void play(Office office, boolean banded) {
     var first = new User(office);
     first.await("the code was put", first::putCode);
-    var traffic = new Traffic(office, 3);
-    var faults = new Faults(office);
+    var traffic = new Traffic(office, 3, banded);
+    var faults = new Faults(office, banded);
     faults.runFor(STORM_MILLIS);
     office.trace.note("the faults stop");
     traffic.stop();

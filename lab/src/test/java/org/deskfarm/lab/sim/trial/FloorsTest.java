@@ -51,6 +51,19 @@ class FloorsTest {
   }
 
   @EverySeed
+  void aFloorRebuildsSomeOfWhatItLacksRatherThanWaitForIt(long seed) {
+    Scene scene = withoutPcs(seed, 1, 2, 4, 7, 8, 10);
+    // The model's trunk is never late, but the other floor's maps can be.
+    scene.office.pcs.subList(6, 12).forEach(pc -> pc.slowness = 20);
+
+    scene.awaitCommit(scene.submit(job(scene, Code.Kind.STEADY, 20).setPureMap(true)));
+
+    assertThat(scene.office.attempts)
+        .filteredOn(attempt -> attempt.task.hasMap() && !attempt.name.getSample())
+        .anyMatch(attempt -> !isOnItsFloor(scene, attempt));
+  }
+
+  @EverySeed
   void aMapThatIsWronglyDeclaredPureIsMappedOnceAndGivesEachRecordOnce(long seed) {
     Scene scene = withoutPcs(seed);
     long job = scene.submit(job(scene, Code.Kind.RANDOM, 50).setPureMap(true));
@@ -126,6 +139,12 @@ class FloorsTest {
           .filteredOn(pc -> floor(pc).equals(bandFloors(scene, job).get(run.getBand())))
           .hasSizeGreaterThanOrEqualTo(3);
     }
+  }
+
+  private static boolean isOnItsFloor(Scene scene, ModelAttempt map) {
+    long chunk = map.task.getMap().getSplits(0).getChunks(0).getObject().getId();
+    return scene.office.contents.holders(chunk).stream()
+        .anyMatch(pc -> pc.up() && floor(pc).equals(floor(map.pc)));
   }
 
   private static Scene withoutPcs(long seed, int... gone) {

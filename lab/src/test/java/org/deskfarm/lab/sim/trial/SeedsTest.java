@@ -25,6 +25,13 @@ class SeedsTest {
   }
 
   @Test
+  void thePromisesHoldWhenFloorsMapForTheirOwnBands() {
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_BANDED, Trial.FIRST_BANDED + 59, 2);
+
+    assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -19,7 +19,8 @@ class StormTest {
 
   @Test
   void aJobCommitsThoughHalfOfACrowdGoesOrSleepsAsItsMapsEnd() {
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 60).setMaps(40));
+    // The PCs that are left during the storm's 12 s have time for about 1,080 reduces of 1 s.
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 1_200).setMaps(40));
     scene.awaitWinners(job, false, 30);
 
     List<Runnable> wakers = new ArrayList<>();

@@ -1,0 +1,43 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.format.wire.Winner;
+
+/** Finished maps that are taken back while the reduces that need them are waiting. */
+class RevokedMapsTest {
+  @EverySeed
+  void waitingReducersNeverStarveTheMapsOfAQuarantinedPc(long seed) {
+    var scene = new Scene(seed, 4);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 100));
+    scene.awaitWinners(job, true, 1);
+
+    scene.loseMapOutput(job);
+    ModelAttempt rerun = scene.awaitAttempt(attempt -> attempt.task.hasMap());
+    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).contains(rerun.pc.name());
+    rerun.flip = BitFlip.STUCK;
+
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void waitingReducersNeverStarveADisputedSplit(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 96);
+    scene.office.runFor(120_000);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 400).setMaps(96).setPureMap(true));
+    scene.awaitWinners(job, true, 1);
+    for (int band = 1; band <= 2; band++) {
+      int mask = band;
+      scene.winners(job, false).stream()
+          .filter(map -> map.getTask().getBands() == mask)
+          .limit(1)
+          .forEach(map -> Books.objects(map).forEach(scene.office.contents::destroyEverywhere));
+    }
+    scene.office.pcs.forEach(Pc::crash);
+    scene.office.pcs.forEach(Pc::start);
+
+    scene.awaitAttempt(attempt -> attempt.task.hasMap()).flip = BitFlip.UNSEEN;
+
+    scene.awaitCommit(job);
+  }
+}
