@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.format.wire.Winner;
 
-/** Finished maps that are taken back while the reduces that need them are waiting. */
+/** Finished maps that are taken back, because their PC or their result is doubted. */
 class RevokedMapsTest {
   @EverySeed
   void waitingReducersNeverStarveTheMapsOfAQuarantinedPc(long seed) {
@@ -22,8 +22,7 @@ class RevokedMapsTest {
 
   @EverySeed
   void waitingReducersNeverStarveADisputedSplit(long seed) {
-    var scene = new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 96);
-    scene.office.runFor(120_000);
+    Scene scene = twoFloors(seed);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 400).setMaps(96).setPureMap(true));
     scene.awaitWinners(job, true, 1);
     for (int band = 1; band <= 2; band++) {
@@ -39,5 +38,43 @@ class RevokedMapsTest {
     scene.awaitAttempt(attempt -> attempt.task.hasMap()).flip = BitFlip.UNSEEN;
 
     scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void oneWrongMapIsThrownOutWithoutTheJobBeingTakenForImpure(long seed) {
+    Scene scene = twoFloors(seed);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(96).setPureMap(true));
+
+    scene.awaitAttempt(attempt -> attempt.name.getBands() != 0).flip = BitFlip.UNSEEN;
+    scene.awaitWinners(job, true, 1);
+
+    assertThat(scene.office.history.books().jobs.get(job).getShuffle().getMapsOnce()).isFalse();
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aPcWhoseEveryMapIsWrongLeavesNoTraceInTheAnswer(long seed) {
+    Scene scene = twoFloors(seed);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(96).setPureMap(true));
+    Pc bad = scene.awaitAttempt(attempt -> attempt.name.getBands() != 0).pc;
+
+    scene.office.await(
+        "the job ends",
+        300_000,
+        () -> {
+          scene
+              .running()
+              .filter(each -> each.pc.equals(bad))
+              .forEach(each -> each.flip = BitFlip.UNSEEN);
+          return scene.office.ledger.outcome(job) != null;
+        });
+
+    scene.awaitCommit(job);
+  }
+
+  private static Scene twoFloors(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 96);
+    scene.office.runFor(120_000);
+    return scene;
   }
 }
