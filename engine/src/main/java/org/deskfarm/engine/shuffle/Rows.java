@@ -134,6 +134,21 @@ public final class Rows {
     }
   }
 
+  /**
+   * Moves all the rows into an order, which then lists them as they lie. One column fits in the
+   * cache where all of them don't, and copying it first fetches it at the memory's full speed.
+   */
+  void arrange(int[] order) {
+    long[] copy = spareColumn();
+    for (long[] column : columns) {
+      System.arraycopy(column, 0, copy, 0, size);
+      gather(copy, order, 0, size, column);
+    }
+    for (int row = 0; row < size; row++) {
+      order[row] = row;
+    }
+  }
+
   /** Keeps only these rows, which rise, and whose text lies in the order of their cells. */
   void retain(int[] kept, int count) {
     for (long[] column : columns) {

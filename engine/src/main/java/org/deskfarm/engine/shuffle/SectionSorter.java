@@ -86,6 +86,10 @@ final class SectionSorter {
     } catch (IndexOutOfBoundsException e) {
       throw Faults.corruption("Records that were held in memory can't be unpacked");
     }
+    for (int index = 0; index < sections; index++) {
+      sorter.sort(bySection.order, bySection.start(index), bySection.end(index));
+    }
+    rows.arrange(bySection.order);
   }
 
   private void packParts() throws IOException {
@@ -109,7 +113,6 @@ final class SectionSorter {
     int from = bySection.start(index);
     int to = bySection.end(index);
     int partition = router.partition((bucket << buckets.shift) + index);
-    sorter.sort(bySection.order, from, to);
     writer.start(PieceHeader.of(router.partitions(), partition, rows, bySection.order, from, to));
     writer.write(rows, bySection.order, from, to);
     return to - from;
