@@ -28,6 +28,7 @@ final class RowSorter {
 
   private final Rows rows;
   private final RadixSort radix = new RadixSort();
+  private final TieSorter ties;
   private final long[] few = new long[COMPARISON_LIMIT];
   private long[] words = new long[0];
   private long[] digits = new long[0];
@@ -47,6 +48,7 @@ final class RowSorter {
 
   RowSorter(Rows rows) {
     this.rows = rows;
+    ties = new TieSorter(rows);
   }
 
   void sort(int[] order, int from, int to) {
@@ -94,8 +96,20 @@ final class RowSorter {
     addPositions(count, positionBits);
     long[] sorted = radix.sort(words, digits, count, positionBits, keyBits);
     reorder(sorted, count, (1 << positionBits) - 1, order, from);
-    if (field < rows.width) {
+    if (field == rows.width) {
+      return;
+    }
+    if (rows.isText[field] || !TieSorter.areCommon(sorted, count, positionBits)) {
       scheduleTies(sorted, count, positionBits, order, from);
+    } else {
+      ties.sort(
+          sorted,
+          count,
+          positionBits,
+          order,
+          from,
+          field,
+          (start, end) -> schedule(order, start, end));
     }
   }
 
