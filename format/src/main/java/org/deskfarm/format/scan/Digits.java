@@ -98,7 +98,7 @@ public final class Digits {
 
   /** Writes what {@link #date} read. */
   public static void spellDate(long date, byte[] into, int start) {
-    long digits = split(year(date), 100L * month(date) + day(date));
+    long digits = intoDigits(intoPairs(year(date) | (100L * month(date) + day(date)) << 32));
     long front = ((digits & 0xffffffffL) | (digits & 0xffff00000000L) << 8) ^ DATE_TEMPLATE;
     Words.put(into, start + 2, digits ^ ZEROS);
     Words.put(into, start, front);
@@ -118,6 +118,22 @@ public final class Digits {
     return Long.BYTES + spellWord(upper, into, end - Long.BYTES);
   }
 
+  /**
+   * Turns each number below {@link #WORD_LIMIT} into eight bytes of 0 to 9. The JIT makes vector
+   * code of each of these loops, but not of the three as one.
+   */
+  public static void splitAll(long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      values[i] = intoFours(values[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = intoPairs(values[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = intoDigits(values[i]);
+    }
+  }
+
   private static int spellWord(long value, byte[] into, int end) {
     long digits = split(value);
     Words.put(into, end - Long.BYTES, digits ^ ZEROS);
@@ -133,14 +149,20 @@ public final class Digits {
 
   /** The reverse of {@link #join}. Each product and shift is an exact division in its range. */
   private static long split(long value) {
-    long upper = (value * 109_951_163) >>> 40;
-    return split(upper, value - 10_000 * upper);
+    return intoDigits(intoPairs(intoFours(value)));
   }
 
-  private static long split(long firstFour, long lastFour) {
-    long fours = firstFour | lastFour << 32;
+  private static long intoFours(long value) {
+    long upper = (value * 109_951_163) >>> 40;
+    return upper | (value - 10_000 * upper) << 32;
+  }
+
+  private static long intoPairs(long fours) {
     long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
-    long pairs = hundreds | (fours - 100 * hundreds) << 16;
+    return hundreds | (fours - 100 * hundreds) << 16;
+  }
+
+  private static long intoDigits(long pairs) {
     long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
     return tens | (pairs - 10 * tens) << 8;
   }

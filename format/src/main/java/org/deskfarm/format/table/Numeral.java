@@ -62,6 +62,17 @@ record Numeral(long prefix, int prefixLength, int leastDigits) implements Form {
     return leastDigits == DATE;
   }
 
+  boolean isQuoted() {
+    return quotes() == 1;
+  }
+
+  /** Whether the prefix is ASCII, and its word has zeros only after it. */
+  boolean isAscii() {
+    long zeros = Words.matches(prefix, 0);
+    return (prefix & Words.HIGH_BITS) == 0
+        && zeros == (Words.HIGH_BITS ^ Words.first(Words.HIGH_BITS, prefixLength));
+  }
+
   /** Whether a field is its value and nothing more, quotes aside. */
   boolean isBare() {
     return prefixLength == quotes();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
-import org.deskfarm.format.scan.Words;
 
 /**
  * Whole rows of delimited text, stored by column. A job decodes only the columns that it asks for,
@@ -25,11 +24,8 @@ public final class Table {
   public static final int MOST_TEXT_BYTES = 256 << 10;
 
   static final String CUT_SHORT = "a table is cut short";
-  private static final String WRONG_LENGTH = "a table's rows are not as long as its frame says";
+  static final String WRONG_LENGTH = "a table's rows are not as long as its frame says";
   private static final int HEADER_BYTES = 3 + 3 * Integer.BYTES;
-
-  /** Fields up to this long are copied as two words, whatever follows them. */
-  private static final int SHORT_FIELD = 2 * Long.BYTES;
 
   private final List<TableColumn> columns = new ArrayList<>();
   private byte[] stored = {};
@@ -144,17 +140,7 @@ public final class Table {
 
   /** Writes the rows as they were: {@link #textLength} bytes. */
   public void spell(byte[] into, int offset) {
-    Cells[] fields = new Cells[columnCount];
-    long length = (long) rows * (columnCount + (returns ? 1 : 0));
-    for (int column = 0; column < columnCount; column++) {
-      fields[column] = column(column).cells();
-      length += fields[column].totalLength(rows);
-    }
-    MalformedException.unless(length == textLength, WRONG_LENGTH);
-    int at = offset;
-    for (int row = 0; row < rows; row++) {
-      at = spellRow(fields, row, into, at, offset + textLength - SHORT_FIELD);
-    }
+    new RowSpeller(this, returns).spell(into, offset);
   }
 
   /**
@@ -162,8 +148,11 @@ public final class Table {
    * job's code can reach neither, so only the PC's memory can have changed them.
    */
   public boolean isIntact() {
-    return storedChecksum == checksum()
-        && columns.subList(0, columnCount).stream().allMatch(TableColumn::isIntact);
+    boolean intact = storedChecksum == checksum();
+    for (int column = 0; column < columnCount; column++) {
+      intact &= columns.get(column).isIntact();
+    }
+    return intact;
   }
 
   private int checksum() {
@@ -176,27 +165,6 @@ public final class Table {
   void claimText(long bytes) {
     MalformedException.unless(bytes <= textLeft, WRONG_LENGTH);
     textLeft -= (int) bytes;
-  }
-
-  private int spellRow(Cells[] fields, int row, byte[] into, int offset, int lastShortCopy) {
-    int at = offset;
-    for (Cells field : fields) {
-      int start = field.start(row);
-      int length = field.length(row);
-      if (length <= SHORT_FIELD && at <= lastShortCopy) {
-        Words.put(into, at, Words.at(field.bytes, start));
-        Words.put(into, at + Long.BYTES, Words.at(field.bytes, start + Long.BYTES));
-      } else {
-        System.arraycopy(field.bytes, start, into, at, length);
-      }
-      at += length;
-      into[at++] = delimiter;
-    }
-    if (returns) {
-      into[at++ - 1] = '\r';
-    }
-    into[at - 1] = '\n';
-    return at;
   }
 
   private static ByteBuffer nextPart(ByteBuffer in) {

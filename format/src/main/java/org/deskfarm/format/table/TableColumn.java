@@ -198,6 +198,13 @@ public final class TableColumn {
     return cells;
   }
 
+  /** Null unless every field is a number, after a prefix of ASCII characters other than NUL. */
+  @Nullable Numeral asciiNumeral() {
+    return !hasBlanks && form instanceof Numeral numeral && !numeral.isDate() && numeral.isAscii()
+        ? numeral
+        : null;
+  }
+
   boolean isIntact() {
     long sum = 0;
     for (int part = 0; part < decoded; part++) {
