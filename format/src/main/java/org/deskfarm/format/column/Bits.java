@@ -88,10 +88,10 @@ public final class Bits {
     int bit = start;
     try {
       for (int i = from; i < to; i++) {
-        int length = (int) lengths[i];
-        long limit = 1L << length;
-        lengths[i] = base + (limit >>> 1 | (peek(bytes, bit) & (limit - 1) >>> 1));
-        bit += length - (-length >>> 31);
+        long highest = 1L << lengths[i] >>> 1;
+        int width = Long.numberOfTrailingZeros(highest) & 63;
+        lengths[i] = base + (highest | (peek(bytes, bit) & ~(-1L << width)));
+        bit += width;
       }
     } catch (IndexOutOfBoundsException beyond) {
       // Adding the lengths up first would cost every sound run another pass.

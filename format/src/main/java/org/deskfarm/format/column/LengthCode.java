@@ -117,23 +117,25 @@ final class LengthCode {
     int lowBits = code >>> LOW_BITS_SHIFT;
     int lowMask = (1 << lowBits) - 1;
     int order = (code & (ORDERS - 1)) * LENGTHS;
-    int bit = start;
     int fixedBits = 1 + lowBits;
     int wordEnd = start;
+    int left = 0;
     long word = 0;
     for (int i = from; i < to; i++) {
       int zeros = Long.numberOfTrailingZeros(word);
-      if (bit + zeros + fixedBits > wordEnd) {
+      if (zeros + fixedBits > left) {
+        int bit = wordEnd - left;
         word = Bits.peek(in, bit);
         wordEnd = bit + Bits.WIDEST;
+        left = Bits.WIDEST;
         zeros = Long.numberOfTrailingZeros(word);
       }
-      int rank = zeros << lowBits | ((int) (word >>> zeros >>> 1) & lowMask);
-      lengths[i] = BY_RANK[order + (rank & (LENGTHS - 1))];
+      int rank = zeros << lowBits | ((int) (word >>> zeros) >>> 1 & lowMask);
+      lengths[i] = BY_RANK[(order + rank) & (BY_RANK.length - 1)];
       word >>>= zeros + fixedBits;
-      bit += zeros + fixedBits;
+      left -= zeros + fixedBits;
     }
-    return bit;
+    return wordEnd - left;
   }
 
   private long tryOrder(int order, int count, int width, long fewestSoFar) {
