@@ -30,8 +30,14 @@ final class Dates {
   private static final int YEARS = 256;
   private static final int LAST_YEAR = 9999;
 
-  /** The epoch day on which each month from {@link #FIRST_YEAR} starts. */
-  private static final int[] MONTH_STARTS = new int[12 * YEARS + 1];
+  /** A {@link Digits#date} has four bits for its month. */
+  private static final int MONTH_CODES = 16;
+
+  /**
+   * The epoch day on which each month from {@link #FIRST_YEAR} starts. A code that is no month has
+   * no days.
+   */
+  private static final int[] MONTH_STARTS = new int[MONTH_CODES * YEARS + 1];
 
   /** What a time of day and its zone are made of. */
   private static final boolean[] TIME_BYTES = new boolean[128];
@@ -41,9 +47,11 @@ final class Dates {
       TIME_BYTES[next] = Character.isLetterOrDigit(next) || " :.,+-".indexOf(next) >= 0;
     }
     MONTH_STARTS[0] = (int) LocalDate.of(FIRST_YEAR, 1, 1).toEpochDay();
-    for (int i = 0; i < 12 * YEARS; i++) {
-      MONTH_STARTS[i + 1] =
-          MONTH_STARTS[i] + Month.of(1 + i % 12).length(Year.isLeap(FIRST_YEAR + i / 12));
+    for (int i = 0; i < MONTH_CODES * YEARS; i++) {
+      int month = i % MONTH_CODES;
+      boolean leap = Year.isLeap(FIRST_YEAR + i / MONTH_CODES);
+      int days = month >= 1 && month <= 12 ? Month.of(month).length(leap) : 0;
+      MONTH_STARTS[i + 1] = MONTH_STARTS[i] + days;
     }
   }
 
@@ -136,15 +144,13 @@ final class Dates {
 
   /** The real date that a {@link Digits#date} stands for, or else {@code NOT_PLAIN}. */
   long inCalendar(long written) {
-    int year = Digits.year(written);
-    int month = Digits.month(written) - 1;
-    int day = Digits.day(written) - 1;
-    if (year < FIRST_YEAR || year >= FIRST_YEAR + YEARS || month < 0 || month >= 12 || day < 0) {
+    int index = ((int) written >>> 5) - MONTH_CODES * FIRST_YEAR;
+    int day = Digits.day(written);
+    if (index < 0 || index >= MONTH_CODES * YEARS || day == 0 || !plainIsIso) {
       return NOT_PLAIN;
     }
-    int index = 12 * (year - FIRST_YEAR) + month;
-    int epochDay = MONTH_STARTS[index] + day;
-    return plainIsIso && epochDay < MONTH_STARTS[index + 1] ? pack(year, epochDay) : NOT_PLAIN;
+    int epochDay = MONTH_STARTS[index] + day - 1;
+    return epochDay < MONTH_STARTS[index + 1] ? pack(Digits.year(written), epochDay) : NOT_PLAIN;
   }
 
   long parse(Column column, Text text) {

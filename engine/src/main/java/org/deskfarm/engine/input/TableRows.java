@@ -51,6 +51,10 @@ public final class TableRows implements Row {
   /** By place, the forms that have been looked for in this table. */
   private final int[] tried;
 
+  // The same by a column's id, which spares the commonest getters a look-up of its place.
+  private final long[][] numbersById;
+  private final long[][] datesById;
+
   private long firstLine;
   private int row;
   private int rows;
@@ -70,6 +74,8 @@ public final class TableRows implements Row {
     serialColumns = new long[values.length][];
     textColumns = new Cells[values.length];
     serials = new Serial[values.length];
+    numbersById = new long[Column.all().size()][];
+    datesById = new long[numbersById.length][];
   }
 
   /** Moves to just before the first row of the table that has been loaded. */
@@ -84,6 +90,8 @@ public final class TableRows implements Row {
     Arrays.fill(tried, 0);
     Arrays.fill(textColumns, null);
     Arrays.fill(serials, null);
+    Arrays.fill(numbersById, null);
+    Arrays.fill(datesById, null);
   }
 
   public boolean next() {
@@ -139,7 +147,14 @@ public final class TableRows implements Row {
 
   @Override
   public long getLong(Column column) {
+    long[] decoded = byId(numbersById, column);
+    long value = decoded != null ? decoded[row] : Digits.NOT_PLAIN;
+    return value != Digits.NOT_PLAIN ? value : longByPlace(column);
+  }
+
+  private long longByPlace(Column column) {
     long[] decoded = numberColumns[places.of(column)];
+    remember(numbersById, column, decoded);
     long value = decoded != null ? decoded[row] : Digits.NOT_PLAIN;
     return value != Digits.NOT_PLAIN ? value : findLong(column);
   }
@@ -234,9 +249,27 @@ public final class TableRows implements Row {
     return numbers.toLong(column, peekText(column));
   }
 
+  private static long @Nullable [] byId(long[][] columns, Column column) {
+    int id = column.id();
+    return id >= 0 && id < columns.length ? columns[id] : null;
+  }
+
+  private static void remember(long[][] columns, Column column, long @Nullable [] decoded) {
+    if (decoded != null && column.id() < columns.length) {
+      columns[column.id()] = decoded;
+    }
+  }
+
   private long date(Column column) {
+    long[] decoded = byId(datesById, column);
+    long date = decoded != null ? dates.inCalendar(decoded[row]) : Digits.NOT_PLAIN;
+    return date != Digits.NOT_PLAIN ? date : dateByPlace(column);
+  }
+
+  private long dateByPlace(Column column) {
     int place = places.of(column);
     long[] decoded = dateColumns[place];
+    remember(datesById, column, decoded);
     StoredDates spelled = spelledDates[place];
     long date =
         decoded != null
