@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -148,7 +147,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
 
   /** A buffer with the header of a frame, and room for its body. */
   static ByteBuf frame(byte kind, int stream, int count) {
-    return ByteBufAllocator.DEFAULT
+    return Buffers.SHARED
         .directBuffer(HEADER_BYTES + (kind == DATA ? count : 0))
         .writeByte(kind)
         .writeInt(stream)
