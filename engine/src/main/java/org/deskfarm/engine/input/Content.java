@@ -83,7 +83,7 @@ record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
       return toUtf8(bytes, charset, ownOptions);
     }
     String problem = "the file is " + kind.description();
-    if (!wholeFile) {
+    if (!wholeFile && !kind.divisible()) {
       // A job wrote it, or an older release stored it: a put now marks it as indivisible.
       throw new BadRecordException(problem + ", but was stored as text; get it and put it again");
     }

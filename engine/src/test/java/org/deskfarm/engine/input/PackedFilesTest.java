@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +11,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -19,10 +22,12 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorOutputStream;
+import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.RecordKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A compressed file gives all its lines or is refused, and other binary files are refused. */
@@ -74,8 +79,41 @@ class PackedFilesTest {
     for (int round = 0; round < 20; round++) {
       byte[] noise = new byte[2000];
       random.nextBytes(noise);
-      assertThatThrownBy(() -> read(noise)).hasMessageContaining("binary");
+      assertThatThrownBy(() -> read(noise)).hasMessageContaining("--encoding bytes");
     }
+  }
+
+  @Test
+  void bytesOfNoKnownKindAreSharedAmongMapsIfTheJobTakesThemAsTheyAre() throws IOException {
+    byte[] noise = new byte[20_000];
+    new Random(1).nextBytes(noise);
+    var asTheyAre = DEFAULTS.toBuilder().setEncoding(TextOptionsCheck.BYTES).build();
+
+    List<Source> splits = StoredFile.put(folder, noise, 5000).sources(RecordKind.LINES, 1);
+
+    List<String> lines = new ArrayList<>();
+    for (Source split : splits) {
+      try (var reader = new LineReader(split, asTheyAre)) {
+        while (reader.next()) {
+          lines.add(new String(reader.text().toByteArray(), ISO_8859_1));
+        }
+      }
+    }
+    assertThat(splits).hasSizeGreaterThanOrEqualTo(4);
+    assertThat(lines).isEqualTo(new String(noise, ISO_8859_1).lines().toList());
+  }
+
+  /** So few bytes can't be told from text by their looks. */
+  @ParameterizedTest
+  @CsvSource({
+    "lzma, 5d00008000ffffffffffffffff00358b0b",
+    "lzip, 4c5a4950010c00358b0b",
+    "lzop, 894c5a4f000d0a1a0a",
+    "compress, 1f9d906b58d851"
+  })
+  void aShortFileInACodecThatIsNotReadIsRefused(String codec, String start) {
+    assertThatThrownBy(() -> read(HexFormat.of().parseHex(start)))
+        .hasMessageContaining("compressed with " + codec);
   }
 
   private List<String> read(byte[] content) throws IOException {

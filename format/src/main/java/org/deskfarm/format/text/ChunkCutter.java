@@ -149,7 +149,7 @@ public final class ChunkCutter extends OutputStream {
     if (head == null) {
       head = Head.of(buffer, filled);
       headChecksum = ReadBack.checksum(buffer, 0, head.length);
-      indivisible = FileKind.of(buffer, filled) != FileKind.TEXT;
+      indivisible = !FileKind.of(buffer, filled).divisible();
     }
     List<Cut> cuts = new ArrayList<>();
     byte[] full = buffer;

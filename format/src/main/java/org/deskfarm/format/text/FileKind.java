@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.regex.Pattern;
 
-/** What a file's first bytes say it is. Only {@link #TEXT} can be read from the middle. */
+/** What a file's first bytes say it is. */
 public enum FileKind {
   GZIP("gzip", "\\x1f\\x8b\\x08"),
   UTF_16("UTF-16", "\\xfe\\xff|\\xff\\xfe(?!\\x00\\x00)"),
@@ -15,6 +15,10 @@ public enum FileKind {
   XZ("compressed with xz", "\\xfd7zXZ\\x00"),
   ZSTANDARD("compressed with zstd", "\\x28\\xb5\\x2f\\xfd"),
   LZ4("compressed with lz4", "\\x04\\x22\\x4d\\x18"),
+  LZMA("compressed with lzma", "\\x5d\\x00\\x00.{2}(\\xff{8}|.{5}\\x00{3})\\x00"),
+  LZIP("compressed with lzip", "LZIP\\x01"),
+  LZOP("compressed with lzop", "\\x89LZO\\x00"),
+  COMPRESS("compressed with compress (.Z)", "\\x1f\\x9d"),
   ZLIB("compressed with deflate", "x[\\x9c\\xda]|x\\x01.{0,32}[\\x80-\\xff]"),
   SNAPPY("compressed with snappy", "\\xff\\x06\\x00\\x00sNaPpY"),
   /** Two lengths of under 16 MB, and then a block. */
@@ -66,6 +70,11 @@ public enum FileKind {
         foreign >= Math.max(FEWEST_FOREIGN_BYTES, text.length() / BYTES_PER_FOREIGN_BYTE)
             && text.chars().anyMatch(character -> character >= 0x80);
     return binary ? BINARY : TEXT;
+  }
+
+  /** Whether it can be read from the middle. A binary file is read as it is, if at all. */
+  public boolean divisible() {
+    return this == TEXT || this == BINARY;
   }
 
   /** Completes "the file is ...". */
