@@ -67,19 +67,28 @@ final class RunningTask {
       result.setOutput(runner.run(workload, context, log));
     } catch (TaskException e) {
       if (e.getCause() != null && e.failure().getBlame() == Blame.PROGRAM) {
-        e.getCause().printStackTrace();
+        printTrace(e.getCause());
       }
       result.setFailure(e.failure());
     } catch (IOException e) {
       result.setFailure(TaskException.of(e).failure());
     } catch (Throwable e) {
-      e.printStackTrace();
+      printTrace(e);
       result.setFailure(new TaskException(Blame.PROGRAM, e.toString()).failure());
     } finally {
       runOn(null);
       LOG.remove();
     }
     return result.setLog(log.text()).build();
+  }
+
+  /** Printing recurses into each cause and runs the job's code, and must not cost the result. */
+  private static void printTrace(Throwable thrown) {
+    try {
+      thrown.printStackTrace();
+    } catch (RuntimeException | Error e) {
+      System.err.println("The rest of the trace can't be printed: " + e.getClass().getName());
+    }
   }
 
   /** The interrupt is for a task that sleeps or waits, and so never asks its context. */

@@ -24,6 +24,7 @@ public final class Antics extends GeneratorJob {
   static final int START_A_PROCESS = 9;
   static final int HOLD_150_MB = 10;
   static final int LEAVE_STATE = 11;
+  static final int THROW_MANY_CAUSES = 12;
 
   private static boolean halfDone;
 
@@ -40,6 +41,13 @@ public final class Antics extends GeneratorJob {
     status("process " + ProcessHandle.current().pid());
     switch (antic) {
       case THROW -> throw new IllegalStateException("no such tariff");
+      case THROW_MANY_CAUSES -> {
+        var wrapped = new IllegalStateException("no such tariff");
+        for (int retry = 0; retry < 30_000; retry++) {
+          wrapped = new IllegalStateException("tried again", wrapped);
+        }
+        throw wrapped;
+      }
       case EXIT -> {
         System.err.println("giving up");
         System.exit(3);

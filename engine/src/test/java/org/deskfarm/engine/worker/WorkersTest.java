@@ -132,6 +132,14 @@ class WorkersTest {
   }
 
   @Test
+  void aTraceThatOverflowsTheStackStillFailsItsTask() throws Exception {
+    TaskResult thrown = run(antic(Antics.THROW_MANY_CAUSES));
+
+    assertBlames(thrown, Blame.PROGRAM, "tried again");
+    assertThat(thrown.getLog()).contains("can't be printed: java.lang.StackOverflowError");
+  }
+
+  @Test
   void anExitIsBlamedOnItsTaskAndNotOnTheNeighbour() throws Exception {
     Running neighbour = new Running(antic(Antics.WORK_FOR_A_SECOND));
     TaskResult exited = run(antic(Antics.EXIT));
