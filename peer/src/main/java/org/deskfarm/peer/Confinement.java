@@ -34,13 +34,17 @@ public final class Confinement {
    * How to start workers. Empty if they must be confined, and a trial doesn't show that they are.
    */
   static Optional<Launcher> of(Path folder) throws IOException {
-    Optional<Launcher> launcher = of(folder, Platform.CURRENT::confining);
-    if (Platform.CURRENT.runsAsLocalSystem()) {
+    return on(Platform.CURRENT, folder);
+  }
+
+  static Optional<Launcher> on(Platform platform, Path folder) throws IOException {
+    Optional<Launcher> launcher = of(folder, platform::confining);
+    if (platform.runsAsLocalSystem()) {
       log.warn("As LocalSystem, a job could do anything to this PC. Run the peer as LocalService.");
       return Optional.empty();
     }
     if (!launcher.equals(Optional.of(Launcher.PLAIN))) {
-      Platform.CURRENT.hideMemory();
+      platform.hideMemory();
     }
     return launcher;
   }

@@ -3,15 +3,23 @@ package org.deskfarm.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import javax.xml.xpath.XPath;
+import javax.xml.xpath.XPathConstants;
+import javax.xml.xpath.XPathFactory;
 import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.xml.sax.InputSource;
 
 class ConfinementTest {
+  private static final XPath XPATH = XPathFactory.newInstance().newXPath();
+
   @Test
   void aSystemThatCantConfineJobsRunsThemOnlyIfToldTo(@TempDir Path folder) throws IOException {
     Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = true\n");
@@ -25,5 +33,31 @@ class ConfinementTest {
   void aSystemThatOnlyClaimsToConfineJobsRunsNone(@TempDir Path folder) throws IOException {
     Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = true\n");
     assertThat(Confinement.of(folder, _ -> Optional.of(Launcher.PLAIN))).isEmpty();
+  }
+
+  @Test
+  void localSystemRunsNoJobsEvenIfTheyMayBeUnconfined(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = false\n");
+    assertThat(Confinement.on(windows(false), folder)).contains(Launcher.PLAIN);
+    assertThat(Confinement.on(windows(true), folder)).isEmpty();
+  }
+
+  /** Each version of WinSW reads one spelling, and takes LocalSystem if that is missing. */
+  @Test
+  void theWindowsServiceNamesItsAccountForBothVersionsOfItsWrapper() throws Exception {
+    var service = new InputSource(Path.of("../packaging/service/deskfarm-service.xml").toString());
+    Object account = XPATH.evaluate("/service/serviceaccount", service, XPathConstants.NODE);
+
+    assertThat(XPATH.evaluate("concat(domain, '\\', user)", account))
+        .isEqualTo(XPATH.evaluate("username", account))
+        .isEqualTo("NT AUTHORITY\\LocalService");
+  }
+
+  private static Platform windows(boolean asLocalSystem) {
+    return (Platform)
+        Proxy.newProxyInstance(
+            Platform.class.getClassLoader(),
+            new Class<?>[] {Platform.class},
+            (_, call, _) -> call.getName().equals("runsAsLocalSystem") && asLocalSystem);
   }
 }

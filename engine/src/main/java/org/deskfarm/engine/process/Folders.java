@@ -61,11 +61,14 @@ public final class Folders {
 
   private static boolean isRealFolder(Path path) {
     try {
-      BasicFileAttributes attributes = attributes(path);
-      return attributes.isDirectory() && !isLink(attributes);
+      return isRealFolder(attributes(path));
     } catch (IOException gone) {
       return false;
     }
+  }
+
+  static boolean isRealFolder(BasicFileAttributes attributes) {
+    return attributes.isDirectory() && !isLink(attributes);
   }
 
   /** The JDK calls an NTFS junction a directory and "other", not a symbolic link. */

@@ -3,9 +3,12 @@ package org.deskfarm.engine.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,5 +40,20 @@ class FoldersTest {
 
     assertThat(scratch).doesNotExist();
     assertThat(kept).exists();
+  }
+
+  /** Only NTFS has junctions, so these are the attributes that JDK 25 gives for one. */
+  @Test
+  void aJunctionIsNotEntered() {
+    assertThat(Folders.isRealFolder(attributesThatSay("isDirectory"))).isTrue();
+    assertThat(Folders.isRealFolder(attributesThatSay("isDirectory", "isOther"))).isFalse();
+  }
+
+  private static BasicFileAttributes attributesThatSay(String... yes) {
+    return (BasicFileAttributes)
+        Proxy.newProxyInstance(
+            FoldersTest.class.getClassLoader(),
+            new Class<?>[] {BasicFileAttributes.class},
+            (_, question, _) -> List.of(yes).contains(question.getName()));
   }
 }

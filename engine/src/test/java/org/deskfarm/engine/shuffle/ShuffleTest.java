@@ -260,7 +260,7 @@ class ShuffleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aSpillThatIsGoneOrCutShortFailsTheAttempt(boolean emptied) throws IOException {
+  void aSpillThatIsEmptiedOrCutShortFailsTheAttempt(boolean emptied) throws IOException {
     List<TaskOutput> maps = new ArrayList<>();
     for (int map = 0; map < 12; map++) {
       maps.add(map(numbered(50_000, 50_000 + map)));
@@ -275,6 +275,19 @@ class ShuffleTest {
       }
       assertThatThrownBy(() -> readAll(cursor))
           .isInstanceOfSatisfying(TaskException.class, e -> assertDamage(e.failure(), 0));
+    }
+  }
+
+  /** Pieces and spills are opened by the same code, and an open file outlives its name. */
+  @Test
+  void aPieceThatIsGoneIsNotTakenAsEmpty() throws IOException {
+    Workload workload = reduceOf(0, List.of(map(numbered(10, 10)), map(numbered(20, 20))));
+    Extent piece = workload.getExtents(1);
+    Files.delete(Path.of(piece.getFile()));
+    try (var reader = new ShuffleReader(layout, workload, new TaskContext(AMPLE))) {
+      assertThatThrownBy(() -> readAll(reader.open()))
+          .isInstanceOfSatisfying(
+              TaskException.class, e -> assertDamage(e.failure(), piece.getObject()));
     }
   }
 
