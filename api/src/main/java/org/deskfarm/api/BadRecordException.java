@@ -1,7 +1,7 @@
 package org.deskfarm.api;
 
 /**
- * The input is malformed. It would be on any PC, so the job fails at once, without retries.
+ * The input is malformed. The job fails as soon as a second PC has found the same.
  *
  * <p>The message gives the cause alone: the engine adds the file and line of the record that was
  * being mapped. A job may throw this for its own checks, or catch it to skip a bad value.
