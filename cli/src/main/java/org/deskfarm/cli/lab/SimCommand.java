@@ -1,5 +1,7 @@
 package org.deskfarm.cli.lab;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,7 +11,10 @@ import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.text.Units;
 import org.deskfarm.lab.local.Trace;
+import org.deskfarm.lab.night.Night;
+import org.deskfarm.lab.night.Nights;
 import org.deskfarm.lab.office.Forecast;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.OfficeModel;
@@ -31,6 +36,9 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   private static final int MOST_PEERS = 20_000;
   private static final int MOST_NIGHTS = 10_000;
   private static final int MOST_CHUNKS = 4_000_000;
+  private static final int MOST_OTHER_JOBS = 999;
+  private static final long MEMORY_PER_PEER = 250_000;
+  private static final long DATA_PER_MEMORY = 30_000;
   private static final int CHUNKS_PER_PEER = 4;
   private static final int FEWEST_CHUNKS = 1_000;
 
@@ -83,7 +91,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       names = "--start",
       paramLabel = "KIND",
       description = {
-        "cold: the PCs have no worker (default). spare: data has just been put.",
+        "cold: the PCs have no worker (default). spare: each has an unused one.",
         "warm: the same job has just run."
       })
   private Scenario.Start start = Scenario.Start.COLD;
@@ -94,8 +102,25 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       description = "More absences, as for local churn, timed from the first job's start.")
   private @Nullable Path trace;
 
-  @Option(names = "--nights", paramLabel = "N", description = "Default: 100.")
-  private int nights = 100;
+  @Option(names = "--nights", paramLabel = "N", description = "Default: 100, or 1 at full size.")
+  private @Nullable Integer nights;
+
+  @Option(
+      names = "--full-size",
+      description = "Play each night's job with every chunk, through the real scheduler.")
+  private boolean fullSize;
+
+  @Option(
+      names = "--exodus",
+      paramLabel = "WHEN",
+      description = "At full size: people go home early, mid or late in the job.")
+  private Night.@Nullable Exodus exodus;
+
+  @Option(
+      names = "--other-jobs",
+      paramLabel = "N",
+      description = "At full size: more jobs over the same input, at a lower priority.")
+  private int otherJobs;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   private long seed = 1;
@@ -134,6 +159,11 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     Scenario scenario = scenario();
     // A coordinator would log every modelled PC's comings and goings.
     System.setProperty("org.slf4j.simpleLogger.log.org.deskfarm.core", "warn");
+    if (fullSize) {
+      Nights.Result result = Nights.play(scenario, exodus, otherJobs, terminal()::message);
+      format.print(terminal(), () -> SimReport.json(result), () -> SimReport.text(result));
+      return ExitStatus.DONE;
+    }
     var night = new AtomicInteger();
     Forecast forecast =
         OfficeModel.run(
@@ -144,7 +174,8 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
 
   private Scenario scenario() throws IOException {
     require(peers >= 3 && peers <= MOST_PEERS, "--peers must be from 3 to " + MOST_PEERS);
-    require(nights >= 1 && nights <= MOST_NIGHTS, "--nights must be from 1 to " + MOST_NIGHTS);
+    int days = requireNonNullElse(nights, fullSize ? 1 : 100);
+    require(days >= 1 && days <= MOST_NIGHTS, "--nights must be from 1 to " + MOST_NIGHTS);
     require(data.bytes() >= 1_000_000, "--data must be 1MB at least");
     long readBytes = reads == null ? data.bytes() : reads.bytes();
     require(readBytes > 0 && readBytes <= data.bytes(), "--reads must be a part of --data");
@@ -154,12 +185,31 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     require(cpuPerGigabyte > 0 && cpuPerGigabyte <= 1e6, "--cpu-per-gb must be over 0, to 1000000");
     require(maps >= 0 && maps <= 1_000_000, "--maps must be from 0 to 1000000");
     require(reducers >= 0 && reducers <= 10_000, "--reducers must be from 0 to 10000");
+    checkFullSize();
     var job = new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers);
     Trace absences = trace == null ? new Trace(List.of()) : Trace.read(trace, peers);
     var scenario =
-        new Scenario(hardware(), office, absences, policy, data.bytes(), count, job, nights, seed);
+        new Scenario(hardware(), office, absences, policy, data.bytes(), count, job, days, seed);
     require(scenario.fits(), "three copies of --data don't fit on so few PCs; see --disk");
     return scenario;
+  }
+
+  private void checkFullSize() {
+    require(
+        fullSize || (exodus == null && otherJobs == 0),
+        "--exodus and --other-jobs need --full-size");
+    require(
+        otherJobs >= 0 && otherJobs <= MOST_OTHER_JOBS,
+        "--other-jobs must be from 0 to " + MOST_OTHER_JOBS);
+    require(exodus == null || office != Scenario.Routine.CALM, "a calm office has no --exodus");
+    require(
+        !fullSize || policy == Scenario.Policy.DESKFARM,
+        "--full-size plays only --policy deskfarm");
+    long memory = MEMORY_PER_PEER * peers + data.bytes() / DATA_PER_MEMORY;
+    require(
+        !fullSize || memory <= Runtime.getRuntime().maxMemory(),
+        "--full-size needs about %s of memory for this office; give Java more with JAVA_TOOL_OPTIONS=-Xmx"
+            .formatted(Units.bytes(memory)));
   }
 
   private Hardware hardware() {

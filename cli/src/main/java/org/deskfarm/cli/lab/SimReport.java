@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Locale;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.lab.night.NightReport;
+import org.deskfarm.lab.night.Nights;
 import org.deskfarm.lab.office.Forecast;
 import org.deskfarm.lab.office.Forecast.Day;
 
@@ -43,6 +46,51 @@ final class SimReport {
     json.addProperty("first_day_tb", days.getFirst().backgroundBytes() / TERABYTE);
     json.addProperty("promise_violations", forecast.violations());
     return json;
+  }
+
+  static JsonObject json(Nights.Result result) {
+    JsonObject json = json(result.days());
+    NightReport night = result.worst();
+    JobStatus job = night.job();
+    json.addProperty("chunks", night.chunks());
+    json.addProperty("maps", job.getMapsDone());
+    json.addProperty("ranges", job.getRanges());
+    json.addProperty("local_read_share", night.localReadShare());
+    json.addProperty("largest_range_over_even", night.unevenness());
+    json.addProperty("finished_maps_rerun", job.getFigures().getFinishedMapsRerun());
+    json.addProperty("backup_attempts", job.getFigures().getBackupAttempts());
+    json.addProperty("false_departures", night.falseDepartures());
+    json.addProperty("maps_minutes", job.getFigures().getMapsDoneMillis() / 60_000.0);
+    json.addProperty("job_minutes", night.seconds() / 60);
+    if (night.calmMillis() > 0) {
+      json.addProperty("calm_minutes", night.calmMillis() / 60_000.0);
+    }
+    json.addProperty("roofline_minutes", night.rooflineSeconds() / 60);
+    json.addProperty("leader_longest_action_ms", night.leader().longestActionMillis());
+    json.addProperty("leader_cores", night.leader().cores());
+    json.addProperty("leader_sent_mb", night.leader().sentBytes() / 1_000_000);
+    json.addProperty("leader_heap_mb", night.leader().heapBytes() / 1_000_000);
+    return json;
+  }
+
+  static Table text(Nights.Result result) {
+    Table table = text(result.days());
+    NightReport night = result.worst();
+    NightReport.Leader leader = night.leader();
+    table.row("The slowest night's job", Units.duration(night.job().getElapsedMillis()));
+    if (night.calmMillis() > 0) {
+      table.row("  with nobody leaving", Units.duration(night.calmMillis()));
+    }
+    table.row("  the least that its PCs allow", hours(night.rooflineSeconds() / 3_600));
+    table.row("  chunks", night.chunks());
+    table.row("  maps", night.job().getMapsDone());
+    table.row("  finished maps run again", night.job().getFigures().getFinishedMapsRerun());
+    table.row("  input read where it lay", Units.percent(night.localReadShare()));
+    table.row("The leader's longest action", Math.round(leader.longestActionMillis()) + " ms");
+    table.row("  its cores", String.format(Locale.ROOT, "%.2f", leader.cores()));
+    table.row("  sent", Units.bytes(leader.sentBytes()));
+    table.row("  memory", Units.bytes(leader.heapBytes()));
+    return table;
   }
 
   static Table text(Forecast forecast) {

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.lab.sim.NoSeatFiles;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Transport;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,13 @@ package org.deskfarm.lab.office;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Delivery;
 import org.deskfarm.format.wire.DiskState;
@@ -42,18 +42,10 @@ final class Desk implements Link {
     this.office = office;
     this.number = number;
     diskBytes = hardware.diskBytes();
-    floor = number % 2;
-    switchNumber = number / 2 / Hardware.PORTS_PER_SWITCH * 2 + floor;
+    floor = Hardware.floorOf(number);
+    switchNumber = Hardware.switchOf(number);
     identity = new Identity(Identity.Role.PEER, Integer.toString(number));
-    info =
-        PeerInfo.newBuilder()
-            .setContact(Contact.newBuilder().setName(identity.name()).setFloor(floorName(floor)))
-            .setMachine(identity.name())
-            .setSwitchName(Integer.toString(switchNumber))
-            .setSlots(hardware.processor().slots())
-            .setPortBitsPerSecond(hardware.portBitsPerSecond())
-            .setTrunkBitsPerSecond(hardware.trunkBitsPerSecond())
-            .build();
+    info = hardware.describe(number);
   }
 
   static String floorName(int floor) {
@@ -77,6 +69,10 @@ final class Desk implements Link {
     return sizes.containsKey(object);
   }
 
+  LongSet objects() {
+    return sizes.keySet();
+  }
+
   Copy copy() {
     return Copy.newBuilder().setPeer(identity.name()).setDisk(info.getDisk()).build();
   }
@@ -86,6 +82,7 @@ final class Desk implements Link {
       session++;
       reports = 0;
       office.present++;
+      office.noteChange(this);
       var hello = Hello.newBuilder().setSession(session).setInfo(info).setReport(nextReport());
       office.coordinator.roster.hello(this, hello.build());
     }
@@ -100,6 +97,7 @@ final class Desk implements Link {
     if (reasonsToBeAway++ == 0) {
       session++;
       office.present--;
+      office.noteChange(this);
       office.coordinator.roster.broken(this);
     }
   }

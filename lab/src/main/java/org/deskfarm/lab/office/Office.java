@@ -1,8 +1,14 @@
 package org.deskfarm.lab.office;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.lab.sim.Timeline;
 
@@ -15,6 +21,9 @@ final class Office {
 
   /** How many disks really have each object. */
   final Long2IntOpenHashMap copies = new Long2IntOpenHashMap();
+
+  /** Who has come and gone since the model began. */
+  final List<Evening.Change> changes = new ArrayList<>();
 
   int present;
   int violations;
@@ -32,6 +41,24 @@ final class Office {
     for (int number = 0; number < scenario.hardware().peers(); number++) {
       desks.add(new Desk(this, scenario.hardware(), number));
     }
+  }
+
+  void noteChange(Desk desk) {
+    changes.add(new Evening.Change(timeline.millis(), desk.number, desk.present()));
+  }
+
+  /** For each of these objects, the numbers of the PCs that have it, present or not. */
+  List<IntList> holders(List<ObjectRef> objects) {
+    Map<Long, IntList> holders = new LinkedHashMap<>();
+    objects.forEach(object -> holders.put(object.getId(), new IntArrayList()));
+    for (Desk desk : desks) {
+      desk.objects()
+          .longStream()
+          .mapToObj(holders::get)
+          .filter(Objects::nonNull)
+          .forEach(list -> list.add(desk.number));
+    }
+    return List.copyOf(holders.values());
   }
 
   Desk desk(String name) {

@@ -3,9 +3,12 @@ package org.deskfarm.lab.office;
 import static org.deskfarm.lab.office.Clock.DAY;
 import static org.deskfarm.lab.office.Clock.HOUR;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.lab.sim.Timeline;
@@ -17,6 +20,7 @@ public final class OfficeModel {
   private final Timeline timeline;
   private final Store store;
   private double mostCopies;
+  private List<IntList> holders = List.of();
 
   private OfficeModel(Scenario scenario) {
     this.scenario = scenario;
@@ -35,10 +39,16 @@ public final class OfficeModel {
    * @throws Refused if the PCs that are present at the first noon have no room for the history
    */
   public static Forecast run(Scenario scenario, Consumer<Forecast.Day> progress) {
+    return new OfficeModel(scenario).run((day, _) -> progress.accept(day));
+  }
+
+  /** The same, and tells of each day's evening too. */
+  public static Forecast run(
+      Scenario scenario, BiConsumer<Forecast.Day, Supplier<Evening>> progress) {
     return new OfficeModel(scenario).run(progress);
   }
 
-  private Forecast run(Consumer<Forecast.Day> progress) {
+  private Forecast run(BiConsumer<Forecast.Day, Supplier<Evening>> progress) {
     office.desks.forEach(Desk::arrive);
     new Absences(timeline, scenario.routine(), office.desks).start(scenario.trace());
     runUntil(Clock.NOON);
@@ -48,7 +58,8 @@ public final class OfficeModel {
     long lost = 0;
     for (int day = 0; day < scenario.nights(); day++) {
       days.add(live(day));
-      progress.accept(days.getLast());
+      int today = day;
+      progress.accept(days.getLast(), () -> evening(today));
       lost = Math.max(lost, store.lost());
     }
     return new Forecast(days, lost + office.violations);
@@ -65,6 +76,7 @@ public final class OfficeModel {
     long start = day * DAY + Clock.JOB_START;
     runUntil(start);
     List<ObjectRef> input = input();
+    holders = office.holders(input);
     store.reading(input, true);
     var job = new NightlyJob(office, scenario, store, input);
     boolean onTime = finish(job, start + Clock.NIGHT);
@@ -84,6 +96,15 @@ public final class OfficeModel {
         office.parityBytes,
         office.rebuildBytes,
         office.backgroundBytes() - beforeMorning);
+  }
+
+  private Evening evening(int day) {
+    return new Evening(
+        day,
+        holders,
+        office.changes.stream()
+            .map(each -> new Evening.Change(each.millis() - day * DAY, each.pc(), each.present()))
+            .toList());
   }
 
   /** A put that is refused for want of peers is tried again until the job is due. */

@@ -4,7 +4,7 @@ package org.deskfarm.lab.office;
  * What the product's work costs, in CPU seconds of a standard core: one on which a GB of the warm
  * risk job takes 9. docs/office-model.md says where each comes from.
  */
-final class Prices {
+public final class Prices {
   /** The share of a job's CPU time that comes before its reduces: the maps and the shuffle. */
   static final double BEFORE_REDUCES = 2.0 / 3;
 
@@ -12,9 +12,9 @@ final class Prices {
   static final double BUSY = 0.88;
 
   /** A piece is one key range of one map's output. It is sealed, fetched, written and opened. */
-  static final double PIECE = 95e-6;
+  public static final double PIECE = 95e-6;
 
-  static final double RANGE = 0.03;
+  public static final double RANGE = 0.03;
 
   /** Both ends of a TLS handshake. */
   static final double CONNECTION = 0.014;
@@ -23,7 +23,7 @@ final class Prices {
   static final double BYTE_MOVED = 6e-9;
 
   /** Starting a worker, and its made-up first job. */
-  static final double WORKER = 3;
+  public static final double WORKER = 3;
 
   /** What a peer and its worker lose to cold code in all, and the input over which that fades. */
   private static final double WARMING = 3.2;
@@ -33,7 +33,7 @@ final class Prices {
   private Prices() {}
 
   /** What a PC loses to cold code over its first so many bytes of input. */
-  static double warming(double bytes) {
+  public static double warming(double bytes) {
     return WARMING * -Math.expm1(-bytes / WARMING_BYTES);
   }
 }

@@ -70,6 +70,10 @@ public record Scenario(
   /** A write that would fill a whole parity group is modelled with enough chunks to do so. */
   private static final int FEWEST_CHUNKS = 32;
 
+  public Scenario withNights(int count) {
+    return new Scenario(hardware, routine, trace, policy, dataBytes, chunks, job, count, seed);
+  }
+
   /** Three copies of the compressed history must fit on the disks. */
   public boolean fits() {
     return 3.0 * storedHistoryBytes() < (double) hardware.peers() * hardware.diskBytes();

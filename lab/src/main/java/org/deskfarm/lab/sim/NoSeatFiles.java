@@ -1,4 +1,4 @@
-package org.deskfarm.lab.crowd;
+package org.deskfarm.lab.sim;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.SeatRecord;
 
 /** For a peer that may hold no seat, and is given no log. As a keeper, it stores nothing. */
-final class NoSeatFiles implements SeatDisk, CopyShelf {
+public final class NoSeatFiles implements SeatDisk, CopyShelf {
   @Override
   public Contents load() {
     return new Contents(Condition.INTACT, List.of());

@@ -1,0 +1,154 @@
+package org.deskfarm.lab.night;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.lab.office.Evening;
+
+/**
+ * Stores every chunk of the history, laid out as the office model's few large chunks are. Each
+ * takes after one of those: it has as many copies, on PCs of the same floors that are there or away
+ * at the same times. Parity is on any PC.
+ */
+final class History {
+  static final String FOLDER = "/claims";
+  static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+
+  /** About a day's claims, and a whole number of parity groups. */
+  private static final int CHUNKS_PER_FILE = 2_304;
+
+  private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
+  private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
+  private static final int DRAWS = 8;
+
+  /** The PCs that are taken to be alike agree on who is there after so long. */
+  private static final long HORIZON_MILLIS = Duration.ofMinutes(20).toMillis();
+
+  private record Kind(int floor, boolean present, boolean presentLater) {}
+
+  final int chunks;
+
+  /** By floor, how many chunks only its present PCs hold. Then how many none holds. */
+  final int[] heldOnlyOn = new int[2];
+
+  int orphans;
+
+  private final Site site;
+  private final Evening evening;
+  private final BitSet present;
+  private final RandomGenerator random;
+  private final List<List<Pc>> alike = new ArrayList<>();
+
+  /** The job starts at {@code startMillis} of the evening. */
+  History(Site site, Evening evening, long startMillis) {
+    this.site = site;
+    this.evening = evening;
+    chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
+    random = site.timeline.random().split();
+    present = evening.presentAt(startMillis);
+    BitSet later = evening.presentAt(startMillis + HORIZON_MILLIS);
+    Map<Kind, List<Pc>> kinds = new HashMap<>();
+    for (int number = 0; number < site.pcs.size(); number++) {
+      Pc pc = site.pcs.get(number);
+      var kind = new Kind(pc.floor, present.get(number), later.get(number));
+      alike.add(kinds.computeIfAbsent(kind, _ -> new ArrayList<>()));
+      alike.getLast().add(pc);
+    }
+  }
+
+  void load(Seat seat) {
+    site.pcs.forEach(pc -> seat.load(StoreRecord.newBuilder().setJoined(pc.info)));
+    long all = Math.ceilDiv(site.scenario.dataBytes(), LENGTH);
+    for (int first = 0; first < chunks; first += CHUNKS_PER_FILE) {
+      put(seat, FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
+    }
+    for (long first = chunks; first < all; first += CHUNKS_PER_FILE) {
+      put(seat, "/older/" + first, (int) Math.min(CHUNKS_PER_FILE, all - first), false);
+    }
+  }
+
+  private void put(Seat seat, String path, int count, boolean read) {
+    var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
+    int lease = seat.load(StoreRecord.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
+    var add = AddChunks.newBuilder().setLease(lease);
+    for (int i = 0; i < count; i++) {
+      long id = ObjectIds.first(lease) + i;
+      PutChunk.Builder put = add.addChunksBuilder();
+      Chunk.Builder chunk = put.getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
+      chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(SIZE);
+      List<Pc> holders = drawHolders();
+      for (Pc holder : holders) {
+        holder.write(id, SIZE);
+        put.addCopies(holder.copy());
+      }
+      if (read) {
+        countReach(holders);
+      }
+    }
+    seat.load(StoreRecord.newBuilder().setAddChunks(add));
+    var file = PutFile.newBuilder().setSize((long) count * LENGTH);
+    seat.load(
+        StoreRecord.newBuilder()
+            .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)));
+    // The commit has planned an object of parity for each chunk, under the next lease.
+    for (int i = 0; i < count; i++) {
+      long id = ObjectIds.first(lease + 1) + i;
+      Pc holder = any(site.pcs);
+      holder.write(id, ObjectWriter.paritySize(SIZE));
+      var built = CopiesChanged.newBuilder().setHolder(holder.copy()).addGained(id);
+      seat.load(StoreRecord.newBuilder().setCopies(built));
+    }
+  }
+
+  private List<Pc> drawHolders() {
+    List<Pc> holders = new ArrayList<>();
+    for (int model : any(evening.holders())) {
+      Stream.generate(() -> any(alike.get(model)))
+          .limit(DRAWS)
+          .filter(pc -> !holders.contains(pc))
+          .findFirst()
+          .ifPresent(holders::add);
+    }
+    while (holders.size() < Replication.COPIES) {
+      Pc extra = any(site.pcs);
+      if (!holders.contains(extra)) {
+        holders.add(extra);
+      }
+    }
+    return holders;
+  }
+
+  private void countReach(List<Pc> holders) {
+    int floors = 0;
+    for (Pc holder : holders) {
+      floors |= present.get(holder.number) ? 1 << holder.floor : 0;
+    }
+    if (floors == 0) {
+      orphans++;
+    } else if (Integer.bitCount(floors) == 1) {
+      heldOnlyOn[Integer.numberOfTrailingZeros(floors)]++;
+    }
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

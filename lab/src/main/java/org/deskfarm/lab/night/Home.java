@@ -1,0 +1,179 @@
+package org.deskfarm.lab.night;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Request;
+
+/**
+ * Gathers one peer's ranges of one band, by following the leader's feed along a {@link RunStream}.
+ */
+final class Home {
+  private static final long PAUSE_MILLIS = 200;
+  private static final double LARGEST_BATCH_BYTES = 100e6;
+
+  /** A range that has its piece of every run. */
+  record Input(double bytes, long digest, int pieces) {}
+
+  private record Reduce(int range, Consumer<Input> ready) {}
+
+  private static final class Range {
+    final double share;
+
+    /** The runs before its place that were out of reach when it passed them. */
+    final Set<RunStream.Run> missed = new LinkedHashSet<>();
+
+    long place;
+
+    Range(double share) {
+      this.share = share;
+    }
+  }
+
+  private final PeerProcess process;
+  private final Site site;
+  private final RunStream stream;
+  private final Keys.Shares shares;
+  private final ListMapOutputs.Builder question;
+  private final NavigableMap<Integer, Range> ranges = new TreeMap<>();
+  private final Map<Long, Reduce> waiting = new LinkedHashMap<>();
+  private final Map<Long, Integer> inUse = new LinkedHashMap<>();
+  private List<Integer> ordered = List.of();
+  private final double bandShare;
+  private double fetchedBytes;
+  private boolean complete;
+  private boolean closed;
+
+  Home(PeerProcess process, long job, Band band) {
+    this.process = process;
+    site = process.site;
+    stream = site.stream(job, band.getNumber());
+    shares = site.shares(job);
+    bandShare = shares.of(band);
+    question = ListMapOutputs.newBuilder().setJob(job).setBand(band.getNumber());
+    process.loop.execute(this::follow);
+    process.loop.execute(this::fetch);
+  }
+
+  void order(List<Integer> numbers) {
+    ordered = numbers;
+    regather();
+  }
+
+  void await(long attempt, int range, Consumer<Input> ready) {
+    inUse.put(attempt, range);
+    waiting.put(attempt, new Reduce(range, ready));
+    regather();
+    wakeReduces();
+  }
+
+  void release(long attempt) {
+    inUse.remove(attempt);
+    waiting.remove(attempt);
+    regather();
+  }
+
+  void close() {
+    closed = true;
+    order(List.of());
+  }
+
+  double fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  private void regather() {
+    Set<Integer> wanted = new TreeSet<>(ordered);
+    wanted.addAll(inUse.values());
+    process.pc.scratchBytes -= heldBytes();
+    ranges.keySet().retainAll(wanted);
+    wanted.forEach(
+        n -> ranges.computeIfAbsent(n, _ -> new Range(shares.ofRange().getDouble(n) / bandShare)));
+    process.pc.scratchBytes += heldBytes();
+  }
+
+  private void follow() {
+    if (closed) {
+      return;
+    }
+    question.clearWanted();
+    ranges.values().stream()
+        .flatMap(range -> range.missed.stream())
+        .distinct()
+        .limit(FetchPlanner.MOST_WANTED)
+        .forEach(run -> question.addWanted(run.digest));
+    process.ask(
+        Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
+        reply -> {
+          MapOutputs news = reply.getJob().getMapOutputs();
+          stream.learn(question.getFrom(), news);
+          question.setFeed(news.getFeed()).setFrom(question.getFrom() + news.getEditionsCount());
+          complete = news.getComplete();
+          follow();
+        },
+        this::follow);
+  }
+
+  /** Brings every range nearer to what has been listed and sent, in one flow. */
+  private void fetch() {
+    if (closed) {
+      return;
+    }
+    ranges.values().forEach(range -> range.missed.removeIf(run -> !run.outOfReach()));
+    wakeReduces();
+    long limit = Math.min(stream.sentBytes(), stream.after(question.getFrom()).bytes());
+    List<Range> batch = List.copyOf(ranges.values());
+    double lacking = batch.stream().mapToDouble(range -> (limit - range.place) * range.share).sum();
+    if (lacking == 0) {
+      process.loop.after(PAUSE_MILLIS, this::fetch);
+      return;
+    }
+    double bytes = Math.min(lacking, LARGEST_BATCH_BYTES);
+    var demand = new Demand().add(process.pc.disk, bytes);
+    site.receive(demand, process.pc, bytes, site.switched());
+    process.run(
+        demand,
+        () -> {
+          fetchedBytes += bytes;
+          process.pc.scratchBytes -= heldBytes();
+          batch.forEach(range -> advance(range, limit, bytes / lacking));
+          process.pc.scratchBytes += heldBytes();
+          fetch();
+        },
+        this::fetch);
+  }
+
+  private void advance(Range range, long limit, double part) {
+    long place = limit - (long) ((limit - range.place) * (1 - part));
+    range.missed.addAll(stream.outOfReach(range.place, place));
+    range.place = place;
+  }
+
+  private void wakeReduces() {
+    RunStream.Mark end = stream.after(question.getFrom());
+    for (var entry : List.copyOf(waiting.entrySet())) {
+      Range range = requireNonNull(ranges.get(entry.getValue().range));
+      if (complete && range.place == end.bytes() && range.missed.isEmpty()) {
+        Consumer<Input> ready = requireNonNull(waiting.remove(entry.getKey())).ready;
+        ready.accept(new Input(range.place * range.share, end.digest(), end.runs()));
+      }
+    }
+  }
+
+  private double heldBytes() {
+    return ranges.values().stream().mapToDouble(range -> range.place * range.share).sum();
+  }
+}

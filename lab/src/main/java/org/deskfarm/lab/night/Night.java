@@ -1,0 +1,159 @@
+package org.deskfarm.lab.night;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.WatchJob;
+import org.deskfarm.lab.office.Evening;
+import org.deskfarm.lab.office.Scenario;
+import org.deskfarm.lab.sim.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays one night's job with every chunk, through the product's own coordinator and peers. Only
+ * bytes, disks, links and the job's code are modelled. docs/office-model.md has the assumptions.
+ */
+public final class Night {
+  /** How far into the job's calm time people start to go home. */
+  public enum Exodus {
+    EARLY(0.1),
+    MID(0.45),
+    LATE(0.8);
+
+    private final double part;
+
+    Exodus(double part) {
+      this.part = part;
+    }
+  }
+
+  /** The peers have this long to find the leader before the job is submitted. */
+  private static final long LEAD_IN_MILLIS = 15_000;
+
+  private static final long WATCH_MILLIS = 1_000;
+  private static final long PROGRESS_MILLIS = 30_000;
+
+  private final Site site;
+  private final Evening evening;
+  private final long startMillis;
+  private final Consumer<String> progress;
+
+  private Night(Scenario scenario, Evening evening, long startMillis, Consumer<String> progress) {
+    site = new Site(scenario, scenario.seed() + evening.day());
+    this.evening = evening;
+    this.startMillis = startMillis;
+    this.progress = progress;
+  }
+
+  /** With an exodus, the job is played twice: first with nobody leaving, to find its calm time. */
+  public static NightReport play(
+      Scenario scenario,
+      Evening evening,
+      @Nullable Exodus exodus,
+      int otherJobs,
+      Consumer<String> progress) {
+    if (exodus == null) {
+      return new Night(scenario, evening, Evening.JOB_START, progress).play(otherJobs);
+    }
+    NightReport calm =
+        new Night(scenario, evening.calm(), Evening.EXODUS_START, progress).play(otherJobs);
+    long start = Evening.EXODUS_START - (long) (exodus.part * calm.job().getElapsedMillis());
+    return new Night(scenario, evening, start, progress).play(otherJobs).after(calm);
+  }
+
+  private NightReport play(int otherJobs) {
+    var history = new History(site, evening, startMillis);
+    var seat = new Seat(site.timeline, site.pcs.size());
+    history.load(seat);
+    seat.lead();
+    open(seat);
+    Roofline roofline = Roofline.of(site, history);
+    var gauges = new Gauges(site);
+    seat.resetMeters();
+    JobStatus job = submit(seat, "/risk", 0);
+    IntStream.range(0, otherJobs).forEach(other -> submit(seat, "/other-" + other, -1));
+    long heapBytes = 0;
+    for (long toldAt = 0;
+        job.getState() == JobState.RUNNING
+            && startMillis + job.getElapsedMillis() < Evening.DEADLINE; ) {
+      site.timeline.runFor(WATCH_MILLIS);
+      job = seat.ask(JobRequest.newBuilder().setWatch(WatchJob.newBuilder().setJob(job.getJob())));
+      if (heapBytes == 0 && job.getMappedBytes() > 0.99 * job.getInputBytes()) {
+        heapBytes = liveHeapBytes();
+      }
+      if (job.getElapsedMillis() >= toldAt + PROGRESS_MILLIS) {
+        toldAt += PROGRESS_MILLIS;
+        progress.accept(gauges.describe(job));
+      }
+    }
+    seat.stop();
+    var leader =
+        new NightReport.Leader(
+            seat.longestActionNanos / 1e6,
+            seat.cpuNanos / 1e6 / Math.max(1, job.getElapsedMillis()),
+            seat.sentBytes,
+            Math.max(0, heapBytes - liveHeapBytes()));
+    return new NightReport(
+        job,
+        history.chunks,
+        0,
+        roofline.seconds(),
+        roofline.bottleneck(),
+        (double) site.localInputBytes / Math.max(1, site.heldInputBytes),
+        job.getMapsDone() == 0 ? 0 : site.shares(job.getJob()).unevenness(),
+        site.falseDepartures,
+        leader);
+  }
+
+  /** Starts the PCs that are there at the job's start, and plans who comes and goes after it. */
+  private void open(Seat seat) {
+    Timeline timeline = site.timeline;
+    evening.presentAt(startMillis).stream()
+        .forEach(
+            number ->
+                timeline.after(
+                    timeline.random().nextLong(WATCH_MILLIS),
+                    () -> site.pcs.get(number).arrive(seat)));
+    timeline.runFor(LEAD_IN_MILLIS);
+    for (Evening.Change change : evening.changes()) {
+      Pc pc = site.pcs.get(change.pc());
+      if (change.millis() > startMillis) {
+        timeline.after(
+            change.millis() - startMillis, change.present() ? () -> pc.arrive(seat) : pc::leave);
+      }
+    }
+  }
+
+  private JobStatus submit(Seat seat, String output, int priority) {
+    Scenario.Job options = site.scenario.job();
+    var job =
+        SubmitJob.newBuilder()
+            .addInputs(History.FOLDER)
+            .setOutput(output)
+            .setKey(History.KEY)
+            .setPriority(priority)
+            .setMaps(options.maps())
+            .setIndependentKeys(true)
+            .setEvenPartitions(true)
+            .setPureMap(true);
+    job.getProgramBuilder()
+        .setRecords(RecordKind.CSV_ROWS)
+        .setMemoryBytes(RiskCosts.TASK_MEMORY_BYTES);
+    if (options.reducers() > 0) {
+      job.setReducers(options.reducers());
+    }
+    return seat.ask(JobRequest.newBuilder().setSubmit(job));
+  }
+
+  private static long liveHeapBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
+  }
+}

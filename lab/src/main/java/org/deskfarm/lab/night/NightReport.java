@@ -1,0 +1,54 @@
+package org.deskfarm.lab.night;
+
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.lab.office.Bottleneck;
+
+/**
+ * What one night at full size came to.
+ *
+ * @param job the leader's last word on the nightly job
+ * @param calmMillis with an exodus, what the job took without it; otherwise 0
+ * @param localReadShare of the input that had a holder present, what was read on one
+ * @param unevenness the largest range without its busiest key, over an even share
+ * @param falseDepartures how often the leader dismissed a peer that was there
+ */
+public record NightReport(
+    JobStatus job,
+    int chunks,
+    long calmMillis,
+    double rooflineSeconds,
+    Bottleneck bottleneck,
+    double localReadShare,
+    double unevenness,
+    int falseDepartures,
+    Leader leader) {
+
+  /**
+   * Measured while the job ran. Only the bytes sent are the same in every run of a seed.
+   *
+   * @param heapBytes what the seat held as the maps ended, or somewhat more
+   */
+  public record Leader(double longestActionMillis, double cores, long sentBytes, long heapBytes) {}
+
+  public boolean committed() {
+    return job.getState() == JobState.COMMITTED;
+  }
+
+  public double seconds() {
+    return job.getElapsedMillis() / 1_000.0;
+  }
+
+  NightReport after(NightReport calm) {
+    return new NightReport(
+        job,
+        chunks,
+        calm.job.getElapsedMillis(),
+        rooflineSeconds,
+        bottleneck,
+        localReadShare,
+        unevenness,
+        falseDepartures,
+        leader);
+  }
+}

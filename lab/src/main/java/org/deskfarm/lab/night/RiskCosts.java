@@ -1,0 +1,57 @@
+package org.deskfarm.lab.night;
+
+import org.deskfarm.lab.office.Processor;
+import org.deskfarm.lab.office.Scenario;
+
+/** What the risk job costs for each byte of input, as measured on the Desks bed. */
+final class RiskCosts {
+  static final double STORED = 0.245;
+  static final double SHUFFLED = 0.13;
+  static final double OUTPUT = 0.013;
+  static final long TASK_MEMORY_BYTES = 1L << 30;
+
+  /** A map whose output outgrows its memory writes runs of about this size. */
+  static final long LARGEST_RUN_BYTES = 450_000_000;
+
+  /** Of what a PC has just written, this much is read back from memory. */
+  static final double CACHED_BYTES = 2e9;
+
+  // CPU seconds for each GB, of a job whose workers take 9 when both floors map.
+  private static final double WORKERS = 9;
+  private static final double READING = 2.3;
+  private static final double SORTING = 2;
+  private static final double REDUCING = 3;
+
+  /** At each end, for each GB that is sent. */
+  private static final double MOVING = 5;
+
+  private static final double GIGABYTE = 1e9;
+
+  private final double scale;
+  private final Processor processor;
+
+  RiskCosts(Scenario scenario) {
+    processor = scenario.hardware().processor();
+    scale = scenario.job().cpuSecondsPerGigabyte() / WORKERS / processor.speed() / GIGABYTE;
+  }
+
+  /** In seconds of a core, for a map that keeps {@code share} of what it emits. */
+  double mapping(double inputBytes, double share) {
+    return scale * inputBytes * (READING + SORTING * share);
+  }
+
+  double reducing(double shuffledBytes) {
+    return scale * shuffledBytes / SHUFFLED * REDUCING;
+  }
+
+  double moving(double bytes) {
+    return bytes
+        / GIGABYTE
+        * (MOVING / processor.speed() + processor.networkSecondsPerGigabyte() / 2);
+  }
+
+  /** For what takes a standard core so many seconds. */
+  double fixed(double seconds) {
+    return seconds / processor.speed();
+  }
+}

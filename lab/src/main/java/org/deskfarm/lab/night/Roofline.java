@@ -1,0 +1,82 @@
+package org.deskfarm.lab.night;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.lab.office.Bottleneck;
+import org.deskfarm.lab.office.Hardware;
+
+/**
+ * The least time that the cores, disks, ports and trunk of the PCs present at the start allow. Both
+ * floors may map a chunk, no reduce starts before the last map, and the busiest key is one task.
+ */
+record Roofline(double seconds, Bottleneck bottleneck) {
+  private static final int STEPS = 20;
+
+  static Roofline of(Site site, History history) {
+    List<Roofline> plans = new ArrayList<>();
+    for (int share = 0; share <= STEPS; share++) {
+      for (int twice = 0; twice <= STEPS; twice++) {
+        plans.add(of(site, history, (double) share / STEPS, (double) twice / STEPS));
+      }
+    }
+    return Collections.min(plans, Comparator.comparingDouble(Roofline::seconds));
+  }
+
+  /**
+   * @param lowerShare the part of the keys that the lower floor reduces
+   * @param twice of the chunks that both floors hold, the part that both map
+   */
+  private static Roofline of(Site site, History history, double lowerShare, double twice) {
+    Hardware hardware = site.scenario.hardware();
+    RiskCosts costs = site.costs;
+    double input = (double) history.chunks * ChunkCutter.DEFAULT_CHUNK_SIZE;
+    double shuffle = input * RiskCosts.SHUFFLED;
+    double both = 1 - (double) (history.heldOnlyOn[0] + history.heldOnlyOn[1]) / history.chunks;
+    double busiest = Keys.BUSIEST_SHARE * shuffle;
+    double reducing = Math.max(costs.reducing(busiest), uncached(busiest) / disk(hardware, 1));
+    List<Roofline> limits = new ArrayList<>();
+    for (int floor = 0; floor < 2; floor++) {
+      int here = floor;
+      double pcs =
+          (double) site.pcs.stream().filter(pc -> pc.present() && pc.floor == here).count();
+      pcs = Math.max(pcs, Double.MIN_NORMAL);
+      double share = floor == 0 ? lowerShare : 1 - lowerShare;
+      double whole =
+          (double) history.heldOnlyOn[floor] / history.chunks + both * (1 - twice) * share;
+      double halved = share == 0 ? 0 : both * twice;
+      double band = share * shuffle;
+      double arriving = band * (1 - whole - halved);
+      double moved = Replication.COPIES * band + arriving;
+      double cores = pcs * hardware.processor().cores();
+      double cpu =
+          costs.mapping(input * whole, 1)
+              + costs.mapping(input * halved, share)
+              + 2 * costs.moving(moved);
+      double disks = input * (whole + halved) * RiskCosts.STORED + Replication.COPIES * band;
+      double trunk = arriving / hardware.trunkBytesPerSecond() / Hardware.PAYLOAD;
+      limits.add(new Roofline(cpu / cores, Bottleneck.CORES));
+      limits.add(new Roofline(disks / disk(hardware, pcs), Bottleneck.DISKS));
+      limits.add(new Roofline(trunk, Bottleneck.TRUNK));
+      double uplinks = hardware.networkBytesPerSecond(hardware.peers()) / 2;
+      double network = Math.min(uplinks, pcs * hardware.portBytesPerSecond());
+      limits.add(new Roofline(moved / network, Bottleneck.SWITCHES));
+      double output = Replication.COPIES * share * input * RiskCosts.OUTPUT;
+      double reduceDisks = (pcs * uncached(band / pcs) + output) / disk(hardware, pcs);
+      reducing = Math.max(reducing, Math.max(costs.reducing(band) / cores, reduceDisks));
+    }
+    Roofline mapping = Collections.max(limits, Comparator.comparingDouble(Roofline::seconds));
+    return new Roofline(mapping.seconds + reducing, mapping.bottleneck);
+  }
+
+  private static double disk(Hardware hardware, double pcs) {
+    return pcs * hardware.diskBytesPerSecond();
+  }
+
+  private static double uncached(double bytes) {
+    return Math.max(0, bytes - RiskCosts.CACHED_BYTES);
+  }
+}

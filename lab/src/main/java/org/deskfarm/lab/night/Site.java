@@ -1,0 +1,121 @@
+package org.deskfarm.lab.night;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.Scenario;
+import org.deskfarm.lab.sim.Timeline;
+
+/** The modelled office on one night: its PCs, the links between them, and its one seat. */
+final class Site {
+  /** A message takes this long, and longer behind a full port or a full trunk. */
+  private static final long HOP_MILLIS = 1;
+
+  private static final long PORT_QUEUE_MILLIS = 20;
+  private static final long TRUNK_QUEUE_MILLIS = 400;
+
+  private record FeedName(long job, int band) {}
+
+  final Scenario scenario;
+  final Timeline timeline;
+  final Flows flows;
+  final RiskCosts costs;
+  final Keys keys;
+  final List<Pc> pcs = new ArrayList<>();
+
+  /** By the floor that they lead to. */
+  final List<Resource> trunk;
+
+  final List<Resource> uplinks;
+  private final List<Resource> downlinks;
+  private final Map<FeedName, RunStream> streams = new HashMap<>();
+  private final Map<Long, Keys.Shares> shares = new HashMap<>();
+
+  /** Of the first job's finished maps: the input that had a holder present, and was read there. */
+  long heldInputBytes;
+
+  long localInputBytes;
+
+  /** Sessions that the leader ended though their PCs were there. */
+  int falseDepartures;
+
+  Site(Scenario scenario, long seed) {
+    this.scenario = scenario;
+    timeline = new Timeline(seed);
+    flows = new Flows(timeline);
+    costs = new RiskCosts(scenario);
+    keys = new Keys(timeline.random().split());
+    Hardware hardware = scenario.hardware();
+    trunk = links(2, hardware.trunkBytesPerSecond());
+    uplinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
+    downlinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
+    IntStream.range(0, hardware.peers()).forEach(number -> pcs.add(new Pc(this, number)));
+  }
+
+  Pc pc(Contact contact) {
+    return pcs.get(Integer.parseInt(contact.getName()));
+  }
+
+  RunStream stream(long job, int band) {
+    return streams.computeIfAbsent(new FeedName(job, band), _ -> new RunStream(this));
+  }
+
+  /** The job's first map shows its ranges. */
+  Keys.Shares shares(Task map) {
+    return shares.computeIfAbsent(
+        map.getJob(), _ -> keys.shares(map.getReducers(), map.getMap().getBoundariesList()));
+  }
+
+  Keys.Shares shares(long job) {
+    return requireNonNull(shares.get(job));
+  }
+
+  /** Adds what it takes to send bytes from one PC's memory to another's. */
+  void carry(Demand demand, Pc from, Pc to, double bytes) {
+    if (from.equals(to)) {
+      return;
+    }
+    boolean switched = from.switchNumber != to.switchNumber;
+    send(demand, from, bytes, switched);
+    receive(demand, to, bytes, switched);
+    if (from.floor != to.floor) {
+      demand.add(trunk.get(to.floor), bytes).add(from.allowance, bytes).add(to.imports, bytes);
+    }
+  }
+
+  void send(Demand demand, Pc from, double bytes, boolean switched) {
+    demand.add(from.portOut, bytes).add(from.cores, costs.moving(bytes));
+    demand.add(uplinks.get(from.switchNumber), switched ? bytes : 0);
+  }
+
+  void receive(Demand demand, Pc to, double bytes, boolean switched) {
+    demand.add(to.portIn, bytes).add(to.cores, costs.moving(bytes));
+    demand.add(downlinks.get(to.switchNumber), switched ? bytes : 0);
+  }
+
+  /** Whether a floor has more than one switch, so that most of its traffic takes the uplinks. */
+  boolean switched() {
+    return uplinks.size() > 2;
+  }
+
+  /** How long a small message takes through this port, between these floors. */
+  long delayMillis(Resource port, int fromFloor, int toFloor) {
+    return HOP_MILLIS
+        + (port.full ? PORT_QUEUE_MILLIS : 0)
+        + (fromFloor != toFloor && trunk.get(toFloor).full ? TRUNK_QUEUE_MILLIS : 0);
+  }
+
+  private static List<Resource> links(int count, double bytesPerSecond) {
+    return Stream.generate(() -> new Resource(Hardware.PAYLOAD * bytesPerSecond))
+        .limit(count)
+        .toList();
+  }
+}

@@ -1,0 +1,38 @@
+package org.deskfarm.lab.office;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One evening of the office model, for a night at full size to start from. Times count from that
+ * day's midnight.
+ *
+ * @param holders for each modelled chunk, the numbers of the PCs that held it as the job was due
+ * @param changes every PC's comings and goings, from midnight on
+ */
+public record Evening(int day, List<IntList> holders, List<Change> changes) {
+  public static final long EXODUS_START = 17 * Clock.HOUR;
+  public static final long JOB_START = Clock.JOB_START;
+  public static final long DEADLINE = Clock.JOB_START + Clock.NIGHT;
+
+  private static final long EXODUS_END = EXODUS_START + 10 * Clock.MINUTE;
+
+  public record Change(long millis, int pc, boolean present) {}
+
+  public BitSet presentAt(long millis) {
+    var present = new BitSet();
+    changes.stream()
+        .takeWhile(change -> change.millis <= millis)
+        .forEach(change -> present.set(change.pc, change.present));
+    return present;
+  }
+
+  /** The same, if all who are there as the exodus begins or ends were there throughout. */
+  public Evening calm() {
+    BitSet present = presentAt(EXODUS_START);
+    present.or(presentAt(EXODUS_END));
+    return new Evening(
+        day, holders, present.stream().mapToObj(n -> new Change(0, n, true)).toList());
+  }
+}

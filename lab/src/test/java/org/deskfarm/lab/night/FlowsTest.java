@@ -1,0 +1,46 @@
+package org.deskfarm.lab.night;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.lab.sim.Timeline;
+import org.junit.jupiter.api.Test;
+
+class FlowsTest {
+  private final Timeline timeline = new Timeline(1);
+  private final Flows flows = new Flows(timeline);
+  private final List<String> outcomes = new ArrayList<>();
+
+  @Test
+  void whatOneFlowCannotUseGoesToAnother() {
+    var wide = new Resource(100);
+    var narrow = new Resource(20);
+    start("held", new Demand().add(wide, 400).add(narrow, 400));
+    start("free", new Demand().add(wide, 800));
+
+    timeline.runFor(30_000);
+
+    assertThat(outcomes).containsExactly("free finished at 10", "held finished at 20");
+  }
+
+  @Test
+  void aFlowFailsWithAnyOfItsResources() {
+    var disk = new Resource(100);
+    start("copy", new Demand().add(disk, 1_000));
+    start("paced", new Demand().lasting(5));
+    timeline.after(3_000, () -> disk.down = true);
+
+    timeline.runFor(30_000);
+
+    assertThat(outcomes).containsExactly("copy failed at 3", "paced finished at 5");
+  }
+
+  private void start(String name, Demand demand) {
+    flows.start(demand, () -> note(name + " finished"), () -> note(name + " failed"));
+  }
+
+  private void note(String outcome) {
+    outcomes.add(outcome + " at " + Math.round(timeline.millis() / 1_000.0));
+  }
+}
