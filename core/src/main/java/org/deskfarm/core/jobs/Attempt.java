@@ -27,6 +27,9 @@ final class Attempt {
   /** What it has yet to send to other floors: an estimate, until it has computed. */
   long crossingBytes;
 
+  /** The weight of a map's splits. */
+  long weight;
+
   /** Of its input, what its peer held. */
   long localBytes;
 

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.deskfarm.format.wire.TaskName;
 
@@ -27,10 +28,10 @@ final class Backlog {
     splits = job.splits.count();
     pending = new byte[splits];
     claims = new byte[job.shuffle.bands().size()][splits];
-    for (int split = 0; split < splits; split++) {
-      refresh(split);
-    }
-    returned.clear();
+    Arrays.fill(pending, (byte) job.shuffle.allBands());
+    Arrays.fill(pendingCount, 0, claims.length, splits);
+    anyPending.set(0, splits);
+    job.winners.maps().forEach(map -> refresh(map.getTask()));
   }
 
   boolean isEmpty() {
@@ -92,6 +93,11 @@ final class Backlog {
   boolean contested(TaskName task) {
     return Tasks.bands(job.shuffle.bandsOf(task))
         .anyMatch(band -> task.getSplitsList().stream().anyMatch(split -> claims[band][split] > 1));
+  }
+
+  /** The same for its first split alone, which is enough to know a map that has a backup. */
+  boolean doubled(TaskName task) {
+    return claims[Integer.numberOfTrailingZeros(job.shuffle.bandsOf(task))][task.getSplits(0)] > 1;
   }
 
   private void count(TaskName task, int change) {

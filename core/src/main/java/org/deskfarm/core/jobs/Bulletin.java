@@ -62,7 +62,7 @@ final class Bulletin {
     double splits = job.winners.mapped() * job.splits.count();
     double ranges = job.winners.reduces().size();
     for (Attempt attempt : run.attempts()) {
-      double part = run.planner.contested(attempt.task) ? 0.5 : 1;
+      double part = run.planner.doubled(attempt.task) ? 0.5 : 1;
       double done =
           attempt.replaces == 0 && !attempt.task.getSample() ? part * attempt.computed() : 0;
       splits +=

@@ -43,6 +43,8 @@ final class Homes {
   /** By floor. Hundreds of idle peers may ask at once, and the answer is the same for all. */
   private final Map<String, Long> noneSpareAt = new HashMap<>();
 
+  private boolean stale = true;
+
   Homes(Job job, Office office, Bands bands, RangeSizes sizes) {
     this.job = job;
     this.office = office;
@@ -51,13 +53,22 @@ final class Homes {
     review(false);
   }
 
+  /** The job has been laid out, or a range has been won or put out. */
+  void invalidate() {
+    stale = true;
+  }
+
   /**
    * Drops the ranges that have been won, and takes back those whose winner was put out.
    *
    * @param patient whether there is still time to wait for absent homes
    */
   void review(boolean patient) {
-    absences.values().removeIf(absence -> !patient || office.now() >= absence.until);
+    stale |= absences.values().removeIf(absence -> !patient || office.now() >= absence.until);
+    if (!stale) {
+      return;
+    }
+    stale = false;
     var unfinished = new TreeSet<Integer>();
     for (int range = 0; range < job.shuffle.ranges().count(); range++) {
       if (job.winners.open(Tasks.reduce(range))) {
@@ -146,6 +157,7 @@ final class Homes {
     Absence absence = absences.remove(hand.name());
     if (absence != null) {
       homeless.addAll(absence.ranges);
+      invalidate();
     }
   }
 

@@ -82,7 +82,7 @@ final class JobInput {
     }
     Place place = place(split);
     PackedManifest file = files.manifest(place.file);
-    return (whole(file) ? file.size() : file.chunk(place.chunk).getLength()) / place.slices;
+    return (whole(file) ? file.size() : file.length(place.chunk)) / place.slices;
   }
 
   /**

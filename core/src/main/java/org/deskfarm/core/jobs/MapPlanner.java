@@ -336,7 +336,10 @@ final class MapPlanner {
       Offer offer = entry.getKey();
       long room = room(offer, hand, outlook, backlog);
       IntList candidates = entry.getValue();
-      if (offer.reason == Reason.REBUILD) {
+      if (!index.complete() && candidates.size() * backlog.meanWeight() < room) {
+        // The survey is about to find more, and a small map now would only be one more map.
+        continue;
+      } else if (offer.reason == Reason.REBUILD) {
         candidates = candidates.subList(0, Math.min(candidates.size(), MOST_REBUILD_TRIES));
       }
       var splits = new TreeSet<Integer>();

@@ -16,6 +16,9 @@ final class MapSizer {
   /** A peer's first map, and the job's last ones, are this much smaller than usual. */
   private static final int TAPER = 8;
 
+  /** But no smaller than this part of the input, since every reader is told of every run. */
+  private static final int MOST_SMALL_MAPS = 13_000;
+
   private static final int COLD_SLOWDOWN = 3;
   private static final double LONGEST_SECONDS = 45;
 
@@ -89,7 +92,8 @@ final class MapSizer {
     }
     // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
     int slots = Math.max(1, share < 1 ? office.slots() / 2 : office.slots());
-    double usual = usualBytes(backlog.totalWeight(), slots);
+    double least = (double) backlog.totalWeight() / MOST_SMALL_MAPS;
+    double usual = Math.max(least, (double) usualBytes(backlog.totalWeight(), slots));
     double fits = RUN_SHARE * job.spec.getProgram().getMemoryBytes() / (expansion() * share);
     usual = fits > 0 ? Math.min(usual, fits) : usual;
     usual = millis > 0 ? Math.min(usual, LONGEST_SECONDS * 1000 * inputBytes / millis) : usual;
@@ -99,6 +103,6 @@ final class MapSizer {
         Tasks.bands(job.shuffle.allBands()).mapToLong(backlog::pendingWeight).average().orElse(0);
     // Maps shrink as the backlog does, so that every slot has work until the end.
     double last = Math.max(usual / TAPER, pending / (3.0 * slots));
-    return (long) Math.min(Math.min(usual, grown), last);
+    return (long) Math.min(usual, Math.max(least, Math.min(grown, last)));
   }
 }

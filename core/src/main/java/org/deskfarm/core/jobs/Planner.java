@@ -39,7 +39,7 @@ final class Planner {
 
   private static final long SMALL_INPUT_BYTES = 16_000_000;
 
-  /** Splits that are looked up when a job begins; and in each review, however busy. */
+  /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 20_000;
 
   private static final int LEAST_SURVEY = 500;
@@ -105,6 +105,7 @@ final class Planner {
   void laidOut() {
     backlog = new Backlog(job);
     bands.review(office.hands());
+    homes.invalidate();
     homes.review(false);
   }
 
@@ -114,7 +115,9 @@ final class Planner {
 
   /** The ledger has taken this task in, or put it out. */
   void changed(TaskName task) {
-    if (!task.hasRange()) {
+    if (task.hasRange()) {
+      homes.invalidate();
+    } else {
       backlog.refresh(task);
       index.returned(task, backlog);
     }
@@ -203,7 +206,8 @@ final class Planner {
       importingBytes += importedBytes(attempt);
       return;
     }
-    attempt.crossingBytes = maps.crossingBytes(task, backlog.weight(task), hand);
+    attempt.weight = backlog.weight(task);
+    attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, hand);
     attempt.foreign = !near(hand, task);
     attempt.localBytes =
         task.getSplitsList().stream()
@@ -246,6 +250,11 @@ final class Planner {
         : !task.getSample() && backlog.contested(task);
   }
 
+  /** Whether it has a backup, or is one. Much quicker than {@link #contested}. */
+  boolean doubled(TaskName task) {
+    return task.hasRange() ? contested(task) : !task.getSample() && backlog.doubled(task);
+  }
+
   void ended(Attempt attempt) {
     if (attempt.task.getSample()) {
       sampler.ended();
@@ -258,7 +267,7 @@ final class Planner {
   void succeeded(Attempt attempt, AttemptDone done) {
     TaskOutput output = done.getResult().getOutput();
     if (!attempt.task.hasRange()) {
-      long weight = backlog.weight(attempt.task);
+      long weight = attempt.weight;
       sizer.mapFinished(attempt.hand.session, weight, output, done.getTimes().getRunMillis());
       output.getRunsList().forEach(sizes::add);
       if (maps.crossingBytes(attempt.task, weight, attempt.hand) > 0) {
@@ -268,7 +277,7 @@ final class Planner {
     suspects.succeeded(attempt.hand.name());
     sizer.finishedOn(attempt.hand.session);
     veterans.finished(attempt.hand, attempt.task);
-    stopwatch.finished(attempt.task, done.getTimes());
+    stopwatch.finished(attempt, done.getTimes());
     progressedAt = office.now();
   }
 
@@ -298,13 +307,17 @@ final class Planner {
     }
   }
 
-  /** Looks again at where the input is, which outputs must be made again, and who is late. */
+  /** Looks up where some more of the input is. */
+  void survey() {
+    office.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, office.surveyBudget));
+  }
+
+  /** Looks again at which outputs must be made again, and who is late. */
   void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
     long now = office.now();
     Set<Hand> fit = new LinkedHashSet<>(office.hands());
     fit.removeIf(hand -> !trusted(hand, now));
     bands.review(fit);
-    office.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, office.surveyBudget));
     if (!job.shuffle.laidOut()) {
       return;
     }
@@ -325,7 +338,7 @@ final class Planner {
     stragglers.clear();
     stopwatch.review(
         attempts.size(),
-        attempts.stream().filter(each -> contested(each.task)).count() / 2,
+        attempts.stream().filter(each -> doubled(each.task)).count() / 2,
         office.roster.crowded(),
         office.hands().size());
     boolean onOnePeer =
@@ -338,7 +351,7 @@ final class Planner {
       if (wanted
           && !attempt.task.getSample()
           && !attempt.reported
-          && !contested(attempt.task)
+          && !doubled(attempt.task)
           && stopwatch.late(attempt, onOnePeer, excused, now)) {
         stragglers.add(attempt);
       }
@@ -396,8 +409,8 @@ final class Planner {
         : index.onFloor(task.getSplits(0), hand.session.floor());
   }
 
-  private long bytes(TaskName task) {
-    return task.hasRange() ? sizes.bytes(task.getRange()) : backlog.weight(task);
+  private long bytes(Attempt attempt) {
+    return attempt.task.hasRange() ? sizes.bytes(attempt.task.getRange()) : attempt.weight;
   }
 
   private long importedBytes(Attempt attempt) {
@@ -405,7 +418,7 @@ final class Planner {
         attempt.task.hasRange()
             && attempt.stage == Stage.FETCHING
             && !near(attempt.hand, attempt.task);
-    return imports ? bytes(attempt.task) : 0;
+    return imports ? bytes(attempt) : 0;
   }
 
   /** When every peer is banned, the fault is not theirs. */

@@ -1,14 +1,13 @@
 package org.deskfarm.core.jobs;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.MapOutput;
 
 /** About how large each of a job's ranges is, going by the maps that this leader saw finish. */
 final class RangeSizes {
   private final Job job;
-  private final Int2LongMap seen = new Int2LongOpenHashMap();
+  private final LongArrayList seen = new LongArrayList();
   private final long[] seenInBand = new long[Shuffle.MOST_BANDS];
 
   RangeSizes(Job job) {
@@ -17,8 +16,9 @@ final class RangeSizes {
 
   void add(MapOutput run) {
     int first = job.shuffle.bands().get(run.getBand()).getFirstRange();
+    seen.size(job.shuffle.ranges().count());
     for (int section = 0; section < run.getSectionBytesCount(); section++) {
-      seen.mergeLong(first + section, run.getSectionBytes(section), Long::sum);
+      seen.set(first + section, seen.getLong(first + section) + run.getSectionBytes(section));
       seenInBand[run.getBand()] += run.getSectionBytes(section);
     }
   }
@@ -27,7 +27,9 @@ final class RangeSizes {
   long bytes(int range) {
     Band band = job.shuffle.bandOf(range);
     long all = seenInBand[band.getNumber()];
-    return all == 0 ? mean() : (long) ((double) seen.get(range) / all * band.getRanges() * mean());
+    return all == 0
+        ? mean()
+        : (long) ((double) seen.getLong(range) / all * band.getRanges() * mean());
   }
 
   long mean() {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
@@ -66,6 +67,7 @@ final class Run implements Winners.Listener {
   private long nextAttempt;
   private boolean awaitingLog;
   private boolean layingOut;
+  private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
   private long loggedAt;
@@ -138,6 +140,13 @@ final class Run implements Winners.Listener {
             roomMade.run();
           });
     }
+  }
+
+  /** Whether the last map has won since this was last asked. */
+  boolean mapsJustCompleted() {
+    boolean before = mapsComplete;
+    mapsComplete = job.winners.mapsComplete();
+    return mapsComplete && !before;
   }
 
   Collection<Attempt> attempts() {
@@ -388,12 +397,9 @@ final class Run implements Winners.Listener {
     pastComputing.add(attempt);
     attempt.hand.attempts.remove(attempt);
     planner.succeeded(attempt, done);
-    if (planner.contested(attempt.task)) {
-      attempts.values().stream()
-          .filter(rival -> !rival.reported && Tasks.overlap(rival.task, attempt.task))
-          .toList()
-          .forEach(this::discard);
-    }
+    // Nearly every rival is a backup, and those are far quicker to find.
+    discardRivals(attempt, TaskName::equals);
+    discardRivals(attempt, Tasks::overlap);
     if (attempt.task.hasRange()) {
       tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }
@@ -411,6 +417,15 @@ final class Run implements Winners.Listener {
           remove(attempt);
           feeds.forEach(Feed::publishIfDue);
         });
+  }
+
+  private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
+    if (planner.contested(attempt.task)) {
+      attempts.values().stream()
+          .filter(other -> !other.reported && rivals.test(other.task, attempt.task))
+          .toList()
+          .forEach(this::discard);
+    }
   }
 
   /**

@@ -40,8 +40,11 @@ final class Scheduler {
 
   private static final long LONGEST_REVIEW_GAP_MILLIS = 300;
 
-  /** How many splits all jobs together may look up in one review. */
-  private static final int SURVEY_BUDGET = 40_000;
+  /** How many splits all jobs together may look up in one tick. */
+  private static final int SURVEY_BUDGET = 15_000;
+
+  /** Each split takes some microseconds to hand out, so the next pass gets the other peers. */
+  private static final int SPLITS_PER_PASS = 5_000;
 
   private static final double LARGE_JOB_SHARE = 0.25;
 
@@ -62,6 +65,7 @@ final class Scheduler {
   private long reviewedAt = Long.MIN_VALUE / 2;
   private boolean passDue;
   private int vainSearches;
+  private int dealtSplits;
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
   Scheduler(Office office, JobTable jobs, Runnable changed) {
@@ -84,7 +88,7 @@ final class Scheduler {
         run.close();
         Gazette.announce(run.job.story.status());
         stirAll();
-      } else if (run.job.winners.mapsComplete()) {
+      } else if (run.mapsJustCompleted()) {
         stirAll();
       }
     }
@@ -149,10 +153,13 @@ final class Scheduler {
 
   void tick() {
     vainSearches = 0;
+    office.surveyBudget = SURVEY_BUDGET;
+    if (adopted()) {
+      runs.values().stream().sorted(FAIR).forEach(run -> run.planner.survey());
+    }
     long gap = Math.min(office.hands().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
     if (!runs.isEmpty() && adopted() && office.now() - reviewedAt >= gap) {
       reviewedAt = office.now();
-      office.surveyBudget = SURVEY_BUDGET;
       runs.values().stream().sorted(FAIR).forEach(Run::tick);
       stirAll();
     }
@@ -206,6 +213,7 @@ final class Scheduler {
 
   private void pass() {
     passDue = false;
+    dealtSplits = 0;
     long now = office.now();
     // A crowd is dealt with in turns, so that the leader is never deaf for long.
     List<Hand> hands = new ArrayList<>(stirred.stream().limit(Timing.CROWD).toList());
@@ -247,6 +255,10 @@ final class Scheduler {
   }
 
   private boolean deal(Hand hand, List<Run> hungry, List<Search> searches) {
+    if (dealtSplits >= SPLITS_PER_PASS) {
+      stir(hand);
+      return false;
+    }
     for (Run run : hungry) {
       for (Search search : searches) {
         boolean rationed = search == Search.ANYWHERE && crowded();
@@ -257,6 +269,7 @@ final class Scheduler {
         vainSearches += rationed && task == null ? 1 : 0;
         if (task != null) {
           run.start(task, hand);
+          dealtSplits += task.getSplitsCount();
           hungry.sort(FAIR);
           return true;
         }

@@ -9,7 +9,7 @@ package org.deskfarm.core.jobs;
  */
 public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots) {
   /** Unless the job asks for more reducers. */
-  private static final int MAX_REDUCES = 2_000;
+  private static final int MAX_REDUCES = 10_000;
 
   /** Several waves of reduces even out skew, and make a departure cheap. */
   private static final int REDUCES_PER_SLOT = 3;

@@ -35,7 +35,13 @@ final class SplitIndex {
   /** Passing a split that isn't pending costs this much less than looking one up. */
   private static final int SKIPS_PER_LOOKUP = 32;
 
+  /** Neighbouring splits are near each other in memory, so this many are looked up together. */
+  private static final int BLOCK = 16;
+
   private static final long RESURVEY_MILLIS = 1_000;
+
+  /** Later rounds only find what has changed, so they look up no more than this at once. */
+  private static final int RESURVEY_BUDGET = 2_500;
 
   /** Pending splits by their floors, as one round of the survey found them. */
   private static final class Round {
@@ -49,7 +55,12 @@ final class SplitIndex {
   private final short[] entries;
   private final IntSet stranded = new IntLinkedOpenHashSet();
 
-  /** The survey goes in steps of this, so that any part of a round is spread over the input. */
+  private final int blocks;
+
+  /**
+   * The survey goes in steps of so many blocks, so that any part of a round is spread over the
+   * input.
+   */
   private final long stride;
 
   private Round current = new Round();
@@ -62,9 +73,10 @@ final class SplitIndex {
     this.job = job;
     this.office = office;
     entries = new short[job.splits.count()];
-    BigInteger count = BigInteger.valueOf(entries.length);
+    blocks = Math.ceilDiv(entries.length, BLOCK);
+    BigInteger count = BigInteger.valueOf(blocks);
     stride =
-        LongStream.iterate((long) (entries.length * 0.618) | 1, step -> step + 1)
+        LongStream.iterate((long) (blocks * 0.618) | 1, step -> step + 1)
             .filter(step -> BigInteger.valueOf(step).gcd(count).equals(BigInteger.ONE))
             .findFirst()
             .orElseThrow();
@@ -87,16 +99,17 @@ final class SplitIndex {
     }
     stale &= cursor > 0;
     long work = 0;
-    for (; cursor < entries.length && work < (long) budget * SKIPS_PER_LOOKUP; cursor++) {
-      int split = (int) (cursor * stride % entries.length);
+    long most = (long) SKIPS_PER_LOOKUP * (complete() ? Math.min(budget, RESURVEY_BUDGET) : budget);
+    for (; cursor < blocks * BLOCK && work < most; cursor++) {
+      int split = (int) (cursor / BLOCK * stride % blocks) * BLOCK + cursor % BLOCK;
       work++;
-      if (backlog.pending(split) != 0) {
+      if (split < entries.length && backlog.pending(split) != 0) {
         work += SKIPS_PER_LOOKUP;
         enter(split, next);
       }
     }
     next.sorted.clear();
-    if (cursor == entries.length) {
+    if (cursor == blocks * BLOCK) {
       cursor = 0;
       surveyedAt = office.now();
       current = next;
@@ -134,9 +147,11 @@ final class SplitIndex {
    * The pending splits that a peer holds, those with the fewest other holders on its floor first.
    */
   IntList heldBy(String peer, Backlog backlog) {
-    IntArrayList listed = current.held.getOrDefault(peer, new IntArrayList());
+    // A peer that has come since the last round needn't wait for this one to end.
+    Round round = current.held.containsKey(peer) ? current : next;
+    IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());
     listed.removeIf((int entry) -> backlog.pending(split(entry)) == 0);
-    if (current.sorted.add(peer)) {
+    if (round.sorted.add(peer)) {
       listed.unstableSort(null);
     }
     return IntArrayList.toList(listed.intStream().map(SplitIndex::split));
@@ -158,9 +173,7 @@ final class SplitIndex {
   }
 
   List<Session> holders(int split) {
-    return job.splits.bytes(split) == 0
-        ? List.of()
-        : office.store.presentHolders(job.splits.object(split));
+    return office.store.presentHolders(job.splits.object(split));
   }
 
   boolean onFloor(int split, String floor) {
@@ -187,7 +200,7 @@ final class SplitIndex {
 
   private void note(int split, List<Session> holders, boolean readable) {
     // A split with nothing to read is at home on every floor.
-    int floors = job.splits.bytes(split) == 0 ? SURVEYED - 1 : 0;
+    int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? SURVEYED - 1 : 0;
     for (Session holder : holders) {
       floors |= office.floorBit(holder.floor());
     }

@@ -18,7 +18,7 @@ final class Stopwatch {
 
   private final Job job;
   private final MapSizer sizer;
-  private final ToLongFunction<TaskName> bytes;
+  private final ToLongFunction<Attempt> bytes;
   private boolean crowded;
 
   /** PCs keep leaving and few tasks are left, so one more loss would set the job's time. */
@@ -27,14 +27,14 @@ final class Stopwatch {
   private long backupsLeft;
   private long stuckLeft;
 
-  Stopwatch(Job job, MapSizer sizer, ToLongFunction<TaskName> bytes) {
+  Stopwatch(Job job, MapSizer sizer, ToLongFunction<Attempt> bytes) {
     this.job = job;
     this.sizer = sizer;
     this.bytes = bytes;
   }
 
-  void finished(TaskName task, TaskTimes times) {
-    pace(task).finished(bytes.applyAsLong(task), times);
+  void finished(Attempt attempt, TaskTimes times) {
+    pace(attempt.task).finished(bytes.applyAsLong(attempt), times);
   }
 
   boolean mapsAreShort() {
@@ -87,7 +87,7 @@ final class Stopwatch {
 
   private boolean slow(Attempt attempt, long now) {
     return startingCold(attempt, now)
-        || pace(attempt.task).straggles(attempt, bytes.applyAsLong(attempt.task), now);
+        || pace(attempt.task).straggles(attempt, bytes.applyAsLong(attempt), now);
   }
 
   /** A peer that has just joined spends longer starting its worker than a short task takes. */

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -62,6 +63,9 @@ final class Depots {
   private final Set<String> recruited = new HashSet<>();
   private final Map<String, Stock> stocks = new HashMap<>();
 
+  /** The bytes that each peer has been given as a depot. */
+  private final Object2LongOpenHashMap<String> given = new Object2LongOpenHashMap<>();
+
   Depots(Loop loop, ObjectTable table, Members members, Predicate<Member> spared) {
     this.loop = loop;
     this.table = table;
@@ -112,7 +116,10 @@ final class Depots {
     }
     byWriter.put(writer.name(), pair);
     pair.bytes += size;
-    return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
+    pair.members.forEach(member -> given.addTo(member.name(), size));
+    List<Member> chain = new ArrayList<>(pair.members);
+    chain.sort(Comparator.comparingInt(each -> -taken.onSwitch(each.peer)));
+    return holders.size() == 1 ? chain : List.of(chain.getLast());
   }
 
   /** A few of the floor's depots, so that an output which is copied again is sure to find one. */
@@ -142,6 +149,7 @@ final class Depots {
   void emptied() {
     byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));
     stocks.clear();
+    given.clear();
     recruited.clear();
     byFloor.values().stream()
         .flatMap(List::stream)
@@ -159,9 +167,12 @@ final class Depots {
   private @Nullable Pair choose(
       String floor, List<Pair> pairs, Predicate<Pair> usable, List<Peer> holders, long size) {
     var taken = new Spread(holders);
+    // With just one on the writer's switch, a run is on two switches and takes an uplink once.
     Comparator<Pair> exposure =
         Comparator.comparingInt(
-            pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
+            pair ->
+                Math.abs(
+                    1 - pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum()));
     long now = loop.now();
     Comparator<Pair> order =
         exposure
@@ -197,11 +208,7 @@ final class Depots {
   private Stock stock(Member member) {
     Stock stock = stocks.get(member.name());
     if (stock == null || loop.now() - stock.countedAt > STOCK_MILLIS) {
-      long[] sizes =
-          Arrays.stream(table.objectsOf(member.peer))
-              .filter(id -> table.kind(id) == Kind.MAP_OUTPUT)
-              .map(table::size)
-              .toArray();
+      long[] sizes = table.objectsOf(member.peer, Kind.MAP_OUTPUT).map(table::size).toArray();
       stock = new Stock(sizes.length, Arrays.stream(sizes).sum(), loop.now());
       stocks.put(member.name(), stock);
     }
@@ -209,8 +216,8 @@ final class Depots {
   }
 
   /**
-   * A peer apart from its partner and from these holders, and on a machine and a switch with few
-   * depots.
+   * A peer apart from its partner and from these holders, that has had few turns, and on a machine
+   * and a switch with few depots.
    */
   private @Nullable Member recruit(String floor, Pair pair, List<Pair> pairs, List<Peer> holders) {
     var partner = new Spread(pair.members.stream().map(each -> each.peer).toList());
@@ -222,13 +229,14 @@ final class Depots {
         .filter(each -> each.floor().equals(floor) && all.onPeer(each.peer) == 0)
         .filter(each -> partner.onMachine(each.peer) == 0 && !spared.test(each))
         .min(
-            Comparator.comparingLong(
-                each ->
-                    Spread.rank(
-                        partner.onSwitch(each.peer),
-                        veteran(each) ? 0 : 1,
-                        all.onMachine(each.peer),
-                        all.onSwitch(each.peer))))
+            Comparator.comparingInt((Member each) -> partner.onSwitch(each.peer))
+                .thenComparingLong(each -> given.getLong(each.name()) / FULL_BYTES)
+                .thenComparingLong(
+                    each ->
+                        Spread.rank(
+                            veteran(each) ? 0 : 1,
+                            all.onMachine(each.peer),
+                            all.onSwitch(each.peer))))
         .orElse(null);
   }
 }

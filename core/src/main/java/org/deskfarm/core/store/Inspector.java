@@ -19,6 +19,9 @@ final class Inspector {
   /** The sweep finds what no event points to, such as a repair for which there now is room. */
   private static final int SWEEP_ROWS_PER_TICK = 1_000;
 
+  /** A large job needs the leader, and leaves repair little of the links anyway. */
+  private static final int SHUFFLING_SLOWDOWN = 5;
+
   private static final long SWEEP_REST_MILLIS = 1_000;
 
   private final Catalogue catalogue;
@@ -52,15 +55,21 @@ final class Inspector {
     suspectPeers.add(peer);
   }
 
-  void tick(long now) {
+  /** These go ahead of all other suspects, of which an exodus brings millions. */
+  void suspectRuns(Peer peer) {
+    table.objectsOf(peer, Kind.MAP_OUTPUT).sorted().forEach(suspects::addAndMoveToFirst);
+  }
+
+  void tick(long now, boolean shuffling) {
+    int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
     jobsDue = catalogue.habits.jobsDue();
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
       suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
     }
-    for (looks = 0; looks < LOOKS_PER_TICK && !suspects.isEmpty(); looks++) {
+    for (looks = 0; looks < LOOKS_PER_TICK / slowdown && !suspects.isEmpty(); looks++) {
       inspect(suspects.removeFirstLong());
     }
-    for (int i = 0; i < SWEEP_ROWS_PER_TICK && now >= sweepAt; i++) {
+    for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
       if (sweepRow < table.rows()) {
         inspect(table.idAt(sweepRow++));
       } else {

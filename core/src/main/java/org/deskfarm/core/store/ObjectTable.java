@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.RowsFact;
@@ -228,6 +229,15 @@ final class ObjectTable {
     Arrays.setAll(ids, i -> index.id(rows.getInt(i)));
     Arrays.sort(ids);
     return ids;
+  }
+
+  /** In no particular order. */
+  LongStream objectsOf(Peer peer, Kind kind) {
+    return shelves
+        .rows(peer.number)
+        .intStream()
+        .filter(row -> kinds[row] == kind.code())
+        .mapToLong(index::id);
   }
 
   /** Keeps to plain loops, since the seat can do nothing else meanwhile. */

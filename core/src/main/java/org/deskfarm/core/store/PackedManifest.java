@@ -136,6 +136,22 @@ public final class PackedManifest {
     }
   }
 
+  /** A chunk's length, several times as quickly as {@link #chunk} gives it. */
+  public int length(int index) {
+    try {
+      CodedInputStream in = inside(index);
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == Chunk.LENGTH_FIELD_NUMBER) {
+          return in.readInt32();
+        }
+        in.skipField(tag);
+      }
+      return 0;
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
   void forEachObject(LongConsumer action) {
     for (int index = 0; index < chunkCount(); index++) {
       action.accept(object(index));

@@ -108,7 +108,7 @@ final class Repairer {
 
   void left(Peer peer) {
     if (shuffling) {
-      inspector.suspect(peer);
+      inspector.suspectRuns(peer);
     }
     loop.after(Members.GRACE_MILLIS, () -> inspector.suspect(peer));
   }
@@ -129,7 +129,7 @@ final class Repairer {
     evictor.tick(now);
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
-    inspector.tick(now);
+    inspector.tick(now, shuffling);
     earlyPasses = 0;
     pass();
   }

@@ -3,6 +3,7 @@ package org.deskfarm.core.store;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -197,7 +198,9 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   @Override
   public List<Session> presentHolders(long object) {
-    return locator.present(object).stream().map(member -> member.session).toList();
+    List<Session> holders = new ArrayList<>(ObjectTable.MAX_HOLDERS);
+    locator.present(object).forEach(member -> holders.add(member.session));
+    return holders;
   }
 
   @Override
