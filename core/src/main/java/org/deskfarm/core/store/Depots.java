@@ -37,6 +37,9 @@ final class Depots {
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
 
+  /** Runs this large fill the uplinks, and change pairs too often for their connections to last. */
+  private static final long LARGE_RUN_BYTES = FULL_BYTES / OUTPUTS_OF_LEEWAY;
+
   private static final int OUTPUTS_OF_VETERAN = 24;
 
   private static final int NOMINEES = 12;
@@ -167,12 +170,14 @@ final class Depots {
   private @Nullable Pair choose(
       String floor, List<Pair> pairs, Predicate<Pair> usable, List<Peer> holders, long size) {
     var taken = new Spread(holders);
-    // With just one on the writer's switch, a run is on two switches and takes an uplink once.
+    // With one on the writer's switch, a run is still on two switches, and takes an uplink once.
+    int near = size >= LARGE_RUN_BYTES ? 1 : 0;
     Comparator<Pair> exposure =
         Comparator.comparingInt(
             pair ->
                 Math.abs(
-                    1 - pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum()));
+                    near
+                        - pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum()));
     long now = loop.now();
     Comparator<Pair> order =
         exposure

@@ -62,8 +62,9 @@ record Roofline(double seconds, Bottleneck bottleneck) {
       limits.add(new Roofline(disks / disk(hardware, pcs), Bottleneck.DISKS));
       limits.add(new Roofline(trunk, Bottleneck.TRUNK));
       double uplinks = hardware.networkBytesPerSecond(hardware.peers()) / 2;
-      double network = Math.min(uplinks, pcs * hardware.portBytesPerSecond());
-      limits.add(new Roofline(moved / network, Bottleneck.SWITCHES));
+      // A run leaves its writer's switch once to be stored, and a holder's once to be gathered.
+      limits.add(new Roofline(2 * band / uplinks, Bottleneck.SWITCHES));
+      limits.add(new Roofline(moved / pcs / hardware.portBytesPerSecond(), Bottleneck.SWITCHES));
       double output = Replication.COPIES * share * input * RiskCosts.OUTPUT;
       double reduceDisks = (pcs * uncached(band / pcs) + output) / disk(hardware, pcs);
       reducing = Math.max(reducing, Math.max(costs.reducing(band) / cores, reduceDisks));
