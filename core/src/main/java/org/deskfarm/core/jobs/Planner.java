@@ -227,6 +227,7 @@ final class Planner {
       homes.claim(task.getRange());
     } else {
       backlog.claim(task);
+      index.taken(task, backlog);
     }
     reruns.remove(task);
     if (retries.remove(task)) {

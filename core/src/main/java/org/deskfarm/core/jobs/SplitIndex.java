@@ -24,8 +24,8 @@ import org.deskfarm.format.wire.TaskName;
  */
 final class SplitIndex {
   // A split's entry: the bits of the floors where a holder is present, and these two.
-  private static final int SURVEYED = 1 << Office.FLOOR_BITS;
-  private static final int READABLE = SURVEYED << 1;
+  private static final int COUNTED = 1 << Office.FLOOR_BITS;
+  private static final int READABLE = COUNTED << 1;
 
   /** In a peer's list, the bits above these count the split's other holders on the same floor. */
   private static final int SPLIT_BITS = 29;
@@ -43,16 +43,16 @@ final class SplitIndex {
   /** Later rounds only find what has changed, so they look up no more than this at once. */
   private static final int RESURVEY_BUDGET = 2_500;
 
-  /** Pending splits by their floors, as one round of the survey found them. */
+  /** Pending splits by their holders, as one round of the survey found them. */
   private static final class Round {
     final Map<String, IntArrayList> held = new HashMap<>();
     final Set<String> sorted = new HashSet<>();
-    final Int2IntMap countByReach = new Int2IntAVLTreeMap();
   }
 
   private final Job job;
   private final Office office;
   private final short[] entries;
+  private final Int2IntMap countByReach = new Int2IntAVLTreeMap();
   private final IntSet stranded = new IntLinkedOpenHashSet();
 
   private final int blocks;
@@ -106,6 +106,8 @@ final class SplitIndex {
       if (split < entries.length && backlog.pending(split) != 0) {
         work += SKIPS_PER_LOOKUP;
         enter(split, next);
+      } else if (split < entries.length) {
+        uncount(split);
       }
     }
     next.sorted.clear();
@@ -129,15 +131,22 @@ final class SplitIndex {
     }
   }
 
+  /** Those of these splits that are no longer pending stop counting. */
+  void taken(TaskName task, Backlog backlog) {
+    task.getSplitsList().stream()
+        .filter(split -> backlog.pending(split) == 0)
+        .forEach(this::uncount);
+  }
+
   /** The floors that have the split, or -1 if it can't be read or has yet to be looked up. */
   int reach(int split) {
-    return (entries[split] & READABLE) == 0 ? -1 : entries[split] & (SURVEYED - 1);
+    return (entries[split] & READABLE) == 0 ? -1 : entries[split] & (COUNTED - 1);
   }
 
   /** About how many pending splits have a reach that passes the test. */
   int count(IntPredicate reach) {
     int count = 0;
-    for (Int2IntMap.Entry entry : current.countByReach.int2IntEntrySet()) {
+    for (Int2IntMap.Entry entry : countByReach.int2IntEntrySet()) {
       count += reach.test(entry.getIntKey()) ? entry.getIntValue() : 0;
     }
     return count;
@@ -185,7 +194,6 @@ final class SplitIndex {
     List<Session> holders = holders(split);
     // Only a split that has given trouble is worth the look at the other chunks that it needs.
     note(split, holders, (!holders.isEmpty() && !stranded.contains(split)) || readable(split));
-    round.countByReach.mergeInt(reach(split), 1, Integer::sum);
     for (Session holder : holders) {
       int rivals = -1;
       for (Session other : holders) {
@@ -200,15 +208,24 @@ final class SplitIndex {
 
   private void note(int split, List<Session> holders, boolean readable) {
     // A split with nothing to read is at home on every floor.
-    int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? SURVEYED - 1 : 0;
+    int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? COUNTED - 1 : 0;
     for (Session holder : holders) {
       floors |= office.floorBit(holder.floor());
     }
-    entries[split] = (short) (floors | SURVEYED | (readable ? READABLE : 0));
+    uncount(split);
+    entries[split] = (short) (floors | COUNTED | (readable ? READABLE : 0));
+    countByReach.mergeInt(reach(split), 1, Integer::sum);
     if (readable) {
       stranded.remove(split);
     } else {
       stranded.add(split);
+    }
+  }
+
+  private void uncount(int split) {
+    if ((entries[split] & COUNTED) != 0) {
+      entries[split] &= (short) ~COUNTED;
+      countByReach.mergeInt(reach(split), -1, Integer::sum);
     }
   }
 

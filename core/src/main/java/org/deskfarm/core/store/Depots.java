@@ -121,8 +121,10 @@ final class Depots {
     pair.bytes += size;
     pair.members.forEach(member -> given.addTo(member.name(), size));
     List<Member> chain = new ArrayList<>(pair.members);
-    chain.sort(Comparator.comparingInt(each -> -taken.onSwitch(each.peer)));
-    return holders.size() == 1 ? chain : List.of(chain.getLast());
+    if (size >= LARGE_RUN_BYTES && holders.size() == 1) {
+      chain.sort(Comparator.comparingInt(each -> -taken.onSwitch(each.peer)));
+    }
+    return chain.subList(0, holders.size() == 1 ? 2 : 1);
   }
 
   /** A few of the floor's depots, so that an output which is copied again is sure to find one. */

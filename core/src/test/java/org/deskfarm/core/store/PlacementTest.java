@@ -79,6 +79,21 @@ class PlacementTest {
   }
 
   @Test
+  void aLargeRunOftenGoesFirstToItsWritersSwitchAndAlwaysToAnother() {
+    var office = new FakeOffice(200, 4);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(300_000_000);
+    int near = 0;
+    for (int writer = 0; writer < 200; writer++) {
+      request.setCount(1).clearHolders().addHolders("" + writer);
+      List<FakePeer> chain = office.place(request).getFirst();
+      String own = "switch" + writer % office.switches;
+      assertThat(chain.getLast().info.getSwitchName()).isNotEqualTo(own);
+      near += chain.getFirst().info.getSwitchName().equals(own) ? 1 : 0;
+    }
+    assertThat(near).isGreaterThan(80);
+  }
+
+  @Test
   void depotsThatOneWriterAvoidsAreNotOfferedToTheNext() {
     var office = new FakeOffice(200, 4);
     var request =

@@ -96,30 +96,20 @@ final class Flows {
     }
   }
 
-  /** What is left over, or lacking, is spread over the flows that this resource holds back. */
+  /** By a factor, and not by what is left over, which swings wildly where flows are many. */
   private static void adjustLevel(Resource resource) {
-    double spare = resource.capacity - resource.load;
-    double level =
-        resource.limited > 0
-            ? resource.level + spare / resource.limited
-            : resource.largestUse + spare;
+    double level = resource.load == 0 ? 0 : resource.largestUse * resource.capacity / resource.load;
     resource.level = Math.clamp(level, resource.capacity / resource.users, resource.capacity);
     resource.load = 0;
     resource.largestUse = 0;
-    resource.limited = 0;
   }
 
   private static void takeShare(Flow flow) {
     double rate = flow.over ? 0 : Math.min(flow.fastest, flow.left / STEP_SECONDS);
-    Resource scarcest = null;
     for (int i = 0; i < flow.resources.length; i++) {
       if (rate * flow.amounts[i] > flow.resources[i].level) {
-        scarcest = flow.resources[i];
-        rate = scarcest.level / flow.amounts[i];
+        rate = flow.resources[i].level / flow.amounts[i];
       }
-    }
-    if (scarcest != null) {
-      scarcest.limited++;
     }
     for (int i = 0; i < flow.resources.length; i++) {
       Resource resource = flow.resources[i];

@@ -21,7 +21,6 @@ final class Resource {
   double load;
   double largestUse;
   int users;
-  int limited;
 
   Resource(double capacity) {
     this.capacity = capacity;
