@@ -70,7 +70,18 @@ public final class Bits {
     long open = bytes[at] & ~(-1L << filled);
     for (int i = from; i < to; i++) {
       int width = length(values[i] >>> 1);
-      open |= (values[i] & ~(-1L << width)) << filled;
+      long tails = values[i] & ~(-1L << width);
+      // Two tails mostly fit in one write.
+      if (i + 1 < to) {
+        long next = values[i + 1];
+        int nextWidth = length(next >>> 1);
+        if (width + nextWidth <= WIDEST) {
+          tails |= (next & ~(-1L << nextWidth)) << width;
+          width += nextWidth;
+          i++;
+        }
+      }
+      open |= tails << filled;
       Words.put(bytes, at, open);
       filled += width;
       at += filled >>> 3;

@@ -100,11 +100,26 @@ final class LengthCode {
     int at = bit >>> 3;
     int filled = bit & 7;
     long open = out[at] & ~(-1L << filled);
-    for (int i = from; i < to; i++) {
-      long word = words[Long.numberOfLeadingZeros(values[i])];
-      open |= (word >>> Byte.SIZE) << filled;
+    for (int i = from; i < to; ) {
+      long word = words[Long.numberOfLeadingZeros(values[i++])];
+      long bits = word >>> Byte.SIZE;
+      int width = (int) word & 0xff;
+      // Four lengths nearly always fit in one write. A shift by a word is a shift by its low bits.
+      if (i + 3 <= to) {
+        long second = words[Long.numberOfLeadingZeros(values[i])];
+        long third = words[Long.numberOfLeadingZeros(values[i + 1])];
+        long fourth = words[Long.numberOfLeadingZeros(values[i + 2])];
+        int all = (int) (word + second + third + fourth) & 0xff;
+        if (all <= Bits.WIDEST) {
+          long last = third >>> Byte.SIZE | (fourth >>> Byte.SIZE) << third;
+          bits |= (second >>> Byte.SIZE | last << second) << width;
+          width = all;
+          i += 3;
+        }
+      }
+      open |= bits << filled;
       Words.put(out, at, open);
-      filled += (int) word & 0xff;
+      filled += width;
       at += filled >>> 3;
       open >>>= filled & -Byte.SIZE;
       filled &= 7;
