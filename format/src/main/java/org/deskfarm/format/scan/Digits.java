@@ -54,6 +54,18 @@ public final class Digits {
     return (value ^ -minus) + minus;
   }
 
+  /** As {@link #number}, and quicker where neighbouring numbers are all short or all long. */
+  public static long numberInColumn(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length >= 1 && length <= Long.BYTES) {
+      long digits = (Words.at(bytes, end - Long.BYTES) ^ ZEROS) & (-1L << (-Byte.SIZE * length));
+      if ((((digits + ABOVE_NINE) | digits) & HIGH_BITS) == 0) {
+        return join(digits);
+      }
+    }
+    return number(bytes, start, end);
+  }
+
   /** 1 for a minus sign, and otherwise 0. */
   public static int minus(byte character) {
     return (((character & 0xff) ^ '-') - 1) >>> 31;

@@ -147,12 +147,12 @@ record Numeral(long prefix, int prefixLength, int leastDigits) implements Form {
     for (int row = 0; row < rows; row++) {
       int start = cells.start(row) + prefixLength;
       int end = cells.end(row) - quotes;
-      long value = Digits.number(bytes, start, end);
+      long value = Digits.numberInColumn(bytes, start, end);
       int minus = Digits.minus(bytes[start]);
       // Minus zero would come back as zero.
       if (value == Digits.NOT_PLAIN
           || minus != value >>> 63
-          || !startsAt(bytes, cells.start(row))) {
+          || (prefixLength > 0 && !startsAt(bytes, cells.start(row)))) {
         return null;
       }
       values[row] = value;
