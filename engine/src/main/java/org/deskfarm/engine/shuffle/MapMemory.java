@@ -9,6 +9,11 @@ record MapMemory(long bytes, boolean combines) {
   /** A batch should stay near the cache while it is dealt into buckets. */
   private static final long MOST_BATCH_BYTES = 2 << 20;
 
+  private static final long SMALL_BATCH_BYTES = 512 << 10;
+
+  /** Enough for each bucket's segment to be much larger than its objects. */
+  private static final long BATCH_BYTES_PER_SECTION = 8 << 10;
+
   /** Beyond these a larger sort or table gains little, and arrays near the limits of an int. */
   private static final long MOST_SORT_BYTES = 128 << 20;
 
@@ -16,6 +21,11 @@ record MapMemory(long bytes, boolean combines) {
 
   long batchBytes() {
     return Math.min(bytes / 16, MOST_BATCH_BYTES);
+  }
+
+  /** With few sections to deal into, a batch can be small enough for a core's own cache. */
+  long batchBytes(int sections) {
+    return Math.min(batchBytes(), Math.max(SMALL_BATCH_BYTES, sections * BATCH_BYTES_PER_SECTION));
   }
 
   long combiningBytes() {

@@ -52,11 +52,16 @@ public final class ShuffleWriter {
         task.getSampleKeys() > 0
             ? new KeySampler(layout, workload.getTask())
             : new Runs(layout, workload, memory, context);
+    // A sample's packed size is measured on whole batches, and smaller ones would overstate it.
+    long batchBytes =
+        task.getSampleKeys() > 0
+            ? memory.batchBytes()
+            : memory.batchBytes(result.router().sections());
     back =
         new RecordSink(
             layout,
             result.router(),
-            new RecordSink.Limits(memory.batchBytes(), memory.combiningBytes()),
+            new RecordSink.Limits(batchBytes, memory.combiningBytes()),
             fold == null ? null : fold.andThen(this::guarded),
             this::pass);
     // What is sorted at once needs working memory too.
