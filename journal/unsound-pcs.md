@@ -46,7 +46,7 @@ These ran on loopback, so they show only that the client still takes in more tha
 
 In 5,475 CPU samples of the warm risk job, reading its output back was 5.6% of the engine, checking input tables 1.3%, and the
 cutter's checksums 0.1%. The shuffle's hashes come on top. **That misses the aim of 5% for all checks**, as a share of the engine alone.
-Spelling numbers straight into their rows, with no slot in between, is the next thing to try.
+Spelling numbers straight into their rows has since [cut the read-back by a third](engine-cycles.md).
 
 ## Catching the PC
 
