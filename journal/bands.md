@@ -70,6 +70,20 @@ The roofline is 87 s. The maps take 103 s, and the disks are full for nearly all
 | Keep gathered pieces in memory | 47 | Workers read files. A file in `/dev/shm` would outlive a killed peer, in its owner's memory |
 | Gather only as the maps end, so that pieces are deleted before they are flushed | Up to 47 | Not tried. Runs would be needed for longer, so more maps would run again |
 
+## Where bands lose
+
+On 640 peers that share 128 cores, with a trunk ten times as wide, calm jobs took (cold; warm):
+
+| Build | Seconds | Maps done, warm | Maps |
+|---|---|---|---|
+| `ebe29b8` | 67.0; 45.7, 42.4 | 29.3, 28.9 | 5,820 |
+| `fae5716` | 68.0; 47.5, 49.4 | 35.5, 39.0 | 6,630 to 6,740 |
+| `72f9376`, which no longer warms workers up during the load | 77.5; 48.2 | | 6,860 when cold |
+
+The maps end later, and what follows them is shorter. No profile was taken, so these causes are counted and not measured. A run for another floor takes three hops and
+not two. Each map stores two objects of 1.5 MB in place of one. And about a sixth of the splits were mapped twice, because 640 slots look like more computing than 128 cores are.
+The thing to try next is one band on all floors where a stated trunk is wide enough, judged by machines and not by peers. An unknown trunk must still get bands.
+
 ## Jobs of the first release
 
 Its log holds commands, and its ranges were chosen while records were applied. `LegacyRanges` replays that, so that a commit that is only in

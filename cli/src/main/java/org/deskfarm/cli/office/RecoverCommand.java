@@ -127,7 +127,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
                 time == 0 ? "" : ", as of " + Units.date(time)));
     lines.add(
         "A put or a job's commit is acknowledged only once keepers of a sealed copy have it, so"
-            + " none is missing unless those keepers are off or destroyed.");
+            + " none is missing unless those keepers are off, destroyed or were slow.");
     if (survey.lacksCommits(source)) {
       lines.add("Some peer has seen later entries of the log, which will be undone.");
     }
