@@ -169,6 +169,10 @@ final class Ledger {
       trace.require(earlier == null || earlier.equals(status), "an ended job changed:", status);
       return;
     }
+    trace.require(
+        job.spec.getPureMap() || record.getWon().getAttempt().getTask().getBands() == 0,
+        "a map that is not declared pure ran for some bands only:",
+        record);
     if (status.getState() == JobState.RUNNING) {
       return;
     }

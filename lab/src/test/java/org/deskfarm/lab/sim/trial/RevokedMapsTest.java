@@ -49,7 +49,7 @@ class RevokedMapsTest {
     scene.awaitWinners(job, true, 1);
 
     assertThat(scene.office.history.books().jobs.get(job).getShuffle().getMapsOnce()).isFalse();
-    scene.awaitCommit(job);
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isOne();
   }
 
   @EverySeed

@@ -134,7 +134,11 @@ class SchedulingTest {
   @EverySeed
   void aJobRebuildsAChunkWhoseHoldersAreAllAway(long seed) {
     var scene = new Scene(seed, 24);
-    long chunk = scene.office.ledger.names.chunks(Scene.INPUT).getFirst();
+    long chunk =
+        scene.office.ledger.names.chunks(Scene.INPUT).stream()
+            .filter(id -> leaveAQuorum(scene.office, scene.office.contents.holders(id)))
+            .findFirst()
+            .orElseThrow();
     List<Pc> holders = scene.office.contents.holders(chunk);
     holders.forEach(Pc::crash);
 
@@ -161,5 +165,13 @@ class SchedulingTest {
         .containsExactlyInAnyOrderElementsOf(holders.stream().map(Pc::name).toList());
     holders.getLast().start();
     assertThat(scene.awaitCommit(job).getStalledMillis()).isGreaterThan(50_000);
+  }
+
+  private static boolean leaveAQuorum(Office office, List<Pc> going) {
+    List<Pc> seats =
+        office.history.seating().getSeatsList().stream()
+            .map(seat -> office.named(seat.getName()))
+            .toList();
+    return 2 * going.stream().filter(seats::contains).count() < seats.size();
   }
 }
