@@ -17,11 +17,14 @@ public final class JavaTasks {
    * @throws TaskException if it fails; what the job's code threw is the cause
    */
   public static TaskOutput run(Workload workload, ClassLoader loader, TaskContext context) {
+    var threads = new JobThreads(workload);
     LoadedJob job = load(workload, loader, context);
     TaskOutput.Builder output =
         workload.getTask().hasMap()
-            ? new MapRun(job, workload, context).run()
-            : ReduceRun.run(job, workload, context);
+            ? new MapRun(job, threads, workload, context).run()
+            : ReduceRun.run(job, threads, workload, context);
+    // A pool that only seemed idle has woken by now, and waits in vain for its turn to write.
+    threads.awaitIdle();
     job.reportCounters();
     return output.putAllCounters(context.counters()).build();
   }

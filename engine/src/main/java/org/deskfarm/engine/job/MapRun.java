@@ -29,6 +29,7 @@ final class MapRun {
   private static final int RECORDS_PER_REPORT = 256;
 
   private final LoadedJob loaded;
+  private final JobThreads started;
   private final Workload workload;
   private final TaskContext context;
   private final Readers readers;
@@ -43,7 +44,8 @@ final class MapRun {
   private Runnable betweenSplits = () -> {};
   private int sourcesDone;
 
-  MapRun(LoadedJob loaded, Workload workload, TaskContext context) {
+  MapRun(LoadedJob loaded, JobThreads started, Workload workload, TaskContext context) {
+    this.started = started;
     this.loaded = loaded;
     this.workload = workload;
     this.context = context;
@@ -96,6 +98,7 @@ final class MapRun {
           Thrown.guard("generate", () -> job.generate(task.getIndex(), task.getGenerators(), out));
     }
     Thrown.guard("finishMap", () -> loaded.job.finishMap(out));
+    started.awaitIdle();
     out.close();
   }
 

@@ -9,7 +9,8 @@ import org.deskfarm.format.wire.Workload;
 final class ReduceRun {
   private ReduceRun() {}
 
-  static TaskOutput.Builder run(LoadedJob loaded, Workload workload, TaskContext context) {
+  static TaskOutput.Builder run(
+      LoadedJob loaded, JobThreads threads, Workload workload, TaskContext context) {
     PartOutput out = PartOutput.of(workload, context);
     try (ShuffleReader shuffle = new ShuffleReader(loaded.layout(), workload, context)) {
       CursorGroup group = new CursorGroup(loaded, shuffle.open(), context);
@@ -22,6 +23,7 @@ final class ReduceRun {
         }
       }
       Thrown.guard("finishReduce", () -> loaded.job.finishReduce(out));
+      threads.awaitIdle();
       return shuffle.report(out.finish());
     }
   }

@@ -70,6 +70,33 @@ class MistakesTest {
     assertThat(result.counters()).containsEntry("steps", 80_000L);
   }
 
+  public static final class Unawaited extends GeneratorJob {
+    private final LongField key = groupBy().longField();
+
+    @Override
+    public void generate(int task, int tasks, Emitter out) {
+      long millis = longParameter("millis", 0);
+      var pool = Executors.newSingleThreadExecutor(work -> new Thread(work, "straggler"));
+      pool.execute(
+          () -> {
+            try {
+              Thread.sleep(millis);
+            } catch (InterruptedException e) {
+              throw new IllegalStateException(e);
+            }
+            out.set(key, 7).emit();
+          });
+    }
+  }
+
+  @Test
+  void aThreadThatTheJobDoesNotWaitForIsAwaitedOrNamed() throws Exception {
+    assertThat(LocalJob.of(Unawaited.class).parameter("millis", "200").run().lines())
+        .containsExactly("7");
+    assertThatThrownBy(() -> LocalJob.of(Unawaited.class).parameter("millis", "600000").run())
+        .hasMessageContaining("\"straggler\" was still at work");
+  }
+
   public static final class Skips extends CsvJob {
     private final LongField key = groupBy().longField();
     private final LongField positive = value().longField();
