@@ -88,7 +88,7 @@ final class Run implements Winners.Listener {
     this.changed = changed;
     planner = new Planner(job, office);
     losses = new Losses(job, office.store);
-    disputes = new Disputes(job, planner::distrust);
+    disputes = new Disputes(job, this::distrust);
     openFeeds();
     job.winners.watch(this);
     tickedAt = office.now();
@@ -460,6 +460,14 @@ final class Run implements Winners.Listener {
                           .setRevoke(Ousting.newBuilder().addAttempts(map.getAttempt())),
                       () -> {}));
     }
+  }
+
+  private void distrust(String peer) {
+    planner.distrust(peer);
+    attempts.values().stream()
+        .filter(each -> !each.reported && each.hand.name().equals(peer))
+        .toList()
+        .forEach(this::discard);
   }
 
   private void settleDispute(AttemptDone done, String peer) {

@@ -124,7 +124,10 @@ final class Inspector {
     looks += coverMatters ? LOOKS_PER_GROUP : 0;
     boolean rebuildable = coverMatters && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
-    if (committed && (members.confined(holders) || balance.shortFloor(holders) != null)) {
+    // A surplus is trimmed first, or there might be no room for the copy that a floor lacks.
+    if (committed
+        && present <= wanted + 1
+        && (members.confined(holders) || balance.shortFloor(holders) != null)) {
       wanted = holders.size() + 1;
     }
     RepairQueue.Need need =
