@@ -6,9 +6,12 @@ from pathlib import Path
 
 from office import Office
 
+# The bits of an id that lie below its lease, and below its attempt.
+LEASE_SHIFT, ATTEMPT_SHIFT = 32, 16
+
 
 def sections(path: Path) -> int:
-    """A parity object has one, a chunk two, and a map's output one for each range."""
+    """A parity object has one, a chunk two, and a map's run one for each range of its band."""
     with open(path, "rb") as file:
         file.seek(-8, os.SEEK_END)
         return int.from_bytes(file.read(4), "big")
@@ -57,5 +60,14 @@ class Watcher:
         while not stop.wait(0.15):
             self.look()
 
-    def outputs(self, ranges: range, start: float, end: float) -> list[Sighting]:
-        return [each for each in list(self.seen.values()) if each.sections in ranges and start <= each.time <= end]
+    def outputs(self, ranges: range, start: float, end: float) -> list[list[Sighting]]:
+        """The runs of each map of the job whose larger band has so many ranges."""
+        attempts: dict[int, list[Sighting]] = {}
+        widest: dict[int, int] = {}
+        for name, each in list(self.seen.items()):
+            if start <= each.time <= end:
+                attempts.setdefault(int(name, 16) >> ATTEMPT_SHIFT, []).append(each)
+                lease = int(name, 16) >> LEASE_SHIFT
+                widest[lease] = max(widest.get(lease, 0), each.sections)
+        return [runs for attempt, runs in attempts.items()
+                if widest[attempt >> LEASE_SHIFT - ATTEMPT_SHIFT] in ranges and any(run.sections > 2 for run in runs)]

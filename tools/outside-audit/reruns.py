@@ -22,9 +22,9 @@ def times_stranded(output: Sighting, outages: list[Outage], end: float) -> int:
     return count
 
 
-def judge(client: Client, job: Job, outputs: list[Sighting], outages: list[Outage]) -> None:
+def judge(client: Client, job: Job, outputs: list[list[Sighting]], outages: list[Outage]) -> None:
     reruns = job.report["finished_maps_rerun"]
-    stranded = sum(times_stranded(output, outages, job.end) for output in outputs)
+    stranded = sum(max(times_stranded(run, outages, job.end) for run in runs) for runs in outputs)
     client.counts.update({"finished maps run again": reruns, "map outputs with all holders out": stranded,
                           "finished reduces run again": job.report["finished_reduces_rerun"],
                           "jobs with no excuse for a rerun": not stranded})
@@ -46,7 +46,7 @@ def watched_storm(office: Office, draw: random.Random, play: Callable[[Weather],
         watching.result()
     for job in storm.jobs:
         outputs = watcher.outputs(job.ranges, job.start, job.end)
-        floors = [{office.floor(peer) for peer in output.first_holders} for output in outputs]
+        floors = [{office.floor(peer) for peer in run.first_holders} for runs in outputs for run in runs]
         office.counts["jobs that kept to one floor"] += len(set[int]().union(*floors)) == 1
         office.counts["map outputs sent across floors"] += sum(len(each) > 1 for each in floors)
         judge(office, job, outputs, weather.outages)

@@ -10,7 +10,7 @@ from client import Client, wait_until
 from samples import Tree, expect, fetch, lines, table, tiny_files, write
 
 UNKNOWN = 3
-LEDGER_PARTS, RISK_PARTS = 7, 11
+LEDGER_PARTS, RISK_PARTS = 7, 17
 # Each run of a map sends its records to other reducers, so outputs of two runs can't be mixed unnoticed.
 MAPPER = r"""import os, sys, time
 time.sleep(1)
@@ -32,7 +32,7 @@ class Folder:
 
 @dataclass
 class Job:
-    """A committed job. Those that run at the same time differ in their number of ranges."""
+    """A committed job. Those that run at the same time differ in the ranges of their larger band."""
     ranges: range
     start: float
     end: float
@@ -148,7 +148,7 @@ class Storm:
 
     def run_ledger(self, _: random.Random) -> None:
         self.submitted += 1
-        if self.job(range(LEDGER_PARTS, LEDGER_PARTS + 1), f"{self.top}{self.submitted}", "stream", "--combine-files",
+        if self.job(range(3, LEDGER_PARTS + 1), f"{self.top}{self.submitted}", "stream", "--combine-files",
                     "--files", f"{self.local}/code/map.py,{self.local}/code/reduce.py", "--mapper", "map.py",
                     "--reducer", f"reduce.py {self.submitted}", "--maps", self.maps, "--reducers", LEDGER_PARTS,
                     "--input", f"{self.top}/ledger", "--output", f"{self.top}/latest"):
@@ -172,7 +172,7 @@ class Storm:
         return answer.status == 0
 
     def run_risk(self, draw: random.Random) -> None:
-        if self.job(range(RISK_PARTS, 10**6), str(draw.random()), "run", "risk", "--maps", self.maps,
+        if self.job(range(LEDGER_PARTS + 1, 10**6), str(draw.random()), "run", "risk", "--maps", self.maps,
                     "--reducers", RISK_PARTS, "--input", f"{self.top}/claims/*", "--output", f"{self.top}/risk"):
             self.read_risk()
 
