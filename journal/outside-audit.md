@@ -7,7 +7,8 @@ the source, and checked that list through the command line. Its driver and oracl
 No run lost data or gave a wrong answer. One fault was found: the coordinator could stop although a majority of its seats
 ran. It is [fixed](#a-dead-standby-was-promoted). A second model later [repeated the audit](#the-second-audit) in the same way,
 with the promises that had been added since, and on over 100 peers. It found no violation, up to 7e769f2. Nor did
-[a shorter third audit](#the-third-audit-with-owners) of e2e8c26, which timed owners' returns.
+[a shorter third audit](#the-third-audit-with-owners) of e2e8c26, which timed owners' returns. [A fourth](#the-fourth-audit-of-bands-and-keepers)
+read the source of the rebuilt shuffle. It found no wrong answer, but a job that hung and four other faults.
 
 ## How it checks
 
@@ -268,3 +269,74 @@ All were within [the manual's](../docs/owners.md) 2 s, and no peer started again
 
 Two earlier starts were abandoned for a mistake in the set-up: `peer run` refuses the folder of a local cluster's peer 0 until its
 `founder` line says `false`.
+
+## The fourth audit, of bands and keepers
+
+A fourth model, which had written none of the product, read what was new since 0.1.0 and aimed at its weak spots. It added two parts
+to the driver.
+
+- `bands`: three users run jobs that are declared pure behind a trunk of 16 Mb/s, stated and not enforced by the link. The maps are pure, summed by a
+  combiner, random, random for one line in 100,000, or different on each floor. Meanwhile a floor is cut off, sleeps, crashes, loses its power or fills its
+  disks, a PC is put in quarantine, and the leader crashes. Mappers note what they read, so a run in which nothing was mapped twice fails.
+- `recovery`: five clients put, remove and run jobs until a blackout destroys every seat's and standby's log. All that was acknowledged must be there after `admin recover`.
+
+### What it found
+
+| Fault | How it was known | Outcome |
+|---|---|---|
+| A job hung for good. Reduces that waited for a lost run filled each PC's limit of attempts, and a map that was then taken back found no room | Read, then shown by `RevokedMapsTest`: 8 of 10 runs | Fixed |
+| A job of 20 s stood for two minutes after three holders were killed, and didn't say why. The reduces' time in all slots was taken as time worth waiting | `reruns` on 12 peers | The long wait now needs a holder that fell silent, and the job names the holders |
+| A steady 70 ms between floors was taken for a queue. An 18 Gb/s link was paced to 547 Mb/s after 5 minutes, and 2 Mb/s after 15 | Read, then by driving `Trunk`. Its test had stopped at 30 s | Fixed |
+| A reducer could leave up to 64 KiB unread, so a cut-short answer could commit, depending on how partitions were cut | Reading a loosened test | Only `head` may stop early |
+| A chunk stayed at eight copies, and unprotected. A floor that was short of copies hid the surplus, and a ninth copy can't be made | Seed 2,000,016, with a trunk of 40 Mb/s | Fixed |
+
+### Planted bugs
+
+Each was planted alone in the deciding code of a88b0a6. "Seeds" are the 79 of seeds 1 to 300 that laid out two bands. Only 24 mapped a split for one
+band, and one moved a band. Hence [the seeds from 2,000,000](../docs/simulator.md#one-seed), of which 40 were run. Stories were tried only on what the rest missed.
+
+| Bug | Unit tests | Seeds | New seeds | Otherwise |
+|---|---|---|---|---|
+| The bands' hashes are not compared | Caught | Caught | Caught | |
+| A band's records count twice | | Caught | Caught | |
+| Only its counters do | | | Caught | **Had been missed** |
+| An ousted map stays in the feed | | Caught | Caught | |
+| A reader ignores that a run was revoked | Caught | Caught | Timed out | |
+| Map-once leaves partial winners | | Caught | Caught | |
+| A partial map wins after map-once | | Caught | Caught | |
+| No dispute leads to map-once | | Caught | Caught | |
+| A snapshot forgets the hashes | | Caught | Caught | |
+| A revoked map's reduces stand | Caught | | | |
+| A reduce wins before its band is tiled | Caught | | | |
+| A band never moves | | | | `FloorsTest` |
+| Runs stay on their writer's floor | | | | `FloorsTest` |
+| A reduce wins on another band's digest | | | | **Had been missed**; now `WinnersTest` |
+| A rerun's hashes are not compared | | | | **Had been missed**; now `WinnersTest` |
+| A dispute keeps the first result | | | | **Had been missed**; now `RevokedMapsTest` |
+| A job that is not declared pure is mapped for each band | | | | **Had been missed**; now the simulator's ledger |
+| A floor never rebuilds what it lacks | | | | **Had been missed**; now `FloorsTest` |
+
+The new seeds first had trunks of 40 and 100 Mb/s. Five of 60 then missed the 120 s that repair is allowed. Given 900 s, four converged and the fifth was the fault above.
+They now have the 200 Mb/s of the other seeds, under the same limits.
+
+### Its runs
+
+The machine had 32 cores, at a load of 50 to 110.
+
+| Commit | What ran | Peers | Seed | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|
+| a88b0a6 | `tiny`, `patterns`, `failures`, `resume`, `texts`, `syncs`, `damage` | 5 | 9001 | 118 | 46 | 0 |
+| a88b0a6 | `reruns`, `floor`, `stall`, `parity`, `last-copies`, with a slow trunk | 12 | 9002 | 201 | 17 | 0 |
+| a88b0a6 | `bands`, with 82 jobs | 12 | 9003 | 210 | 14 | 0 |
+| 0480c20 | `recovery`, four times | 14 | 9004 | 259 | 6 | 0 |
+| 0480c20 | `spells`, `churn`, with a slow trunk | 9 | 9005 | 1,191 | 93 | 1, see below |
+| 0480c20 | `spells` again, with the corrected driver | 9 | 9005 | 932 | 15 | 0 |
+| 0480c20 | `deskfarm audit`, 100 s | 9 | 9008 | 4,257 | 101 | 0 |
+
+Seeds 2,000,060 to 2,000,559 passed at 0480c20.
+
+The one alarm was of promise 4: four of a floor's five peers left, and a job ran 23 maps again with none seen stranded. The driver told jobs' outputs
+apart by their number of ranges, but a run now has only its band's. It had credited 56 stranded runs to the other job, of 30 maps, and the two jobs together ran 48 again.
+It now groups runs by lease and attempt. That run's sightings were not kept, so it could not be judged again, and the seed was repeated.
+
+**Not checked:** real clusters of over 14 peers, or of three floors; a link that is really slow, and so the pacing itself; separate machines; whatever takes days; Windows.
