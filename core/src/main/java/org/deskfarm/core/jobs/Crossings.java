@@ -26,6 +26,11 @@ final class Crossings {
   private static final double LARGEST_MAP_SECONDS = 1.5;
   private static final double GROWTH_MILLIS = 8_000;
 
+  /** New workers get up to this much faster, over about this long, as their code is compiled. */
+  private static final double MOST_SPEED_UP = 4;
+
+  private static final double WARMING_MILLIS = 15_000;
+
   private final Office office;
   private final Map<String, Long> waiting = new HashMap<>();
   private final long startedAt;
@@ -89,6 +94,14 @@ final class Crossings {
 
   boolean hasRoom(String floor) {
     return waitingSeconds(floor) < horizonSeconds();
+  }
+
+  /**
+   * How much sooner than their pace so far suggests the maps may end, and then wait for the trunk.
+   */
+  double speedUpToCome() {
+    double cold = Math.max(0, 1 - (office.now() - startedAt) / WARMING_MILLIS);
+    return 1 + (MOST_SPEED_UP - 1) * cold;
   }
 
   /** The most that one map should send across. */

@@ -218,7 +218,8 @@ final class MapPlanner {
         room,
         room
             && trunkSeconds + splitSeconds
-                <= SPARE_SHARE * secondsLeft(backlog) + NEGLIGIBLE_SECONDS,
+                <= SPARE_SHARE * secondsLeft(backlog) / crossings.speedUpToCome()
+                    + NEGLIGIBLE_SECONDS,
         imports,
         mayRebuild,
         mayRebuild && importSeconds(floor, backlog) > crossings.horizonSeconds(),
