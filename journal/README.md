@@ -47,6 +47,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Keeping the catalogue true to the disks](reconciling.md)
 - [Putting and getting](put-and-get.md) in bounded memory, and packing small files
 - [Does the office model predict a real run?](predicting-the-beds.md)
+- [A night at full size](full-size-night.md), and what it found in the scheduler
 
 ## Moving bytes under churn
 
