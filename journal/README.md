@@ -10,6 +10,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Measuring fairly](measuring.md) beside Spark and Hadoop
 - [A bed that can time two builds in turn](desks-bed.md)
 - [Generating claims](claims-generator.md) one file at a time
+- [Names from the field](names.md), and the old ones that earlier entries use
 
 ## A right answer
 

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.RollCall;
+import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
@@ -61,7 +61,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Which seats answer: what can be told without a quorum. */
-  public RollCall rollCall() throws InterruptedException {
+  public QuorumStatus rollCall() throws InterruptedException {
     return requests.rollCall();
   }
 

@@ -10,7 +10,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
-import org.deskfarm.core.seats.RollCall;
+import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 
@@ -53,7 +53,7 @@ public final class BlockingRequests implements Requests {
   }
 
   /** Which seats answer. It needs no quorum, and takes a second and a half. */
-  public RollCall rollCall() throws InterruptedException {
+  public QuorumStatus rollCall() throws InterruptedException {
     return await(loop, directory::rollCall);
   }
 

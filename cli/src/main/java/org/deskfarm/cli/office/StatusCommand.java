@@ -8,7 +8,7 @@ import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.RollCall;
+import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.ClusterStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +37,7 @@ public final class StatusCommand extends Subcommand implements Callable<Integer>
         ClusterStatus status = cluster.status();
         format.print(terminal(), () -> StatusJson.of(status), () -> StatusText.of(status, peers));
       } catch (Unreachable e) {
-        RollCall roll = cluster.rollCall();
+        QuorumStatus roll = cluster.rollCall();
         format.print(terminal(), () -> StatusJson.of(roll), () -> StatusText.of(roll));
         if (roll.missing().size() == roll.seats().size()) {
           throw e;

@@ -3,7 +3,7 @@ package org.deskfarm.cli.office;
 import com.google.gson.JsonObject;
 import java.time.Instant;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.core.seats.RollCall;
+import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
@@ -34,7 +34,7 @@ public final class StatusJson {
   }
 
   /** With no leader, only the seats can be counted. */
-  public static JsonObject of(RollCall roll) {
+  public static JsonObject of(QuorumStatus roll) {
     var json = new JsonObject();
     json.addProperty("quorum", false);
     json.addProperty("peers_present", roll.seats().size() - roll.missing().size());

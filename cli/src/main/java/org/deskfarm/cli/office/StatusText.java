@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.function.ToLongFunction;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
-import org.deskfarm.core.seats.RollCall;
+import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
@@ -63,7 +63,7 @@ final class StatusText {
     return table + (everyPeer ? "\n" + peers(status) : "");
   }
 
-  static String of(RollCall roll) {
+  static String of(QuorumStatus roll) {
     if (roll.seats().isEmpty()) {
       return "no quorum: no peer that the profile names has answered";
     }

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.access.Authorizer;
 import org.deskfarm.core.access.Changes;
-import org.deskfarm.core.access.Porter;
-import org.deskfarm.core.access.Register;
+import org.deskfarm.core.access.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
@@ -37,7 +37,8 @@ public final class Coordinator implements Replica {
   private Catalogue catalogue = new Catalogue();
   private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
   private Answers answers = new Answers(List.of());
-  private Register register = new Register(catalogue, AccessImage.getDefaultInstance());
+  private PrincipalRegistry register =
+      new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
   private long time;
@@ -94,7 +95,7 @@ public final class Coordinator implements Replica {
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
       jobs = new JobTable(catalogue, image);
       answers = new Answers(image.getCallersList());
-      register = new Register(catalogue, image.getAccess());
+      register = new PrincipalRegistry(catalogue, image.getAccess());
       changes = new Changes(image.getAccess());
       quarantine = new Quarantine(image.getAccess().getQuarantine());
       time = image.getTimeMillis();
@@ -116,7 +117,7 @@ public final class Coordinator implements Replica {
         new AgreedTimeLoop(loop, log),
         log,
         notary,
-        new Porter.Books(register, changes, catalogue),
+        new Authorizer.Books(register, changes, catalogue),
         jobs,
         quarantine);
   }

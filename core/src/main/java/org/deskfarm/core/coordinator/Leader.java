@@ -3,7 +3,7 @@ package org.deskfarm.core.coordinator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.deskfarm.core.access.Porter;
+import org.deskfarm.core.access.Authorizer;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -16,8 +16,8 @@ import org.deskfarm.core.jobs.JobTable;
 import org.deskfarm.core.quarantine.Quarantine;
 import org.deskfarm.core.quarantine.QuarantineLeader;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.wire.AccessRequest;
@@ -34,15 +34,15 @@ import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Seating;
 
 /** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
-final class Leader implements Replica.Leadership, Roster.Listener {
+final class Leader implements Replica.Leadership, SessionManager.Listener {
   private static final long TICK_MILLIS = 100;
 
   private final Loop loop;
   private final Replica.Log log;
-  private final Roster roster;
+  private final SessionManager sessionManager;
   private final StoreLeader store;
   private final JobLeader jobs;
-  private final Porter porter;
+  private final Authorizer authorizer;
   private final QuarantineLeader quarantine;
   private boolean deposed;
 
@@ -50,18 +50,18 @@ final class Leader implements Replica.Leadership, Roster.Listener {
       Loop loop,
       Replica.Log log,
       Notary notary,
-      Porter.Books books,
+      Authorizer.Books books,
       JobTable jobTable,
       Quarantine quarantined) {
     this.loop = loop;
     this.log = log;
-    roster = new Roster(loop, log, this);
-    store = new StoreLeader(loop, books.catalogue(), roster, log);
-    jobs = new JobLeader(loop, jobTable, roster, store, log);
-    porter = new Porter(loop, log, roster, notary, books);
+    sessionManager = new SessionManager(loop, log, this);
+    store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
+    jobs = new JobLeader(loop, jobTable, sessionManager, store, log);
+    authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =
         new QuarantineLeader(
-            loop, log, roster, quarantined, books.catalogue().departures(), jobs::follow);
+            loop, log, sessionManager, quarantined, books.catalogue().departures(), jobs::follow);
     loop.execute(this::tick);
   }
 
@@ -73,13 +73,13 @@ final class Leader implements Replica.Leadership, Roster.Listener {
     } else if (message.hasHello() && fromPeer) {
       greet(from, message.getHello());
     } else if (message.hasReport() && fromPeer) {
-      roster.report(from, message.getReport());
+      sessionManager.report(from, message.getReport());
     }
   }
 
   @Override
   public void broken(Link link) {
-    roster.broken(link);
+    sessionManager.broken(link);
   }
 
   @Override
@@ -89,7 +89,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
   @Override
   public List<PeerInfo> present() {
-    return roster.present().stream().map(Session::info).toList();
+    return sessionManager.present().stream().map(Session::info).toList();
   }
 
   @Override
@@ -107,7 +107,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
     deposed = true;
     jobs.close();
     store.close();
-    roster.close();
+    sessionManager.close();
   }
 
   @Override
@@ -132,15 +132,16 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
   private void greet(Link from, Hello hello) {
     try {
-      roster.hello(from, quarantine.screen(porter.screen(from.remote(), hello)));
+      sessionManager.hello(from, quarantine.screen(authorizer.screen(from.remote(), hello)));
     } catch (Refused refused) {
-      Roster.dismiss(from, hello.getBoot(), hello.getSession(), refused.toMessage().getMessage());
+      SessionManager.dismiss(
+          from, hello.getBoot(), hello.getSession(), refused.toMessage().getMessage());
     }
   }
 
   private void tick() {
     if (!deposed) {
-      roster.tick();
+      sessionManager.tick();
       store.tick();
       jobs.tick();
       loop.after(TICK_MILLIS, this::tick);
@@ -173,7 +174,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
 
     void handle() {
       try {
-        porter.screen(caller(), request);
+        authorizer.screen(caller(), request);
         switch (request.getKindCase()) {
           case STORE -> store.handle(request.getStore(), this);
           case JOB -> jobs.handle(request.getJob(), this);
@@ -195,7 +196,7 @@ final class Leader implements Replica.Leadership, Roster.Listener {
       if (access.hasQuarantine()) {
         quarantine.handle(access.getQuarantine(), this, logged);
       } else {
-        porter.handle(access, this, logged);
+        authorizer.handle(access, this, logged);
       }
     }
 

@@ -70,7 +70,7 @@ final class Admission {
     var submission = Submission.newBuilder().setJob(job);
     if (!job.getToken().isEmpty()) {
       ByteString fingerprint = Tokens.fingerprint(job, ids);
-      Optional<Story> repeated = Tokens.repeated(job, fingerprint, user, jobs, storage);
+      Optional<JobHistory> repeated = Tokens.repeated(job, fingerprint, user, jobs, storage);
       if (repeated.isPresent()) {
         return submission.setJoins(repeated.get().id());
       }

@@ -15,7 +15,7 @@ final class Attempt {
   /** The winning attempt that this one is to replace, or 0. */
   final long replaces;
 
-  Hand hand;
+  WorkerState worker;
   Stage stage = Stage.FETCHING;
   float fraction;
   long stageSince;
@@ -41,11 +41,11 @@ final class Attempt {
 
   private long movedBytes;
 
-  Attempt(long id, long job, TaskName task, Hand hand, long replaces, long now) {
+  Attempt(long id, long job, TaskName task, WorkerState worker, long replaces, long now) {
     this.id = id;
     this.job = job;
     this.task = task;
-    this.hand = hand;
+    this.worker = worker;
     this.replaces = replaces;
     startedAt = now;
     stageSince = now;

@@ -65,7 +65,7 @@ final class Backlog {
   }
 
   long meanWeight() {
-    return Math.max(LEAST_WEIGHT, Math.ceilDiv(job.story.inputBytes(), Math.max(1, splits)));
+    return Math.max(LEAST_WEIGHT, Math.ceilDiv(job.history.inputBytes(), Math.max(1, splits)));
   }
 
   long weight(int split) {

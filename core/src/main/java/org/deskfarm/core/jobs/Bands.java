@@ -17,21 +17,21 @@ final class Bands {
   private static final long LEAST_GRACE_MILLIS = 1_000;
 
   private final Job job;
-  private final Office office;
+  private final SchedulerContext context;
   private final Map<String, Integer> slots = new TreeMap<>();
   private final Map<Integer, Long> movesAt = new TreeMap<>();
   private int workingFloors;
 
-  Bands(Job job, Office office) {
+  Bands(Job job, SchedulerContext context) {
     this.job = job;
-    this.office = office;
+    this.context = context;
   }
 
   /** {@code fit} are the peers that the job may use. */
-  void review(Collection<Hand> fit) {
+  void review(Collection<WorkerState> fit) {
     slots.clear();
-    fit.forEach(hand -> slots.merge(hand.session.floor(), hand.slots(), Integer::sum));
-    workingFloors = slots.keySet().stream().mapToInt(office::floorBit).reduce(0, (a, b) -> a | b);
+    fit.forEach(worker -> slots.merge(worker.session.floor(), worker.slots(), Integer::sum));
+    workingFloors = slots.keySet().stream().mapToInt(context::floorBit).reduce(0, (a, b) -> a | b);
   }
 
   /** As bits. */
@@ -49,17 +49,17 @@ final class Bands {
     List<String> floors = job.shuffle.floors();
     int mask = floors.isEmpty() && floorBits != 0 ? 1 : 0;
     for (int band = 0; band < floors.size(); band++) {
-      mask |= (office.floorBit(floors.get(band)) & floorBits) != 0 ? 1 << band : 0;
+      mask |= (context.floorBit(floors.get(band)) & floorBits) != 0 ? 1 << band : 0;
     }
     return mask;
   }
 
-  int of(Hand hand) {
-    return on(office.floorBit(hand.session.floor()));
+  int of(WorkerState worker) {
+    return on(context.floorBit(worker.session.floor()));
   }
 
-  boolean reads(Hand hand, int range) {
-    return (of(hand) >> job.shuffle.bandOf(range).getNumber() & 1) != 0;
+  boolean reads(WorkerState worker, int range) {
+    return (of(worker) >> job.shuffle.bandOf(range).getNumber() & 1) != 0;
   }
 
   /** The part of the shuffle that lies in these bands. */
@@ -78,7 +78,7 @@ final class Bands {
   /** Of the band's floor. */
   int slots(int band) {
     List<String> floors = job.shuffle.floors();
-    return floors.isEmpty() ? Math.max(1, office.slots()) : slots(floors.get(band));
+    return floors.isEmpty() ? Math.max(1, context.slots()) : slots(floors.get(band));
   }
 
   /**
@@ -86,17 +86,17 @@ final class Bands {
    * floor first gets as long to come back as the job has run.
    */
   @Nullable BandMove dueMove(long ranMillis) {
-    long now = office.now();
+    long now = context.now();
     String largest = slots.keySet().stream().max(Comparator.comparing(slots::get)).orElse(null);
     List<String> floors = job.shuffle.floors();
     for (int band = 0; band < floors.size(); band++) {
       if (largest == null
-          || !office.roster.settled()
+          || !context.sessionManager.settled()
           || WEAKNESS * slots.getOrDefault(floors.get(band), 0) >= slots(largest)) {
         movesAt.remove(band);
         continue;
       }
-      long grace = Math.clamp(ranMillis, LEAST_GRACE_MILLIS, Losses.NAP_MILLIS);
+      long grace = Math.clamp(ranMillis, LEAST_GRACE_MILLIS, LostOutputs.NAP_MILLIS);
       if (now >= movesAt.computeIfAbsent(band, _ -> now + grace)) {
         return BandMove.newBuilder().setBand(band).setFloor(largest).build();
       }

@@ -31,7 +31,7 @@ final class Crossings {
 
   private static final double WARMING_MILLIS = 15_000;
 
-  private final Office office;
+  private final SchedulerContext context;
   private final Map<String, Long> waiting = new HashMap<>();
   private final long startedAt;
 
@@ -43,17 +43,17 @@ final class Crossings {
    */
   private double mapSeconds;
 
-  Crossings(Office office) {
-    this.office = office;
-    startedAt = office.now();
+  Crossings(SchedulerContext context) {
+    this.context = context;
+    startedAt = context.now();
   }
 
   void started(Attempt attempt) {
-    waiting.merge(attempt.hand.session.floor(), attempt.crossingBytes, Long::sum);
+    waiting.merge(attempt.worker.session.floor(), attempt.crossingBytes, Long::sum);
   }
 
   void finished(Attempt attempt, TaskTimes times) {
-    double lead = (office.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
+    double lead = (context.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
     leadSeconds += (Math.max(0, lead) - leadSeconds) / 4;
   }
 
@@ -65,13 +65,13 @@ final class Crossings {
             .mapToDouble(
                 each ->
                     Math.min(
-                        (office.now() - each.stageSince) / 1000.0 / each.fraction,
+                        (context.now() - each.stageSince) / 1000.0 / each.fraction,
                         LONGEST_MAP_SECONDS))
             .average()
             .orElse(0);
     waiting.clear();
     for (Attempt attempt : attempts) {
-      boolean stuck = office.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
+      boolean stuck = context.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
       if (attempt.crossingBytes > 0 && !attempt.reported && !stuck) {
         started(attempt);
       }
@@ -79,7 +79,7 @@ final class Crossings {
   }
 
   double seconds(double bytes) {
-    return bytes / office.trunk.bytesPerSecond();
+    return bytes / context.trunk.bytesPerSecond();
   }
 
   /** How long the trunk needs for what this floor's attempts will send. */
@@ -100,14 +100,14 @@ final class Crossings {
    * How much sooner than their pace so far suggests the maps may end, and then wait for the trunk.
    */
   double speedUpToCome() {
-    double cold = Math.max(0, 1 - (office.now() - startedAt) / WARMING_MILLIS);
+    double cold = Math.max(0, 1 - (context.now() - startedAt) / WARMING_MILLIS);
     return 1 + (MOST_SPEED_UP - 1) * cold;
   }
 
   /** The most that one map should send across. */
   double largestBytes() {
-    double seconds = (office.now() - startedAt) / GROWTH_MILLIS;
+    double seconds = (context.now() - startedAt) / GROWTH_MILLIS;
     return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS)
-        * office.trunk.bytesPerSecond();
+        * context.trunk.bytesPerSecond();
   }
 }

@@ -18,15 +18,15 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.Purpose;
-import org.deskfarm.format.wire.Setback;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
-import org.deskfarm.format.wire.Victory;
+import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
 
 /** What the log knows of a running job, and how each of its records changes that. */
@@ -35,19 +35,19 @@ final class Job {
   final JobInput splits;
   final Shuffle shuffle;
   final Winners winners;
-  final Story story;
+  final JobHistory history;
 
   private final JobStorage storage;
   private final List<Integer> leases;
-  private final Strikes strikes;
+  private final RetryBudget retryBudget;
   private final InputAgreement agreement;
   private long leaseHolder;
 
-  Job(JobImage image, Story story, JobStorage storage) {
-    this.story = story;
+  Job(JobImage image, JobHistory history, JobStorage storage) {
+    this.history = history;
     this.storage = storage;
     spec = image.getSpec();
-    splits = new JobInput(storage.input(story.id()), spec, image.getSliceBytes());
+    splits = new JobInput(storage.input(history.id()), spec, image.getSliceBytes());
     shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
     winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashesList());
     agreement = new InputAgreement(spec.getProgram().getRecords());
@@ -57,11 +57,11 @@ final class Job {
     }
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
-    strikes = new Strikes(image.getStrikesList());
+    retryBudget = new RetryBudget(image.getStrikesList());
   }
 
   JobImage.Builder image() {
-    return story
+    return history
         .image()
         .setSpec(spec)
         .setInputTraits(agreement.traits())
@@ -71,11 +71,11 @@ final class Job {
         .addAllWinners(winners.maps())
         .addAllWinners(winners.reduces())
         .setShuffle(shuffle.image().addAllSplitHashes(winners.splitHashes()))
-        .addAllStrikes(strikes.image());
+        .addAllStrikes(retryBudget.image());
   }
 
   long id() {
-    return story.id();
+    return history.id();
   }
 
   /** The newest lease, if the leader with this mark opened it; otherwise 0. */
@@ -96,7 +96,7 @@ final class Job {
         Task.newBuilder()
             .setAttempt(attempt)
             .setJob(id())
-            .setUser(story.user())
+            .setUser(history.user())
             .setProgram(ScriptFacts.programOf(spec, splits.count()))
             .addAllShipped(spec.getShippedList())
             .setKey(spec.getKey())
@@ -120,11 +120,11 @@ final class Job {
   }
 
   /** Names the attempt its task's winner, unless it is late, stale or short of copies. */
-  void win(Victory victory, long time) {
-    AttemptDone done = victory.getAttempt();
-    Winner winner = asWinner(victory);
-    if (!stored(winner, done) || !winners.admits(winner, victory.getReplaces())) {
-      story.discarded(done.getTimes().getRunMillis());
+  void win(TaskWon won, long time) {
+    AttemptDone done = won.getAttempt();
+    Winner winner = asWinner(won);
+    if (!stored(winner, done) || !winners.admits(winner, won.getReplaces())) {
+      history.discarded(done.getTimes().getRunMillis());
       return;
     }
     String disagreement = agreement.add(done.getResult().getOutput().getInputTraits());
@@ -138,13 +138,13 @@ final class Job {
     if (done.getResult().getOutput().hasMap()) {
       shuffle.legacyMapWon(done.getResult().getOutput().getMap(), winners.mapped());
     }
-    story.count(winner, mappedBytes(winner), share(winner), 1);
-    story.won(done, victory.getPeer(), input(done.getTask()), winners, time);
+    history.count(winner, mappedBytes(winner), share(winner), 1);
+    history.won(done, won.getPeer(), input(done.getTask()), winners, time);
   }
 
   void layOut(ShuffleLayout layout) {
     shuffle.layOut(layout);
-    story.tasksChanged(winners);
+    history.tasksChanged(winners);
   }
 
   void revoke(Ousting ousting) {
@@ -164,7 +164,7 @@ final class Job {
   void restart() {
     revoke(_ -> spec.getReducers() > 0);
     shuffle.restart();
-    story.tasksChanged(winners);
+    history.tasksChanged(winners);
   }
 
   /** Has all that a PC won done again. */
@@ -172,11 +172,11 @@ final class Job {
     revoke(winner -> winner.getPeer().equals(peer));
   }
 
-  void fail(Setback setback, long time) {
+  void fail(TaskFailed setback, long time) {
     TaskFailure failure = setback.getResult().getFailure();
 
-    story.failed(setback, input(setback.getTask()));
-    if (strikes.add(setback)) {
+    history.failed(setback, input(setback.getTask()));
+    if (retryBudget.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
       end(JobState.FAILED, failure.getMessage() + " (" + where + ")", time);
     }
@@ -203,7 +203,7 @@ final class Job {
       files.add(file(name, part));
     }
     files.add(file("_SUCCESS", List.of()));
-    storage.publish(spec.getOutput(), story.user(), files);
+    storage.publish(spec.getOutput(), history.user(), files);
     end(JobState.COMMITTED, "", time);
   }
 
@@ -215,7 +215,7 @@ final class Job {
     code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     winners.all().forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);
-    story.ended(state, failure, time);
+    history.ended(state, failure, time);
   }
 
   /** Whether the output has its task's shape, and lies in three copies under this job's leases. */
@@ -228,29 +228,29 @@ final class Job {
         && done.getStoredList().stream().allMatch(storage::acceptable);
   }
 
-  private static Winner asWinner(Victory victory) {
-    AttemptDone done = victory.getAttempt();
+  private static Winner asWinner(TaskWon won) {
+    AttemptDone done = won.getAttempt();
     return Winner.newBuilder()
         .setAttempt(done.getAttempt())
         .setTask(done.getTask())
         .setOutput(
             LegacyRanges.withRuns(done.getResult().getOutput()).toBuilder().clearInputTraits())
         .setMillis(done.getTimes().getRunMillis())
-        .setPeer(victory.getPeer())
-        .setLocalInputBytes(victory.getLocalInputBytes())
+        .setPeer(won.getPeer())
+        .setLocalInputBytes(won.getLocalInputBytes())
         .build();
   }
 
   private void revoke(Predicate<Winner> doubted) {
     oust(winners.revoke(doubted), TaskName.getDefaultInstance());
-    story.tasksChanged(winners);
+    history.tasksChanged(winners);
   }
 
   private void oust(List<Winner> ousted, TaskName replaced) {
     for (Winner winner : ousted) {
       Tasks.objects(winner.getOutput()).forEach(storage::release);
-      story.count(winner, mappedBytes(winner), share(winner), -1);
-      story.ousted(winner, !winner.getTask().equals(replaced));
+      history.count(winner, mappedBytes(winner), share(winner), -1);
+      history.ousted(winner, !winner.getTask().equals(replaced));
     }
   }
 

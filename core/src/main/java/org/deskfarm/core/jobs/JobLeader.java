@@ -7,10 +7,10 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
-import org.deskfarm.core.store.Whereabouts;
+import org.deskfarm.core.store.ObjectLocations;
 import org.deskfarm.format.wire.Cancellation;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobList;
@@ -29,23 +29,28 @@ import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.WatchJob;
 
 /** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
-public final class JobLeader implements Roster.Listener {
+public final class JobLeader implements SessionManager.Listener {
   private static final long LONGEST_HOLD_MILLIS = 1_000;
 
   /** A request that is answered when there is news, or at its deadline. */
   private record Held(long deadline, BooleanSupplier news, Runnable answer) {}
 
-  private final Office office;
+  private final SchedulerContext context;
   private final JobTable jobs;
   private final Admission admission;
   private final Scheduler scheduler;
   private final List<Held> held = new ArrayList<>();
 
-  public JobLeader(Loop loop, JobTable jobs, Roster roster, Whereabouts store, Replica.Log log) {
+  public JobLeader(
+      Loop loop,
+      JobTable jobs,
+      SessionManager sessionManager,
+      ObjectLocations store,
+      Replica.Log log) {
     this.jobs = jobs;
     admission = new Admission(jobs);
-    office = new Office(loop, roster, store, log);
-    scheduler = new Scheduler(office, jobs, this::follow);
+    context = new SchedulerContext(loop, sessionManager, store, log);
+    scheduler = new Scheduler(context, jobs, this::follow);
   }
 
   public void handle(JobRequest request, Call call) {
@@ -56,8 +61,8 @@ public final class JobLeader implements Roster.Listener {
       case SUBMIT -> {
         Submission.Builder submission =
             admission
-                .decide(request.getSubmit(), call.caller(), office.slots())
-                .setLeader(office.mark);
+                .decide(request.getSubmit(), call.caller(), context.slots())
+                .setLeader(context.mark);
         call.change(LogRecord.newBuilder().setJob(JobRecord.newBuilder().setSubmit(submission)));
       }
       case CANCEL -> {
@@ -83,7 +88,7 @@ public final class JobLeader implements Roster.Listener {
   }
 
   public void tick() {
-    office.paceTrunk();
+    context.paceTrunk();
     scheduler.tick();
     answerHeld();
   }
@@ -95,29 +100,29 @@ public final class JobLeader implements Roster.Listener {
   public void describe(ClusterStatus.Builder status) {
     status.setRunningJobs(jobs.running().size());
     for (PeerStatus.Builder peer : status.getPeersBuilderList()) {
-      Session session = office.roster.session(peer.getInfo().getContact().getName());
-      Hand hand = session == null ? null : office.hand(session);
-      peer.setRunningAttempts(hand == null ? 0 : hand.attempts.size());
+      Session session = context.sessionManager.session(peer.getInfo().getContact().getName());
+      WorkerState worker = session == null ? null : context.worker(session);
+      peer.setRunningAttempts(worker == null ? 0 : worker.attempts.size());
     }
   }
 
   @Override
   public void joined(Session peer) {
-    office.trunk.joined(peer.info());
-    office.join(peer);
+    context.trunk.joined(peer.info());
+    context.join(peer);
   }
 
   @Override
   public void reported(Session peer, Report report) {
     if (report.hasTrunk()) {
-      office.trunk.reported(peer.info(), report.getTrunk());
+      context.trunk.reported(peer.info(), report.getTrunk());
     }
     scheduler.reported(peer, report);
   }
 
   @Override
   public void left(Session peer) {
-    office.trunk.left(peer.info());
+    context.trunk.left(peer.info());
     scheduler.left(peer);
   }
 
@@ -126,32 +131,33 @@ public final class JobLeader implements Roster.Listener {
     hold(
         Math.min(watch.getWaitMillis(), LONGEST_HOLD_MILLIS),
         () -> jobs.running(id) == null,
-        () -> call.read(() -> reply(JobReply.newBuilder().setStatus(status(jobs.story(id))))));
+        () -> call.read(() -> reply(JobReply.newBuilder().setStatus(status(jobs.history(id))))));
   }
 
-  private JobStatus status(Story story) {
-    Run run = scheduler.run(story.id());
-    return run == null ? story.status() : Bulletin.of(run, office);
+  private JobStatus status(JobHistory history) {
+    JobExecution run = scheduler.run(history.id());
+    return run == null ? history.status() : JobStatusView.of(run, context);
   }
 
   private JobList.Builder list() {
-    return JobList.newBuilder().addAllJobs(jobs.stories().stream().map(this::status).toList());
+    return JobList.newBuilder().addAllJobs(jobs.histories().stream().map(this::status).toList());
   }
 
   private JobReply.Builder logs(long job, Call call) {
-    Story story = jobs.ownStory(job, call.caller());
-    return JobReply.newBuilder().setLogs(JobLogs.newBuilder().addAllAttempts(story.logs()));
+    JobHistory history = jobs.ownHistory(job, call.caller());
+    return JobReply.newBuilder().setLogs(JobLogs.newBuilder().addAllAttempts(history.logs()));
   }
 
   private JobReply.Builder timeline(long job) {
-    Run run = scheduler.run(job);
+    JobExecution run = scheduler.run(job);
     return JobReply.newBuilder()
         .setTimeline(
-            office.chronicle.timeline(jobs.story(job), run == null ? List.of() : run.attempts()));
+            context.attemptTimeline.timeline(
+                jobs.history(job), run == null ? List.of() : run.attempts()));
   }
 
   private void mapOutputs(ListMapOutputs request, Call call) {
-    Run run = scheduler.run(request.getJob());
+    JobExecution run = scheduler.run(request.getJob());
     if (run == null) {
       throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
     }
@@ -162,12 +168,12 @@ public final class JobLeader implements Roster.Listener {
     if (millis <= 0 || news.getAsBoolean()) {
       answer.run();
     } else {
-      held.add(new Held(office.now() + millis, news, answer));
+      held.add(new Held(context.now() + millis, news, answer));
     }
   }
 
   private void answerHeld() {
-    long now = office.now();
+    long now = context.now();
     List<Held> waiting = List.copyOf(held);
     held.clear();
     for (Held request : waiting) {

@@ -32,7 +32,7 @@ public final class JobTable {
   private static final long RECOVERY_GAP = 1_000_000;
 
   private final JobStorage storage;
-  private final NavigableMap<Long, Story> stories = new TreeMap<>();
+  private final NavigableMap<Long, JobHistory> histories = new TreeMap<>();
   private final NavigableMap<Long, Job> running = new TreeMap<>();
   private long lastJob;
 
@@ -53,9 +53,9 @@ public final class JobTable {
 
   public void save(CoordinatorImage.Builder image) {
     image.setLastJob(lastJob);
-    for (Story story : stories.values()) {
-      Job job = running.get(story.id());
-      image.addJobs(job == null ? story.image() : job.image().setInputInCatalogue(true));
+    for (JobHistory history : histories.values()) {
+      Job job = running.get(history.id());
+      image.addJobs(job == null ? history.image() : job.image().setInputInCatalogue(true));
     }
   }
 
@@ -68,14 +68,14 @@ public final class JobTable {
 
   public Reply.Builder apply(JobRecord record, Identity user, long time) {
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
-    Story story = record.hasCancel() ? ownStory(id, user) : story(id);
+    JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(id);
     Job job = running.get(id);
     if (job != null) {
       advance(job, record, user, time);
-    } else if (record.hasCancel() && story.state() == JobState.COMMITTED) {
+    } else if (record.hasCancel() && history.state() == JobState.COMMITTED) {
       throw new Refused(Reason.INVALID, "job " + id + " has already committed");
     }
-    return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(story.status()));
+    return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(history.status()));
   }
 
   /** Has all that a PC won for unfinished jobs done again. */
@@ -95,32 +95,32 @@ public final class JobTable {
     return running.get(id);
   }
 
-  Collection<Story> stories() {
-    return stories.values();
+  Collection<JobHistory> histories() {
+    return histories.values();
   }
 
-  Story story(long id) {
-    Story story = stories.get(id);
-    if (story == null) {
+  JobHistory history(long id) {
+    JobHistory history = histories.get(id);
+    if (history == null) {
       throw new Refused(Reason.NOT_FOUND, "there is no job " + id);
     }
-    return story;
+    return history;
   }
 
-  Story ownStory(long id, Identity user) {
-    Story story = story(id);
-    if (user.role() != Identity.Role.ADMIN && !user.name().equals(story.user())) {
-      throw new Refused(Reason.FORBIDDEN, "job " + id + " belongs to " + story.user());
+  JobHistory ownHistory(long id, Identity user) {
+    JobHistory history = history(id);
+    if (user.role() != Identity.Role.ADMIN && !user.name().equals(history.user())) {
+      throw new Refused(Reason.FORBIDDEN, "job " + id + " belongs to " + history.user());
     }
-    return story;
+    return history;
   }
 
   private void advance(Job job, JobRecord record, Identity user, long time) {
-    job.story.add(record.getTally());
+    job.history.add(record.getTally());
     switch (record.getKindCase()) {
       case OPEN_LEASE -> {
         if (job.leaseOf(record.getOpenLease()) == 0) {
-          job.story.leaderChanged();
+          job.history.leaderChanged();
         }
         job.openLease(record.getOpenLease());
       }
@@ -133,10 +133,10 @@ public final class JobTable {
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case SUBMIT, KIND_NOT_SET -> {}
     }
-    if (job.story.state() == JobState.RUNNING && job.ready()) {
+    if (job.history.state() == JobState.RUNNING && job.ready()) {
       job.commit(time);
     }
-    if (job.story.state() != JobState.RUNNING) {
+    if (job.history.state() != JobState.RUNNING) {
       running.remove(job.id());
     }
   }
@@ -149,8 +149,8 @@ public final class JobTable {
           throw new Refused(
               submission.getRefusal().getReason(), submission.getRefusal().getMessage());
       case OUTCOME_NOT_SET ->
-          LegacyAdmission.joined(submission.getJob(), user, stories.values())
-              .map(Story::id)
+          LegacyAdmission.joined(submission.getJob(), user, histories.values())
+              .map(JobHistory::id)
               .orElseGet(() -> legacy(submission, user, time));
     };
   }
@@ -223,20 +223,20 @@ public final class JobTable {
     Job job = running.lastEntry().getValue();
     job.code().forEach(chunk -> storage.pin(chunk.getObject().getId()));
     job.openLease(leader);
-    if (stories.size() - running.size() > ENDED_KEPT) {
-      stories.keySet().stream()
+    if (histories.size() - running.size() > ENDED_KEPT) {
+      histories.keySet().stream()
           .filter(id -> !running.containsKey(id))
           .findFirst()
-          .ifPresent(stories::remove);
+          .ifPresent(histories::remove);
     }
     return lastJob;
   }
 
   private void enter(JobImage image) {
-    var story = new Story(image);
-    stories.put(story.id(), story);
-    if (story.state() == JobState.RUNNING) {
-      running.put(story.id(), new Job(image, story, storage));
+    var history = new JobHistory(image);
+    histories.put(history.id(), history);
+    if (history.state() == JobState.RUNNING) {
+      running.put(history.id(), new Job(image, history, storage));
     }
   }
 }

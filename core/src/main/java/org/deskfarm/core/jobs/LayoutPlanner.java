@@ -14,29 +14,35 @@ final class LayoutPlanner {
   private LayoutPlanner() {}
 
   static ShuffleLayout plan(
-      Job job, Office office, SplitIndex index, List<Boundary> boundaries, double shuffleBytes) {
+      Job job,
+      SchedulerContext context,
+      SplitIndex index,
+      List<Boundary> boundaries,
+      double shuffleBytes) {
     int ranges = job.spec.getReducers() + boundaries.size();
     var layout = ShuffleLayout.newBuilder().addAllBoundaries(boundaries);
-    Map<String, List<Hand>> byFloor = new TreeMap<>();
-    office
-        .hands()
+    Map<String, List<WorkerState>> byFloor = new TreeMap<>();
+    context
+        .workers()
         .forEach(
-            hand ->
-                byFloor.computeIfAbsent(hand.session.floor(), _ -> new ArrayList<>()).add(hand));
+            worker ->
+                byFloor
+                    .computeIfAbsent(worker.session.floor(), _ -> new ArrayList<>())
+                    .add(worker));
     // A band's runs have all their copies on its floor.
     List<BandShares.Floor> floors =
         byFloor.values().stream()
-            .filter(hands -> hands.size() >= Replication.COPIES)
-            .map(hands -> describe(hands, office, index))
+            .filter(workers -> workers.size() >= Replication.COPIES)
+            .map(workers -> describe(workers, context, index))
             .sorted(Comparator.comparingDouble(floor -> -floor.slots() * floor.reach()))
             .limit(Math.min(Shuffle.MOST_BANDS, ranges))
             .toList();
     if (byFloor.size() < 2 || floors.isEmpty()) {
       return layout.addBandRanges(ranges).build();
     }
-    double trunk = office.trunk.bytesPerSecond();
+    double trunk = context.trunk.bytesPerSecond();
     double[] shares =
-        new BandShares(floors, job.story.inputBytes(), shuffleBytes, trunk, job.spec.getPureMap())
+        new BandShares(floors, job.history.inputBytes(), shuffleBytes, trunk, job.spec.getPureMap())
             .best();
     double below = 0;
     int first = 0;
@@ -51,14 +57,15 @@ final class LayoutPlanner {
     return layout.build();
   }
 
-  private static BandShares.Floor describe(List<Hand> hands, Office office, SplitIndex index) {
-    String name = hands.getFirst().session.floor();
-    int bit = office.floorBit(name);
+  private static BandShares.Floor describe(
+      List<WorkerState> workers, SchedulerContext context, SplitIndex index) {
+    String name = workers.getFirst().session.floor();
+    int bit = context.floorBit(name);
     return new BandShares.Floor(
         name,
-        hands.size(),
-        hands.stream().mapToInt(Hand::slots).sum(),
-        hands.stream().mapToLong(hand -> hand.session.disk().getFreeBytes()).sum(),
+        workers.size(),
+        workers.stream().mapToInt(WorkerState::slots).sum(),
+        workers.stream().mapToLong(worker -> worker.session.disk().getFreeBytes()).sum(),
         index.count(reach -> reach > 0 && (reach & bit) != 0)
             / Math.max(1.0, index.count(_ -> true)));
   }

@@ -19,8 +19,9 @@ final class LegacyAdmission {
   private LegacyAdmission() {}
 
   /** The earlier job that the token stands for. */
-  static Optional<Story> joined(SubmitJob job, Identity user, Collection<Story> stories) {
-    return stories.stream()
+  static Optional<JobHistory> joined(
+      SubmitJob job, Identity user, Collection<JobHistory> histories) {
+    return histories.stream()
         .filter(each -> each.state() == JobState.RUNNING || each.state() == JobState.COMMITTED)
         .filter(each -> !job.getToken().isEmpty() && job.getToken().equals(each.token()))
         .filter(each -> user.name().equals(each.user()))

@@ -75,7 +75,7 @@ final class MapPlanner {
   private static final double NEGLIGIBLE_SECONDS = 0.05;
 
   private final Job job;
-  private final Office office;
+  private final SchedulerContext context;
   private final SplitIndex index;
   private final Bands bands;
   private final MapSizer sizer;
@@ -87,9 +87,14 @@ final class MapPlanner {
   private int cursor;
 
   MapPlanner(
-      Job job, Office office, SplitIndex index, Bands bands, MapSizer sizer, Crossings crossings) {
+      Job job,
+      SchedulerContext context,
+      SplitIndex index,
+      Bands bands,
+      MapSizer sizer,
+      Crossings crossings) {
     this.job = job;
-    this.office = office;
+    this.context = context;
     this.index = index;
     this.bands = bands;
     this.sizer = sizer;
@@ -112,11 +117,11 @@ final class MapPlanner {
   }
 
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
-  @Nullable TaskName local(Hand hand, Backlog backlog) {
-    Outlook outlook = outlook(hand, backlog, 0, Reason.HELP);
-    var offers = offers(index.heldBy(hand.name(), backlog).iterator(), outlook, backlog);
+  @Nullable TaskName local(WorkerState worker, Backlog backlog) {
+    Outlook outlook = outlook(worker, backlog, 0, Reason.HELP);
+    var offers = offers(index.heldBy(worker.name(), backlog).iterator(), outlook, backlog);
     if (outlook.room && (offers.isEmpty() || offers.firstKey().reason != Reason.EXPORT)) {
-      TaskName urgent = urgent(hand, backlog);
+      TaskName urgent = urgent(worker, backlog);
       if (urgent != null) {
         return urgent;
       }
@@ -125,24 +130,24 @@ final class MapPlanner {
       // The job has asked for maps of one size, so what this peer holds may not be enough.
       Offer best = offers.firstKey();
       IntList held = requireNonNull(offers.get(best));
-      if (held.size() * backlog.meanWeight() < sizer.bytes(hand.session, backlog, 1)) {
+      if (held.size() * backlog.meanWeight() < sizer.bytes(worker.session, backlog, 1)) {
         held.addAll(offers(pending(backlog), outlook, backlog).getOrDefault(best, IntList.of()));
       }
     }
-    return best(offers, hand, outlook, backlog);
+    return best(offers, worker, outlook, backlog);
   }
 
   /** A map of splits that the peer must fetch. {@code mapSeconds} is about how long one takes. */
-  @Nullable TaskName remote(Hand hand, Backlog backlog, double mapSeconds) {
+  @Nullable TaskName remote(WorkerState worker, Backlog backlog, double mapSeconds) {
     return index.complete()
-        ? search(hand, outlook(hand, backlog, mapSeconds, Reason.REBUILD), backlog)
+        ? search(worker, outlook(worker, backlog, mapSeconds, Reason.REBUILD), backlog)
         : null;
   }
 
   /** What a map on this peer would send to other floors. */
-  long crossingBytes(TaskName map, long weight, Hand hand) {
+  long crossingBytes(TaskName map, long weight, WorkerState worker) {
     return (long)
-        (weight * sizer.expansion() * bands.share(job.shuffle.bandsOf(map) & ~bands.of(hand)));
+        (weight * sizer.expansion() * bands.share(job.shuffle.bandsOf(map) & ~bands.of(worker)));
   }
 
   /** Whether so much is left that peers may be handed maps before they have a slot for them. */
@@ -161,29 +166,29 @@ final class MapPlanner {
   }
 
   /** Orphans take longest. Exports are fetched from neighbours if the trunk would else idle. */
-  private @Nullable TaskName urgent(Hand hand, Backlog backlog) {
+  private @Nullable TaskName urgent(WorkerState worker, Backlog backlog) {
     double horizon = crossings.horizonSeconds();
     boolean idling =
-        crossings.waitingSeconds(hand.session.floor()) < horizon / 2
-            && exportSeconds(office.floorBit(hand.session.floor()), backlog) > horizon;
+        crossings.waitingSeconds(worker.session.floor()) < horizon / 2
+            && exportSeconds(context.floorBit(worker.session.floor()), backlog) > horizon;
     if (!idling && index.count(reach -> reach >= 0 && (reach & bands.workingFloors()) == 0) == 0) {
       return null;
     }
-    Outlook outlook = outlook(hand, backlog, 0, Reason.ORPHAN);
+    Outlook outlook = outlook(worker, backlog, 0, Reason.ORPHAN);
     if (!idling && !outlook.orphans) {
       return null;
     }
     var offers = search(outlook, backlog);
     offers.keySet().removeIf(offer -> offer.reason == Reason.EXPORT && !idling);
-    TaskName task = best(offers, hand, outlook, backlog);
+    TaskName task = best(offers, worker, outlook, backlog);
     if (task == null && idling) {
       vain.add(outlook);
     }
     return task;
   }
 
-  private @Nullable TaskName search(Hand hand, Outlook outlook, Backlog backlog) {
-    TaskName task = best(search(outlook, backlog), hand, outlook, backlog);
+  private @Nullable TaskName search(WorkerState worker, Outlook outlook, Backlog backlog) {
+    TaskName task = best(search(outlook, backlog), worker, outlook, backlog);
     if (task == null) {
       vain.add(outlook);
     }
@@ -194,24 +199,24 @@ final class MapPlanner {
     return vain.contains(outlook) ? new TreeMap<>() : offers(pending(backlog), outlook, backlog);
   }
 
-  private Outlook outlook(Hand hand, Backlog backlog, double mapSeconds, Reason worst) {
-    String name = hand.session.floor();
-    int floor = office.floorBit(name);
+  private Outlook outlook(WorkerState worker, Backlog backlog, double mapSeconds, Reason worst) {
+    String name = worker.session.floor();
+    int floor = context.floorBit(name);
     double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(floor, backlog);
     double splitSeconds = crossings.seconds(backlog.meanWeight() * sizer.expansion());
     boolean room = crossings.hasRoom(name);
-    double mapBytes = sizer.bytes(hand.session, backlog, 1);
+    double mapBytes = sizer.bytes(worker.session, backlog, 1);
     boolean imports =
-        job.story.inputBytes() < SMALL_INPUT_BYTES
+        job.history.inputBytes() < SMALL_INPUT_BYTES
             || (mapSeconds > SLOW_MAP_SECONDS
                 && crossings.seconds(mapBytes * bands.slots(name)) < mapSeconds);
     // One at a time for each slot: a rebuild whose source leaves may fall back on the trunk.
     boolean mayRebuild =
-        office.roster.settled()
-            && hand.attempts.stream()
+        context.sessionManager.settled()
+            && worker.attempts.stream()
                     .filter(each -> each.foreign && each.stage == Stage.FETCHING)
                     .count()
-                < hand.slots();
+                < worker.slots();
     return new Outlook(
         floor,
         bands.on(floor),
@@ -332,10 +337,10 @@ final class MapPlanner {
   }
 
   private @Nullable TaskName best(
-      NavigableMap<Offer, IntList> offers, Hand hand, Outlook outlook, Backlog backlog) {
+      NavigableMap<Offer, IntList> offers, WorkerState worker, Outlook outlook, Backlog backlog) {
     for (Map.Entry<Offer, IntList> entry : offers.entrySet()) {
       Offer offer = entry.getKey();
-      long room = room(offer, hand, outlook, backlog);
+      long room = room(offer, worker, outlook, backlog);
       IntList candidates = entry.getValue();
       if (!index.complete() && candidates.size() * backlog.meanWeight() < room) {
         // The survey is about to find more, and a small map now would only be one more map.
@@ -348,7 +353,7 @@ final class MapPlanner {
         if (!splits.isEmpty() && full(splits, split, room, backlog)) {
           break;
         }
-        if (stillOffered(split, offer, hand, outlook, backlog) && splits.add(split)) {
+        if (stillOffered(split, offer, worker, outlook, backlog) && splits.add(split)) {
           if (job.spec.getReducers() == 0) {
             return name(neighbours(split, room, backlog), offer);
           }
@@ -363,14 +368,14 @@ final class MapPlanner {
   }
 
   private boolean stillOffered(
-      int split, Offer offer, Hand hand, Outlook outlook, Backlog backlog) {
+      int split, Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
     return offer.equals(offer(index.check(split), backlog.pending(split), outlook))
         && (offer.reason != Reason.REBUILD
-            || office.store.rebuildableOn(job.splits.object(split), hand.session.floor()));
+            || context.store.rebuildableOn(job.splits.object(split), worker.session.floor()));
   }
 
-  private long room(Offer offer, Hand hand, Outlook outlook, Backlog backlog) {
-    double room = sizer.bytes(hand.session, backlog, bands.share(offer.bands));
+  private long room(Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
+    double room = sizer.bytes(worker.session, backlog, bands.share(offer.bands));
     double crossing = sizer.expansion() * bands.share(offer.bands & ~outlook.own);
     room = crossing > 0 ? Math.min(room, crossings.largestBytes() / crossing) : room;
     boolean rebuilt = offer.reason == Reason.ORPHAN || offer.reason == Reason.REBUILD;

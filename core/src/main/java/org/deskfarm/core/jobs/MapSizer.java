@@ -30,7 +30,7 @@ final class MapSizer {
   private static final double USUAL_BYTES_PER_SECOND = 200e6;
 
   private final Job job;
-  private final Office office;
+  private final SchedulerContext context;
   private final Map<Session, Integer> finishedOn = new HashMap<>();
   private double sampledExpansion = USUAL_EXPANSION;
   private long inputBytes;
@@ -39,9 +39,9 @@ final class MapSizer {
   private long warmBytes;
   private long warmMillis;
 
-  MapSizer(Job job, Office office) {
+  MapSizer(Job job, SchedulerContext context) {
     this.job = job;
-    this.office = office;
+    this.context = context;
   }
 
   static long usualBytes(long inputBytes, int slots) {
@@ -91,7 +91,7 @@ final class MapSizer {
       return backlog.totalWeight() / job.spec.getMaps();
     }
     // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
-    int slots = Math.max(1, share < 1 ? office.slots() / 2 : office.slots());
+    int slots = Math.max(1, share < 1 ? context.slots() / 2 : context.slots());
     double least = (double) backlog.totalWeight() / MOST_SMALL_MAPS;
     double usual = Math.max(least, (double) usualBytes(backlog.totalWeight(), slots));
     double fits = RUN_SHARE * job.spec.getProgram().getMemoryBytes() / (expansion() * share);

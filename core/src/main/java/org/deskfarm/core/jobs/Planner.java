@@ -47,20 +47,20 @@ final class Planner {
   /** An output that would take the trunk longer gets its copy on another floor after the commit. */
   private static final double PROMPT_CROSSING_SECONDS = 0.5;
 
-  final Homes homes;
+  final ReducerAssignment homes;
   final Sampler sampler;
   final RangeSizes sizes;
 
   private final Job job;
-  private final Office office;
+  private final SchedulerContext context;
   private final SplitIndex index;
   private final Bands bands;
   private final MapSizer sizer;
   private final Crossings crossings;
   private final MapPlanner maps;
-  private final Suspects suspects = new Suspects();
-  private final Veterans veterans = new Veterans();
-  private final Stopwatch stopwatch;
+  private final PeerBlocklist blocklist = new PeerBlocklist();
+  private final WarmWorkers warmWorkers = new WarmWorkers();
+  private final Speculator speculator;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final List<Attempt> stragglers = new ArrayList<>();
@@ -71,46 +71,46 @@ final class Planner {
   /** What reduces are fetching from other floors. */
   private long importingBytes;
 
-  Planner(Job job, Office office) {
+  Planner(Job job, SchedulerContext context) {
     this.job = job;
-    this.office = office;
+    this.context = context;
     backlog = new Backlog(job);
-    index = new SplitIndex(job, office);
+    index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
-    bands = new Bands(job, office);
-    bands.review(office.hands());
-    sizer = new MapSizer(job, office);
+    bands = new Bands(job, context);
+    bands.review(context.workers());
+    sizer = new MapSizer(job, context);
     sizes = new RangeSizes(job);
-    sampler = new Sampler(job, office, index);
-    crossings = new Crossings(office);
-    maps = new MapPlanner(job, office, index, bands, sizer, crossings);
-    homes = new Homes(job, office, bands, sizes);
-    stopwatch = new Stopwatch(job, sizer, this::bytes);
-    startedAt = office.now();
+    sampler = new Sampler(job, context, index);
+    crossings = new Crossings(context);
+    maps = new MapPlanner(job, context, index, bands, sizer, crossings);
+    homes = new ReducerAssignment(job, context, bands, sizes);
+    speculator = new Speculator(job, sizer, this::bytes);
+    startedAt = context.now();
     progressedAt = startedAt;
   }
 
   /** The layout to log, once any sample is in and the peers that will work are known. */
   @Nullable ShuffleLayout dueLayout() {
-    if (job.shuffle.laidOut() || office.hands().isEmpty() || !sampler.finished()) {
+    if (job.shuffle.laidOut() || context.workers().isEmpty() || !sampler.finished()) {
       return null;
     }
     sampler.expansion().ifPresent(sizer::sampled);
     index.invalidate();
     index.survey(backlog, LEAST_SURVEY);
-    double shuffleBytes = sizer.expansion() * job.story.inputBytes();
-    return LayoutPlanner.plan(job, office, index, sampler.boundaries(), shuffleBytes);
+    double shuffleBytes = sizer.expansion() * job.history.inputBytes();
+    return LayoutPlanner.plan(job, context, index, sampler.boundaries(), shuffleBytes);
   }
 
   void laidOut() {
     backlog = new Backlog(job);
-    bands.review(office.hands());
+    bands.review(context.workers());
     homes.invalidate();
     homes.review(false);
   }
 
   @Nullable BandMove dueMove() {
-    return bands.dueMove(office.now() - startedAt);
+    return bands.dueMove(context.now() - startedAt);
   }
 
   /** The ledger has taken this task in, or put it out. */
@@ -124,13 +124,13 @@ final class Planner {
   }
 
   /** Returns whether the peer was gathering an unfinished range. */
-  boolean left(Hand hand) {
-    return homes.left(hand, slackMillis());
+  boolean left(WorkerState worker) {
+    return homes.left(worker, slackMillis());
   }
 
   /** The job gives the peer no more work, unless it has no other. */
   void distrust(String peer) {
-    suspects.banForGood(peer);
+    blocklist.banForGood(peer);
   }
 
   void peersChanged() {
@@ -143,12 +143,12 @@ final class Planner {
   }
 
   long reducedMillis() {
-    return stopwatch.reduces.totalMillis();
+    return speculator.reduces.totalMillis();
   }
 
   /** Whether the job's output should get all its first copies on its writers' floors. */
   boolean outputStays() {
-    long bytes = job.spec.getReducers() > 0 ? job.story.shuffleBytes() : job.story.inputBytes();
+    long bytes = job.spec.getReducers() > 0 ? job.history.shuffleBytes() : job.history.inputBytes();
     return crossings.seconds((double) bytes / Replication.COPIES) > PROMPT_CROSSING_SECONDS;
   }
 
@@ -169,34 +169,34 @@ final class Planner {
         && Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete);
   }
 
-  @Nullable TaskName next(Hand hand, Search search) {
-    long now = office.now();
+  @Nullable TaskName next(WorkerState worker, Search search) {
+    long now = context.now();
     if (!job.shuffle.laidOut()) {
-      return search == Search.AHEAD ? null : sampler.next(hand, backlog, search == Search.LOCAL);
+      return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
     }
     if (search == Search.LOCAL) {
-      TaskName urgent = urgent(hand, now);
+      TaskName urgent = urgent(worker, now);
       if (urgent != null) {
         return urgent;
       }
     }
     int perSlot =
-        stopwatch.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
+        speculator.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
     // Reduces may be waiting for the very maps that are pending, so they never keep one out.
     long attempts =
-        hand.attempts.stream()
+        worker.attempts.stream()
             .filter(each -> each.job == job.id() && (reducing() || !each.task.hasRange()))
             .count();
-    if (attempts >= (long) perSlot * hand.slots() || !trusted(hand, now)) {
+    if (attempts >= (long) perSlot * worker.slots() || !trusted(worker, now)) {
       return null;
     }
-    TaskName task = reducing() ? reduce(hand, search) : map(hand, search, now);
-    return task == null && search == Search.ANYWHERE ? backup(hand) : task;
+    TaskName task = reducing() ? reduce(worker, search) : map(worker, search, now);
+    return task == null && search == Search.ANYWHERE ? backup(worker) : task;
   }
 
   void started(Attempt attempt) {
     TaskName task = attempt.task;
-    Hand hand = attempt.hand;
+    WorkerState worker = attempt.worker;
     if (task.getSample()) {
       sampler.started(task);
       return;
@@ -207,11 +207,11 @@ final class Planner {
       return;
     }
     attempt.weight = backlog.weight(task);
-    attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, hand);
-    attempt.foreign = !near(hand, task);
+    attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, worker);
+    attempt.foreign = !near(worker, task);
     attempt.localBytes =
         task.getSplitsList().stream()
-            .filter(split -> index.holders(split).contains(hand.session))
+            .filter(split -> index.holders(split).contains(worker.session))
             .mapToLong(job.splits::bytes)
             .sum();
     crossings.started(attempt);
@@ -219,7 +219,7 @@ final class Planner {
 
   /** Whether the attempt should rebuild its input on its own floor, where that can be done. */
   boolean rebuilds(Attempt attempt) {
-    return attempt.foreign && Double.isFinite(office.trunk.bytesPerSecond());
+    return attempt.foreign && Double.isFinite(context.trunk.bytesPerSecond());
   }
 
   private void claim(TaskName task) {
@@ -269,17 +269,17 @@ final class Planner {
     TaskOutput output = done.getResult().getOutput();
     if (!attempt.task.hasRange()) {
       long weight = attempt.weight;
-      sizer.mapFinished(attempt.hand.session, weight, output, done.getTimes().getRunMillis());
+      sizer.mapFinished(attempt.worker.session, weight, output, done.getTimes().getRunMillis());
       output.getRunsList().forEach(sizes::add);
-      if (maps.crossingBytes(attempt.task, weight, attempt.hand) > 0) {
+      if (maps.crossingBytes(attempt.task, weight, attempt.worker) > 0) {
         crossings.finished(attempt, done.getTimes());
       }
     }
-    suspects.succeeded(attempt.hand.name());
-    sizer.finishedOn(attempt.hand.session);
-    veterans.finished(attempt.hand, attempt.task);
-    stopwatch.finished(attempt, done.getTimes());
-    progressedAt = office.now();
+    blocklist.succeeded(attempt.worker.name());
+    sizer.finishedOn(attempt.worker.session);
+    warmWorkers.finished(attempt.worker, attempt.task);
+    speculator.finished(attempt, done.getTimes());
+    progressedAt = context.now();
   }
 
   void sampled(Attempt attempt, KeySample sample) {
@@ -288,14 +288,14 @@ final class Planner {
 
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
   void failed(Attempt attempt, Blame blame) {
-    suspects.failed(Tasks.key(attempt.task), attempt.hand.name(), blame, office.now());
+    blocklist.failed(Tasks.key(attempt.task), attempt.worker.name(), blame, context.now());
     retry(attempt);
   }
 
   /** If the input is there for others, this peer can't get it, and would only fail again. */
   void gaveUp(Attempt attempt) {
     if (runnable(attempt.task)) {
-      suspects.gaveUp(Tasks.key(attempt.task), attempt.hand.name());
+      blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
       retry(attempt);
     }
   }
@@ -310,14 +310,14 @@ final class Planner {
 
   /** Looks up where some more of the input is. */
   void survey() {
-    office.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, office.surveyBudget));
+    context.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, context.surveyBudget));
   }
 
   /** Looks again at which outputs must be made again, and who is late. */
   void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
-    long now = office.now();
-    Set<Hand> fit = new LinkedHashSet<>(office.hands());
-    fit.removeIf(hand -> !trusted(hand, now));
+    long now = context.now();
+    Set<WorkerState> fit = new LinkedHashSet<>(context.workers());
+    fit.removeIf(worker -> !trusted(worker, now));
     bands.review(fit);
     if (!job.shuffle.laidOut()) {
       return;
@@ -337,13 +337,13 @@ final class Planner {
     reruns.clear();
     reruns.addAll(lost);
     stragglers.clear();
-    stopwatch.review(
+    speculator.review(
         attempts.size(),
         attempts.stream().filter(each -> doubled(each.task)).count() / 2,
-        office.roster.crowded(),
-        office.hands().size());
+        context.sessionManager.crowded(),
+        context.workers().size());
     boolean onOnePeer =
-        attempts.stream().map(attempt -> attempt.hand).distinct().limit(2).count() == 1;
+        attempts.stream().map(attempt -> attempt.worker).distinct().limit(2).count() == 1;
     for (Attempt attempt : attempts) {
       reruns.remove(attempt.task);
       boolean excused =
@@ -353,12 +353,12 @@ final class Planner {
           && !attempt.task.getSample()
           && !attempt.reported
           && !doubled(attempt.task)
-          && stopwatch.late(attempt, onOnePeer, excused, now)) {
+          && speculator.late(attempt, onOnePeer, excused, now)) {
         stragglers.add(attempt);
       }
     }
-    if (office.roster.crowded()) {
-      veterans.offer(
+    if (context.sessionManager.crowded()) {
+      warmWorkers.offer(
           Stream.concat(reruns.stream(), stragglers.stream().map(late -> late.task)).toList(), now);
     }
   }
@@ -374,10 +374,10 @@ final class Planner {
     return stranded;
   }
 
-  private @Nullable TaskName urgent(Hand hand, long now) {
+  private @Nullable TaskName urgent(WorkerState worker, long now) {
     return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
-        .filter(task -> veterans.mayHave(hand, task, now))
-        .filter(task -> runnable(task) && leastDoubted(hand, task, now))
+        .filter(task -> warmWorkers.mayHave(worker, task, now))
+        .filter(task -> runnable(task) && leastDoubted(worker, task, now))
         .findFirst()
         .orElse(null);
   }
@@ -392,22 +392,22 @@ final class Planner {
   }
 
   /** Whether no present peer has a better record for the task, or an equal one and its floor. */
-  private boolean leastDoubted(Hand hand, TaskName task, long now) {
-    int doubt = doubt(hand, task, now);
-    return doubt == 0 || office.hands().stream().allMatch(any -> doubt(any, task, now) >= doubt);
+  private boolean leastDoubted(WorkerState worker, TaskName task, long now) {
+    int doubt = doubt(worker, task, now);
+    return doubt == 0 || context.workers().stream().allMatch(any -> doubt(any, task, now) >= doubt);
   }
 
-  private int doubt(Hand hand, TaskName task, long now) {
-    return 4 * suspects.doubt(Tasks.key(task), hand.name(), now)
-        + (near(hand, task) ? 0 : 2)
-        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(hand)) != 0 ? 0 : 1);
+  private int doubt(WorkerState worker, TaskName task, long now) {
+    return 4 * blocklist.doubt(Tasks.key(task), worker.name(), now)
+        + (near(worker, task) ? 0 : 2)
+        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(worker)) != 0 ? 0 : 1);
   }
 
   /** Whether the peer can have the task's input without the trunk. */
-  private boolean near(Hand hand, TaskName task) {
+  private boolean near(WorkerState worker, TaskName task) {
     return task.hasRange()
-        ? bands.reads(hand, task.getRange())
-        : index.onFloor(task.getSplits(0), hand.session.floor());
+        ? bands.reads(worker, task.getRange())
+        : index.onFloor(task.getSplits(0), worker.session.floor());
   }
 
   private long bytes(Attempt attempt) {
@@ -418,34 +418,35 @@ final class Planner {
     boolean imports =
         attempt.task.hasRange()
             && attempt.stage == Stage.FETCHING
-            && !near(attempt.hand, attempt.task);
+            && !near(attempt.worker, attempt.task);
     return imports ? bytes(attempt) : 0;
   }
 
   /** When every peer is banned, the fault is not theirs. */
-  private boolean trusted(Hand hand, long now) {
-    return !suspects.banned(hand.name(), now)
-        || office.hands().stream().allMatch(any -> suspects.banned(any.name(), now));
+  private boolean trusted(WorkerState worker, long now) {
+    return !blocklist.banned(worker.name(), now)
+        || context.workers().stream().allMatch(any -> blocklist.banned(any.name(), now));
   }
 
-  private @Nullable TaskName map(Hand hand, Search search, long now) {
+  private @Nullable TaskName map(WorkerState worker, Search search, long now) {
     return switch (search) {
-      case LOCAL -> maps.local(hand, backlog);
+      case LOCAL -> maps.local(worker, backlog);
       case ANYWHERE ->
           maps.remote(
-              hand, backlog, Math.max(stopwatch.maps.meanMillis(), now - progressedAt) / 1000.0);
+              worker, backlog, Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
       case AHEAD ->
-          stopwatch.mapsAreShort() && maps.plentiful(backlog) ? maps.local(hand, backlog) : null;
+          speculator.mapsAreShort() && maps.plentiful(backlog) ? maps.local(worker, backlog) : null;
     };
   }
 
-  private @Nullable TaskName reduce(Hand hand, Search search) {
+  private @Nullable TaskName reduce(WorkerState worker, Search search) {
     boolean slow =
-        Math.max(stopwatch.reduces.meanMillis(), office.now() - progressedAt) > SLOW_TASK_MILLIS;
+        Math.max(speculator.reduces.meanMillis(), context.now() - progressedAt) > SLOW_TASK_MILLIS;
     Integer range =
         switch (search) {
-          case LOCAL -> homes.own(hand);
-          case ANYWHERE -> homes.spare(hand, slow, !office.roster.crowded(), this::worthImporting);
+          case LOCAL -> homes.own(worker);
+          case ANYWHERE ->
+              homes.spare(worker, slow, !context.sessionManager.crowded(), this::worthImporting);
           case AHEAD -> null;
         };
     return range == null ? null : Tasks.reduce(range);
@@ -454,25 +455,25 @@ final class Planner {
   private boolean worthImporting(long bytes, double waves) {
     // It is reduced only once it is here, while its home would have begun by then.
     return 2000 * crossings.seconds((double) (importingBytes + bytes))
-        <= waves * stopwatch.reduces.meanMillis();
+        <= waves * speculator.reduces.meanMillis();
   }
 
   /** Whether a backup here would use the trunk no more than the late attempt does. */
-  private boolean suits(Hand hand, Attempt late) {
-    String floor = hand.session.floor();
-    return floor.equals(late.hand.session.floor())
-        || Double.isInfinite(office.trunk.bytesPerSecond())
-        || (near(hand, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
+  private boolean suits(WorkerState worker, Attempt late) {
+    String floor = worker.session.floor();
+    return floor.equals(late.worker.session.floor())
+        || Double.isInfinite(context.trunk.bytesPerSecond())
+        || (near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
   }
 
-  private @Nullable TaskName backup(Hand hand) {
+  private @Nullable TaskName backup(WorkerState worker) {
     for (Attempt late : stragglers) {
-      if (!late.hand.equals(hand)
+      if (!late.worker.equals(worker)
           && !late.reported
-          && veterans.mayHave(hand, late.task, office.now())
+          && warmWorkers.mayHave(worker, late.task, context.now())
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
-          && (job.story.inputBytes() < SMALL_INPUT_BYTES || suits(hand, late))) {
+          && (job.history.inputBytes() < SMALL_INPUT_BYTES || suits(worker, late))) {
         return late.task;
       }
     }

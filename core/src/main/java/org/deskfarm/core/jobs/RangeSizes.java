@@ -33,6 +33,6 @@ final class RangeSizes {
   }
 
   long mean() {
-    return job.story.shuffleBytes() / Math.max(1, job.shuffle.ranges().count());
+    return job.history.shuffleBytes() / Math.max(1, job.shuffle.ranges().count());
   }
 }

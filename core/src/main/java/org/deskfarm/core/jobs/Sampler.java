@@ -36,7 +36,7 @@ final class Sampler {
   private static final double LEAST_RANGE_BYTES = 1_000_000;
 
   private final Job job;
-  private final Office office;
+  private final SchedulerContext context;
   private final SplitIndex index;
   private final IntSet drawn = new IntOpenHashSet();
 
@@ -50,9 +50,9 @@ final class Sampler {
   private long startedAt = Long.MAX_VALUE;
   private long deadline = Long.MAX_VALUE;
 
-  Sampler(Job job, Office office, SplitIndex index) {
+  Sampler(Job job, SchedulerContext context, SplitIndex index) {
     this.job = job;
-    this.office = office;
+    this.context = context;
     this.index = index;
   }
 
@@ -63,7 +63,7 @@ final class Sampler {
   boolean finished() {
     return finished >= tasks()
         || (running == 0 && drawn.size() == job.splits.count())
-        || office.now() >= deadline;
+        || context.now() >= deadline;
   }
 
   int keysPerTask() {
@@ -71,8 +71,8 @@ final class Sampler {
   }
 
   /** A task of splits that the peer holds if {@code local}, and otherwise of any. */
-  @Nullable TaskName next(Hand hand, Backlog backlog, boolean local) {
-    IntList held = local ? index.heldBy(hand.name(), backlog) : IntList.of();
+  @Nullable TaskName next(WorkerState worker, Backlog backlog, boolean local) {
+    IntList held = local ? index.heldBy(worker.name(), backlog) : IntList.of();
     int choices = local ? held.size() : job.splits.count();
     if (!hasWork() || choices == 0) {
       return null;
@@ -80,7 +80,7 @@ final class Sampler {
     int wanted = local ? Math.clamp(job.splits.count() / tasks(), 1, MOST_SPLITS_PER_TASK) : 1;
     var splits = new TreeSet<Integer>();
     for (int draws = 0; draws < MOST_DRAWS && splits.size() < wanted; draws++) {
-      int choice = office.loop.random().nextInt(choices);
+      int choice = context.loop.random().nextInt(choices);
       int split = local ? held.getInt(choice) : choice;
       if (!drawn.contains(split) && index.readable(split)) {
         splits.add(split);
@@ -94,7 +94,7 @@ final class Sampler {
   void started(TaskName task) {
     drawn.addAll(task.getSplitsList());
     running++;
-    startedAt = Math.min(startedAt, office.now());
+    startedAt = Math.min(startedAt, context.now());
     deadline = Math.min(deadline, startedAt + LONGEST_MILLIS);
   }
 
@@ -106,7 +106,7 @@ final class Sampler {
   void reported(KeySample sample, long taskBytes) {
     finished++;
     if (2 * finished >= tasks()) {
-      deadline = Math.min(deadline, 2 * office.now() - startedAt);
+      deadline = Math.min(deadline, 2 * context.now() - startedAt);
     }
     if (sample.getKeysCount() > 0) {
       // A generator has no input to say how much of its task the sample was.
@@ -126,7 +126,7 @@ final class Sampler {
   }
 
   List<Boundary> boundaries() {
-    double least = LEAST_RANGE_BYTES * inputBytes / Math.max(1, job.story.inputBytes());
+    double least = LEAST_RANGE_BYTES * inputBytes / Math.max(1, job.history.inputBytes());
     double share = Math.max(emittedBytes / Math.max(1, job.shuffle.wantedRanges()), least);
     return quantiles(weights, job.spec.getReducers(), share);
   }
@@ -161,6 +161,6 @@ final class Sampler {
   private int tasks() {
     return job.shuffle.wantedRanges() == 0
         ? 0
-        : Math.min(Math.clamp(office.slots(), 1, MOST_TASKS), job.splits.count());
+        : Math.min(Math.clamp(context.slots(), 1, MOST_TASKS), job.splits.count());
   }
 }

@@ -48,18 +48,18 @@ final class Scheduler {
 
   private static final double LARGE_JOB_SHARE = 0.25;
 
-  private static final Comparator<Run> FAIR =
-      Comparator.<Run>comparingLong(run -> -(long) run.job.spec.getPriority())
-          .thenComparingInt(Run::demand)
-          .thenComparingLong(Run::servedAt);
+  private static final Comparator<JobExecution> FAIR =
+      Comparator.<JobExecution>comparingLong(run -> -(long) run.job.spec.getPriority())
+          .thenComparingInt(JobExecution::demand)
+          .thenComparingLong(JobExecution::servedAt);
 
-  private final Office office;
+  private final SchedulerContext context;
   private final JobTable jobs;
   private final Runnable changed;
-  private final Map<Long, Run> runs = new LinkedHashMap<>();
+  private final Map<Long, JobExecution> runs = new LinkedHashMap<>();
 
   /** Peers that may have room since the last pass. */
-  private final Set<Hand> stirred = new LinkedHashSet<>();
+  private final Set<WorkerState> stirred = new LinkedHashSet<>();
 
   private final long startedAt;
   private long reviewedAt = Long.MIN_VALUE / 2;
@@ -68,25 +68,25 @@ final class Scheduler {
   private int dealtSplits;
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
-  Scheduler(Office office, JobTable jobs, Runnable changed) {
-    this.office = office;
+  Scheduler(SchedulerContext context, JobTable jobs, Runnable changed) {
+    this.context = context;
     this.jobs = jobs;
     this.changed = changed;
-    startedAt = office.now();
+    startedAt = context.now();
     follow();
   }
 
-  @Nullable Run run(long job) {
+  @Nullable JobExecution run(long job) {
     return runs.get(job);
   }
 
   /** Catches up with the log: starts running new jobs, and stops those that have ended. */
   void follow() {
-    for (Run run : List.copyOf(runs.values())) {
+    for (JobExecution run : List.copyOf(runs.values())) {
       if (jobs.running(run.job.id()) == null) {
         runs.remove(run.job.id());
         run.close();
-        Gazette.announce(run.job.story.status());
+        JobEventLog.announce(run.job.history.status());
         stirAll();
       } else if (run.mapsJustCompleted()) {
         stirAll();
@@ -94,17 +94,17 @@ final class Scheduler {
     }
     for (Job job : jobs.running()) {
       if (!runs.containsKey(job.id())) {
-        runs.put(job.id(), new Run(job, office, changed, this::stirAll));
-        Gazette.announce(job.story.status());
+        runs.put(job.id(), new JobExecution(job, context, changed, this::stirAll));
+        JobEventLog.announce(job.history.status());
         stirAll();
       }
     }
-    office.store.shuffling(runs.values().stream().anyMatch(this::large));
+    context.store.shuffling(runs.values().stream().anyMatch(this::large));
   }
 
   void reported(Session session, Report report) {
-    Hand hand = office.hand(session);
-    if (hand == null) {
+    WorkerState worker = context.worker(session);
+    if (worker == null) {
       // It has no slots now, whatever it had in an earlier session.
       report
           .getGatheringList()
@@ -117,53 +117,54 @@ final class Scheduler {
     }
     boolean joining = report.getNumber() == 0;
     if (joining) {
-      runs.values().forEach(run -> run.joined(hand));
+      runs.values().forEach(run -> run.joined(worker));
     }
     for (Gather gather : report.getGatheringList()) {
-      Run run = runs.get(gather.getJob());
+      JobExecution run = runs.get(gather.getJob());
       if (run == null) {
-        hand.order(JobOrder.newBuilder().setForget(gather.getJob()));
+        worker.order(JobOrder.newBuilder().setForget(gather.getJob()));
       } else {
-        run.gathered(hand, gather);
+        run.gathered(worker, gather);
       }
     }
     for (AttemptProgress progress : report.getProgressList()) {
-      Run run = runOf(progress.getJob(), progress.getAttempt(), hand);
+      JobExecution run = runOf(progress.getJob(), progress.getAttempt(), worker);
       if (run != null) {
-        run.progress(hand, progress, joining);
+        run.progress(worker, progress, joining);
       }
     }
     for (AttemptDone done : report.getDoneList()) {
-      Run run = runOf(done.getJob(), done.getAttempt(), hand);
+      JobExecution run = runOf(done.getJob(), done.getAttempt(), worker);
       if (run != null) {
-        run.done(hand, done, joining);
+        run.done(worker, done, joining);
       }
     }
-    stir(hand);
+    stir(worker);
   }
 
   void left(Session session) {
     runs.values().forEach(run -> run.peerLeft(session));
-    Hand hand = office.leave(session);
-    if (hand != null) {
-      stirred.remove(hand);
-      runs.values().forEach(run -> run.left(hand));
+    WorkerState worker = context.leave(session);
+    if (worker != null) {
+      stirred.remove(worker);
+      runs.values().forEach(run -> run.left(worker));
     }
   }
 
   void tick() {
     vainSearches = 0;
-    office.surveyBudget = SURVEY_BUDGET;
+    context.surveyBudget = SURVEY_BUDGET;
     if (adopted()) {
       runs.values().stream().sorted(FAIR).forEach(run -> run.planner.survey());
     }
-    long gap = Math.min(office.hands().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
-    if (!runs.isEmpty() && adopted() && office.now() - reviewedAt >= gap) {
-      reviewedAt = office.now();
-      runs.values().stream().sorted(FAIR).forEach(Run::tick);
+    long gap =
+        Math.min(context.workers().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
+    if (!runs.isEmpty() && adopted() && context.now() - reviewedAt >= gap) {
+      reviewedAt = context.now();
+      runs.values().stream().sorted(FAIR).forEach(JobExecution::tick);
       stirAll();
     }
-    runs.values().forEach(Run::publish);
+    runs.values().forEach(JobExecution::publish);
   }
 
   /** This leader is deposed. */
@@ -172,103 +173,108 @@ final class Scheduler {
     runs.clear();
   }
 
-  private @Nullable Run runOf(long job, long attempt, Hand hand) {
-    Run run = runs.get(job);
+  private @Nullable JobExecution runOf(long job, long attempt, WorkerState worker) {
+    JobExecution run = runs.get(job);
     if (run == null) {
-      hand.retire(attempt);
+      worker.retire(attempt);
     }
     return run;
   }
 
   /** Whether the job has work for a good part of the office, so that repair should yield to it. */
-  private boolean large(Run run) {
-    return LARGE_JOB_SHARE * office.slots()
+  private boolean large(JobExecution run) {
+    return LARGE_JOB_SHARE * context.slots()
         <= Math.max(run.job.splits.count(), run.job.winners.reduceTasks());
   }
 
   private boolean crowded() {
-    return office.hands().size() >= Timing.CROWD;
+    return context.workers().size() >= Timing.CROWD;
   }
 
   private boolean adopted() {
-    return office.now() - startedAt >= ADOPTION_MILLIS && !office.roster.crowdArriving();
+    return context.now() - startedAt >= ADOPTION_MILLIS && !context.sessionManager.crowdArriving();
   }
 
   private void stirAll() {
-    List<Hand> hands = new ArrayList<>(office.hands());
+    List<WorkerState> workers = new ArrayList<>(context.workers());
     if (crowded()) {
-      Collections.shuffle(hands, office.loop.random());
+      Collections.shuffle(workers, context.loop.random());
     }
-    hands.forEach(this::stir);
+    workers.forEach(this::stir);
   }
 
   /** However many events arrive together, they cause one pass. */
-  private void stir(Hand hand) {
-    stirred.add(hand);
+  private void stir(WorkerState worker) {
+    stirred.add(worker);
     if (!passDue) {
       passDue = true;
-      office.loop.execute(this::pass);
+      context.loop.execute(this::pass);
     }
   }
 
   private void pass() {
     passDue = false;
     dealtSplits = 0;
-    long now = office.now();
+    long now = context.now();
     // A crowd is dealt with in turns, so that the leader is never deaf for long.
-    List<Hand> hands = new ArrayList<>(stirred.stream().limit(Timing.CROWD).toList());
-    hands.forEach(stirred::remove);
+    List<WorkerState> workers = new ArrayList<>(stirred.stream().limit(Timing.CROWD).toList());
+    workers.forEach(stirred::remove);
     stirred.stream().findFirst().ifPresent(this::stir);
-    hands.retainAll(office.hands());
-    List<Run> hungry = new ArrayList<>(runs.values());
+    workers.retainAll(context.workers());
+    List<JobExecution> hungry = new ArrayList<>(runs.values());
     if (!adopted()) {
       return;
     }
-    hungry.stream().filter(Run::leased).forEach(Run::layOutIfDue);
+    hungry.stream().filter(JobExecution::leased).forEach(JobExecution::layOutIfDue);
     hungry.removeIf(run -> !run.hasWork());
     if (hungry.isEmpty()) {
       return;
     }
-    hands.removeIf(hand -> hand.session.quiet(now) || !office.store.reconciled(hand.session));
-    hands.sort(Comparator.comparingInt(hand -> hand.load(now)));
+    workers.removeIf(
+        worker -> worker.session.quiet(now) || !context.store.reconciled(worker.session));
+    workers.sort(Comparator.comparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
     boolean shared = hungry.size() > 1;
     // A job on its own gives every peer its local work before any peer fetches. Among several, the
     // job whose turn it is comes first, or one with its input everywhere would take every slot.
     if (!shared) {
-      fill(hands, hungry, List.of(Search.LOCAL), 1, now);
+      fill(workers, hungry, List.of(Search.LOCAL), 1, now);
     }
-    fill(hands, hungry, List.of(Search.LOCAL, Search.ANYWHERE), 1, now);
+    fill(workers, hungry, List.of(Search.LOCAL, Search.ANYWHERE), 1, now);
     if (!shared) {
-      fill(hands, hungry, List.of(Search.AHEAD), 2, now);
+      fill(workers, hungry, List.of(Search.AHEAD), 2, now);
     }
   }
 
   /** Deals tasks round the peers, one at a time, up to {@code depth} for each slot. */
   private void fill(
-      List<Hand> hands, List<Run> hungry, List<Search> searches, int depth, long now) {
-    List<Hand> open = new ArrayList<>(hands);
+      List<WorkerState> workers,
+      List<JobExecution> hungry,
+      List<Search> searches,
+      int depth,
+      long now) {
+    List<WorkerState> open = new ArrayList<>(workers);
     while (!open.isEmpty()) {
       open.removeIf(
-          hand -> hand.load(now) >= depth * hand.slots() || !deal(hand, hungry, searches));
+          worker -> worker.load(now) >= depth * worker.slots() || !deal(worker, hungry, searches));
     }
   }
 
-  private boolean deal(Hand hand, List<Run> hungry, List<Search> searches) {
+  private boolean deal(WorkerState worker, List<JobExecution> hungry, List<Search> searches) {
     if (dealtSplits >= SPLITS_PER_PASS) {
-      stir(hand);
+      stir(worker);
       return false;
     }
-    for (Run run : hungry) {
+    for (JobExecution run : hungry) {
       for (Search search : searches) {
         boolean rationed = search == Search.ANYWHERE && crowded();
         if (rationed && vainSearches >= VAIN_SEARCHES) {
           continue;
         }
-        TaskName task = run.leased() ? run.planner.next(hand, search) : null;
+        TaskName task = run.leased() ? run.planner.next(worker, search) : null;
         vainSearches += rationed && task == null ? 1 : 0;
         if (task != null) {
-          run.start(task, hand);
+          run.start(task, worker);
           dealtSplits += task.getSplitsCount();
           hungry.sort(FAIR);
           return true;

@@ -24,7 +24,7 @@ import org.deskfarm.format.wire.TaskName;
  */
 final class SplitIndex {
   // A split's entry: the bits of the floors where a holder is present, and these two.
-  private static final int COUNTED = 1 << Office.FLOOR_BITS;
+  private static final int COUNTED = 1 << SchedulerContext.FLOOR_BITS;
   private static final int READABLE = COUNTED << 1;
 
   /** In a peer's list, the bits above these count the split's other holders on the same floor. */
@@ -50,7 +50,7 @@ final class SplitIndex {
   }
 
   private final Job job;
-  private final Office office;
+  private final SchedulerContext context;
   private final short[] entries;
   private final Int2IntMap countByReach = new Int2IntAVLTreeMap();
   private final IntSet stranded = new IntLinkedOpenHashSet();
@@ -69,9 +69,9 @@ final class SplitIndex {
   private boolean stale = true;
   private long surveyedAt;
 
-  SplitIndex(Job job, Office office) {
+  SplitIndex(Job job, SchedulerContext context) {
     this.job = job;
-    this.office = office;
+    this.context = context;
     entries = new short[job.splits.count()];
     blocks = Math.ceilDiv(entries.length, BLOCK);
     BigInteger count = BigInteger.valueOf(blocks);
@@ -94,7 +94,7 @@ final class SplitIndex {
 
   /** Looks up at most {@code budget} splits, and returns how many it did. */
   int survey(Backlog backlog, int budget) {
-    if (cursor == 0 && !stale && office.now() - surveyedAt < RESURVEY_MILLIS) {
+    if (cursor == 0 && !stale && context.now() - surveyedAt < RESURVEY_MILLIS) {
       return 0;
     }
     stale &= cursor > 0;
@@ -113,7 +113,7 @@ final class SplitIndex {
     next.sorted.clear();
     if (cursor == blocks * BLOCK) {
       cursor = 0;
-      surveyedAt = office.now();
+      surveyedAt = context.now();
       current = next;
       next = new Round();
       stranded.removeIf((int split) -> backlog.pending(split) == 0);
@@ -178,11 +178,11 @@ final class SplitIndex {
   }
 
   boolean readable(int split) {
-    return Tasks.objects(job.splits.chunks(split)).stream().allMatch(office.store::readable);
+    return Tasks.objects(job.splits.chunks(split)).stream().allMatch(context.store::readable);
   }
 
   List<Session> holders(int split) {
-    return office.store.presentHolders(job.splits.object(split));
+    return context.store.presentHolders(job.splits.object(split));
   }
 
   boolean onFloor(int split, String floor) {
@@ -210,7 +210,7 @@ final class SplitIndex {
     // A split with nothing to read is at home on every floor.
     int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? COUNTED - 1 : 0;
     for (Session holder : holders) {
-      floors |= office.floorBit(holder.floor());
+      floors |= context.floorBit(holder.floor());
     }
     uncount(split);
     entries[split] = (short) (floors | COUNTED | (readable ? READABLE : 0));

@@ -44,9 +44,9 @@ final class Tokens {
   }
 
   /** The job that this submit repeats, if it is running or its output is as it left it. */
-  static Optional<Story> repeated(
+  static Optional<JobHistory> repeated(
       SubmitJob job, ByteString fingerprint, Identity user, JobTable jobs, JobStorage storage) {
-    for (Story earlier : jobs.stories()) {
+    for (JobHistory earlier : jobs.histories()) {
       if (!earlier.token().equals(job.getToken()) || !earlier.user().equals(user.name())) {
         continue;
       }

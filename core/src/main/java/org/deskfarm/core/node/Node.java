@@ -7,8 +7,8 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.seats.Caller;
-import org.deskfarm.core.seats.CopyShelf;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.MetadataBackupStore;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.Seats;
@@ -24,12 +24,12 @@ public final class Node implements Network.Receiver {
       Loop loop,
       Network network,
       SeatDisk seatDisk,
-      CopyShelf copyShelf,
+      MetadataBackupStore copyShelf,
       Storage storage,
       Work work) {}
 
   private final Seats seats;
-  private final Attendance attendance;
+  private final SessionClient sessionClient;
   private final List<Network.Receiver> receivers;
 
   public Node(PeerInfo self, Directory directory, Caller caller, Ports ports) {
@@ -53,22 +53,23 @@ public final class Node implements Network.Receiver {
             ports.copyShelf,
             () -> observer.apply(new Coordinator(loop, ports.network.notary())),
             directory);
-    attendance = new Attendance(loop, ports.network, directory, self, ports.storage, ports.work);
-    receivers = List.of(directory, seats, caller, attendance);
+    sessionClient =
+        new SessionClient(loop, ports.network, directory, self, ports.storage, ports.work);
+    receivers = List.of(directory, seats, caller, sessionClient);
   }
 
   public void start() {
     seats.start();
-    attendance.start();
+    sessionClient.start();
   }
 
   public void tell(StoreEvent event) {
-    attendance.tell(event);
+    sessionClient.tell(event);
   }
 
   /** Gives notice and hands over any seat, then runs {@code done}. Nothing depends on it. */
   public void leave(Runnable done) {
-    attendance.leave();
+    sessionClient.leave();
     seats.leave(done);
   }
 

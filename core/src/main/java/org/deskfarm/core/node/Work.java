@@ -6,7 +6,7 @@ import org.deskfarm.format.wire.StartAttempt;
 /** The doing side of a peer's tasks. It is called on the loop, so it must not block. */
 public interface Work {
   /** Begins to fetch the input, and from then on keeps the ticket up to date. */
-  void start(StartAttempt order, Agenda.Ticket ticket);
+  void start(StartAttempt order, TaskSlots.Ticket ticket);
 
   /** Stops the attempt if it still runs. Its ticket is still to be closed. */
   void stop(long attempt);

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Departures;
 import org.deskfarm.format.wire.AccessRequest;
@@ -34,7 +34,7 @@ public final class QuarantineLeader {
 
   private final Loop loop;
   private final Replica.Log log;
-  private final Roster roster;
+  private final SessionManager sessionManager;
   private final Quarantine quarantine;
   private final Departures departures;
   private final Runnable changed;
@@ -47,13 +47,13 @@ public final class QuarantineLeader {
   public QuarantineLeader(
       Loop loop,
       Replica.Log log,
-      Roster roster,
+      SessionManager sessionManager,
       Quarantine quarantine,
       Departures departures,
       Runnable changed) {
     this.loop = loop;
     this.log = log;
-    this.roster = roster;
+    this.sessionManager = sessionManager;
     this.quarantine = quarantine;
     this.departures = departures;
     this.changed = changed;
@@ -101,9 +101,9 @@ public final class QuarantineLeader {
     logged.accept(
         reply -> {
           evidence.forget(peer);
-          Session session = roster.session(peer);
+          Session session = sessionManager.session(peer);
           if (session != null && session.info().getQuarantined()) {
-            roster.evict(session, "an administrator cleared it");
+            sessionManager.evict(session, "an administrator cleared it");
           }
           call.answer(reply.toBuilder());
         });
@@ -133,9 +133,9 @@ public final class QuarantineLeader {
     String peer = change.getPeer();
     LOG.warn("Peer {} is put in quarantine: {}", peer, change.getReason());
     pending.add(peer);
-    Session session = roster.session(peer);
+    Session session = sessionManager.session(peer);
     if (session != null && !session.info().getQuarantined()) {
-      roster.evict(session, "it was put in quarantine");
+      sessionManager.evict(session, "it was put in quarantine");
     }
     logged.accept(
         reply -> {

@@ -33,14 +33,14 @@ public final class Session {
   final List<String> silentPeers = new ArrayList<>();
 
   private final PeerInfo info;
-  private final Roster roster;
+  private final SessionManager sessionManager;
   private final List<StoreOrder> storeOrders = new ArrayList<>();
   private final List<JobOrder> jobOrders = new ArrayList<>();
   private long nextOrders;
   private @Nullable Seating toldSeating;
 
-  Session(Roster roster, Link link, Hello hello) {
-    this.roster = roster;
+  Session(SessionManager sessionManager, Link link, Hello hello) {
+    this.sessionManager = sessionManager;
     this.link = link;
     boot = hello.getBoot();
     number = hello.getSession();
@@ -67,20 +67,20 @@ public final class Session {
 
   /** Whether it has missed two heartbeats: it may be asleep, though it still counts as present. */
   public boolean quiet(long now) {
-    return now - dueAt > roster.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
+    return now - dueAt > sessionManager.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
   }
 
   public void order(StoreOrder order) {
     storeOrders.add(order);
-    roster.flushSoon(this);
+    sessionManager.flushSoon(this);
   }
 
   public void order(JobOrder order) {
     jobOrders.add(order);
     if (order.hasStart()) {
-      roster.expectReport(this);
+      sessionManager.expectReport(this);
     }
-    roster.flushSoon(this);
+    sessionManager.flushSoon(this);
   }
 
   void flush(Position position, Seating seating, long now) {
@@ -93,7 +93,7 @@ public final class Session {
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
-            .setTrunkAllowance(roster.trunkAllowances.getOrDefault(floor(), 0L));
+            .setTrunkAllowance(sessionManager.trunkAllowances.getOrDefault(floor(), 0L));
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);
       toldSeating = seating;

@@ -48,7 +48,7 @@ public final class Directory implements Network.Receiver {
   private final Memory memory;
   private final AddressBook addresses = new AddressBook();
   private final List<Consumer<Contact>> listeners = new ArrayList<>();
-  private final List<RollCall.Sheet> rollCalls = new ArrayList<>();
+  private final List<QuorumStatus.Sheet> rollCalls = new ArrayList<>();
   private final Search search;
   private WhoLeads question = WhoLeads.getDefaultInstance();
   private Seating seating;
@@ -159,8 +159,8 @@ public final class Directory implements Network.Receiver {
   }
 
   /** Finds out which seats answer. It needs no leader. */
-  public void rollCall(Consumer<RollCall> result) {
-    var sheet = new RollCall.Sheet();
+  public void rollCall(Consumer<QuorumStatus> result) {
+    var sheet = new QuorumStatus.Sheet();
     rollCalls.add(sheet);
     search.askEveryone(); // The first answers may name seats that this process had not heard of.
     loop.after(ROLL_CALL_MILLIS / 2, search::askEveryone);

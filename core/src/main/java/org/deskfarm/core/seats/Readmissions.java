@@ -18,12 +18,12 @@ final class Readmissions {
   private record Waiting(Link link, SeatMessage echo, long fence) {}
 
   private final Consensus consensus;
-  private final Courier courier;
+  private final RaftTransport raftTransport;
   private final Map<Member, Waiting> waiting = new LinkedHashMap<>();
 
-  Readmissions(Consensus consensus, Courier courier) {
+  Readmissions(Consensus consensus, RaftTransport raftTransport) {
     this.consensus = consensus;
-    this.courier = courier;
+    this.raftTransport = raftTransport;
   }
 
   /** {@code echo} says that the member is dormant, as it does at every beat until it is told. */
@@ -48,7 +48,7 @@ final class Readmissions {
             SeatVerdict.newBuilder()
                 .setReadmittedBoot(member.echo().getBoot())
                 .setFence(member.fence());
-        courier.answer(
+        raftTransport.answer(
             member.link(),
             member.echo(),
             SeatMessage.newBuilder().setTerm(consensus.term()).setVerdict(verdict));

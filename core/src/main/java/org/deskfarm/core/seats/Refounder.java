@@ -24,7 +24,7 @@ final class Refounder {
   private static final Logger LOG = LoggerFactory.getLogger(Refounder.class);
 
   private final SeatPorts ports;
-  private final Tenure tenure;
+  private final RaftMemberLifecycle lifecycle;
   private final boolean mayHoldSeat;
 
   /** The copy, while an administrator is pulling it. */
@@ -33,9 +33,9 @@ final class Refounder {
   private @Nullable CopyDownload refounding;
   private boolean reporting;
 
-  Refounder(SeatPorts ports, Tenure tenure, boolean mayHoldSeat) {
+  Refounder(SeatPorts ports, RaftMemberLifecycle lifecycle, boolean mayHoldSeat) {
     this.ports = ports;
-    this.tenure = tenure;
+    this.lifecycle = lifecycle;
     this.mayHoldSeat = mayHoldSeat;
   }
 
@@ -76,7 +76,7 @@ final class Refounder {
 
   private void report(Link to, Position seen, CatalogueCopy copy) {
     reporting = false;
-    Seat seat = tenure.seat();
+    Seat seat = lifecycle.seat();
     var holdings = Holdings.newBuilder().setMayHoldSeat(mayHoldSeat);
     if (seat != null && seat.lead() != null) {
       holdings.setLeading(true).setContradicted(seat.contradicted() || !seat.includes(seen));
@@ -84,7 +84,7 @@ final class Refounder {
     if (copy.hasHead()) {
       holdings.setCopy(copy.getHead());
     }
-    StoredSeat log = tenure.stored();
+    StoredSeat log = lifecycle.stored();
     if (log != null) {
       List<LogRecord> records = log.changes();
       long time = records.isEmpty() ? 0 : records.getLast().getTimeMillis();
@@ -110,7 +110,7 @@ final class Refounder {
               });
       return;
     }
-    StoredSeat log = tenure.stored();
+    StoredSeat log = lifecycle.stored();
     if (log != null) {
       // Entries not known to be committed are kept too: they may have been, and do no harm if not.
       found(epoch, Machine.stateIn(log.parts()), log.changes());
@@ -140,11 +140,11 @@ final class Refounder {
       replica.restore(state);
       changes.forEach(replica::apply);
       replica.recovered();
-      tenure.found(epoch, replica.snapshot());
+      lifecycle.found(epoch, replica.snapshot());
     }
   }
 
   private boolean isNew(long epoch) {
-    return epoch > Math.max(ports.directory().epoch(), tenure.epoch());
+    return epoch > Math.max(ports.directory().epoch(), lifecycle.epoch());
   }
 }

@@ -35,34 +35,34 @@ final class Seat {
   private static final long HANDOVER_GAP_MILLIS = 60_000;
 
   /** What a leader offers the rest of its peer. */
-  record Lead(Replica.Leadership leadership, Reign log, Archivist archivist) {}
+  record Lead(Replica.Leadership leadership, LeaderLog log, MetadataBackupSender backupSender) {}
 
   private final Loop loop;
-  private final Courier courier;
+  private final RaftTransport raftTransport;
   private final Directory directory;
   private final SeatCharter charter;
   private final Member self;
   private final Machine machine;
   private final Consensus consensus;
   private final Elections elections;
-  private final Doubt doubt;
+  private final StaleLogGuard doubt;
   private final SeatPorts ports;
   private final AgreedClock clock;
   private final LeaderProbe probe;
   private long standingDownUntil = Long.MIN_VALUE;
   private long handedOverAt = Long.MIN_VALUE / 2;
-  private @Nullable Chair chair;
+  private @Nullable MembershipManager membershipManager;
   private @Nullable Lead lead;
   private long tickedAt;
   private boolean contradicted;
   private boolean leaving;
   private boolean stopped;
 
-  Seat(SeatPorts ports, StoredSeat stored, Doubt doubt) {
+  Seat(SeatPorts ports, StoredSeat stored, StaleLogGuard doubt) {
     this.ports = ports;
     this.doubt = doubt;
     loop = ports.loop();
-    courier = ports.courier();
+    raftTransport = ports.raftTransport();
     directory = ports.directory();
     ports.shelf().prepareToSeal();
     clock = new AgreedClock(loop);
@@ -82,7 +82,7 @@ final class Seat {
   }
 
   boolean hasLeader() {
-    return chair != null || elections.hasLeader();
+    return membershipManager != null || elections.hasLeader();
   }
 
   Membership membership() {
@@ -118,7 +118,7 @@ final class Seat {
   /** Asks to be replaced, and goes on voting until then. */
   void leave() {
     leaving = true;
-    if (chair != null) {
+    if (membershipManager != null) {
       consensus.stepDown(0);
     }
   }
@@ -133,15 +133,15 @@ final class Seat {
   void complained(Identity complainant, long term) {
     Member member = elections.leader();
     Contact leader = member == null ? null : directory.addresses().find(member.getName());
-    if (chair == null && leader != null && term == consensus.term()) {
+    if (membershipManager == null && leader != null && term == consensus.term()) {
       probe.complained(complainant, leader, term);
     }
   }
 
   /** Something has come straight from a caller, {@code anew} if over a new connection. */
   void reachedBy(Identity caller, boolean anew) {
-    if (chair != null) {
-      chair.reachability.reachedBy(caller, anew);
+    if (membershipManager != null) {
+      membershipManager.reachability.reachedBy(caller, anew);
     }
   }
 
@@ -150,15 +150,15 @@ final class Seat {
     switch (message.getKindCase()) {
       case BEAT -> beaten(link, from, message);
       case ECHO -> {
-        if (chair != null && message.getTerm() > consensus.term()) {
+        if (membershipManager != null && message.getTerm() > consensus.term()) {
           consensus.stepDown(message.getTerm());
-        } else if (chair != null) {
-          chair.echoed(link, from, message);
+        } else if (membershipManager != null) {
+          membershipManager.echoed(link, from, message);
         }
       }
       case ACCEPTANCE -> {
-        if (chair != null) {
-          chair.accepted(from);
+        if (membershipManager != null) {
+          membershipManager.accepted(from);
         }
       }
       case BALLOT -> {
@@ -168,8 +168,8 @@ final class Seat {
       }
       case APPENDED -> {
         consensus.receive(from, message);
-        if (chair != null) {
-          chair.progressed(from);
+        if (membershipManager != null) {
+          membershipManager.progressed(from);
         }
       }
       case APPEND, VOTE, SNAPSHOT_PART, SNAPSHOT_PULL -> consensus.receive(from, message);
@@ -179,7 +179,7 @@ final class Seat {
 
   /** If this member leads a quorum, tells one that is out of touch whether it still belongs. */
   void judge(Link link, Member asker, SeatMessage inquiry) {
-    Chair judge = chair;
+    MembershipManager judge = membershipManager;
     if (lead != null && judge != null) {
       lead.log()
           .read(
@@ -188,7 +188,7 @@ final class Seat {
                 if (inquiry.getEpoch() <= charter.getEpoch()
                     && includes(inquiry.getInquiry().getSeen())) {
                   var verdict = SeatVerdict.newBuilder().setRemoved(!judge.includes(asker));
-                  courier.answer(link, inquiry, SeatMessage.newBuilder().setVerdict(verdict));
+                  raftTransport.answer(link, inquiry, SeatMessage.newBuilder().setVerdict(verdict));
                 }
               });
     }
@@ -196,12 +196,12 @@ final class Seat {
 
   void broken(Link link) {
     elections.broken(link);
-    if (chair != null) {
-      chair.broken(link);
+    if (membershipManager != null) {
+      membershipManager.broken(link);
     }
     if (lead != null) {
       lead.leadership().broken(link);
-      lead.archivist().broken(link);
+      lead.backupSender().broken(link);
     }
   }
 
@@ -223,7 +223,8 @@ final class Seat {
             .setBeat(message.getBeat().getNumber())
             .setStanding(retiring() ? SeatEcho.Standing.RETIRING : SeatEcho.Standing.SERVING);
     probe.describe(echo, message.getTerm());
-    courier.answer(link, message, SeatMessage.newBuilder().setTerm(consensus.term()).setEcho(echo));
+    raftTransport.answer(
+        link, message, SeatMessage.newBuilder().setTerm(consensus.term()).setEcho(echo));
   }
 
   private boolean retiring() {
@@ -253,7 +254,7 @@ final class Seat {
       elections.backed(message.getVote().getTrial());
     }
     if (!message.hasBallot() || coversSeen(message.getBallot())) {
-      courier.send(to, message.setEpoch(charter.getEpoch()).setFrom(self.getId()));
+      raftTransport.send(to, message.setEpoch(charter.getEpoch()).setFrom(self.getId()));
     }
   }
 
@@ -262,30 +263,31 @@ final class Seat {
     if (machine.includes(directory.seen())) {
       directory.see(machine.position());
     }
-    if (chair != null && !(consensus.leading() && consensus.term() == chair.term())) {
+    if (membershipManager != null
+        && !(consensus.leading() && consensus.term() == membershipManager.term())) {
       closeChair();
       elections.giveUp();
     }
-    if (chair == null && consensus.leading()) {
-      chair = new Chair(ports, consensus, clock, charter);
+    if (membershipManager == null && consensus.leading()) {
+      membershipManager = new MembershipManager(ports, consensus, clock, charter);
     }
-    if (chair != null) {
+    if (membershipManager != null) {
       if (lead == null && machine.reigning()) {
         LOG.info("This peer now leads the cluster (term {})", consensus.term());
-        var archivist = new Archivist(ports, machine, clock, chair);
-        var log = new Reign(loop, consensus, machine, chair, clock, archivist);
-        lead = new Lead(machine.replica().lead(log), log, archivist);
-        archivist.open(lead.leadership());
-        chair.open(lead.leadership());
+        var backupSender = new MetadataBackupSender(ports, machine, clock, membershipManager);
+        var log = new LeaderLog(loop, consensus, machine, membershipManager, clock, backupSender);
+        lead = new Lead(machine.replica().lead(log), log, backupSender);
+        backupSender.open(lead.leadership());
+        membershipManager.open(lead.leadership());
       }
-      chair.observe();
+      membershipManager.observe();
     }
   }
 
   private void closeChair() {
-    if (chair != null) {
-      chair.close(handedOverAt == loop.now());
-      chair = null;
+    if (membershipManager != null) {
+      membershipManager.close(handedOverAt == loop.now());
+      membershipManager = null;
     }
     if (lead != null) {
       LOG.info("This peer no longer leads the cluster");
@@ -304,27 +306,27 @@ final class Seat {
     loop.after(TICK_MILLIS, this::tick);
     if (loop.now() - tickedAt > PAUSE_MILLIS) {
       elections.paused();
-      if (chair != null) {
-        chair.paused();
+      if (membershipManager != null) {
+        membershipManager.paused();
       }
     }
     tickedAt = loop.now();
-    if (chair == null) {
+    if (membershipManager == null) {
       elections.tick(directory.allowanceMillis());
       return;
     }
-    standDownIfUnfit(chair);
-    if (!chair.hasQuorum() || retiring()) {
+    standDownIfUnfit(membershipManager);
+    if (!membershipManager.hasQuorum() || retiring()) {
       consensus.stepDown(0);
       return;
     }
-    chair.tick();
+    membershipManager.tick();
     if (lead != null) {
-      lead.archivist().tick();
+      lead.backupSender().tick();
     }
   }
 
-  private void standDownIfUnfit(Chair own) {
+  private void standDownIfUnfit(MembershipManager own) {
     if (own.reachability.takesNoConnections()) {
       standDown("the other seats can't open new connections to it; check its firewall and clock");
     } else if (loop.now() - handedOverAt > HANDOVER_GAP_MILLIS && own.cutOffFromMany()) {

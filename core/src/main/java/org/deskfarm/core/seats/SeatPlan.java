@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.deskfarm.core.seats.Turnout.Health;
+import org.deskfarm.core.seats.FollowerProgress.Health;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;

@@ -8,8 +8,8 @@ import org.deskfarm.core.env.Network;
 record SeatPorts(
     Loop loop,
     Network network,
-    Courier courier,
+    RaftTransport raftTransport,
     Directory directory,
     SeatDisk disk,
-    CopyShelf shelf,
+    MetadataBackupStore shelf,
     Supplier<Replica> replicas) {}

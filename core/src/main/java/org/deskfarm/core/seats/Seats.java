@@ -37,10 +37,10 @@ public final class Seats implements Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Directory directory;
-  private final Courier courier;
-  private final Tenure tenure;
+  private final RaftTransport raftTransport;
+  private final RaftMemberLifecycle lifecycle;
   private final Refounder refounder;
-  private final Keeper keeper;
+  private final MetadataBackupReceiver keeper;
 
   /**
    * Those who asked for the leader or asked this one for something, and are told as soon as another
@@ -53,24 +53,24 @@ public final class Seats implements Network.Receiver {
       Network network,
       PeerInfo self,
       SeatDisk disk,
-      CopyShelf shelf,
+      MetadataBackupStore shelf,
       Supplier<Replica> replicas,
       Directory directory) {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
     directory.speakFor(self.getContact());
-    courier = new Courier(loop, network, directory.addresses(), self);
-    var ports = new SeatPorts(loop, network, courier, directory, disk, shelf, replicas);
-    tenure = new Tenure(ports, self.getMayHoldSeat());
-    keeper = new Keeper(shelf);
-    refounder = new Refounder(ports, tenure, self.getMayHoldSeat());
+    raftTransport = new RaftTransport(loop, network, directory.addresses(), self);
+    var ports = new SeatPorts(loop, network, raftTransport, directory, disk, shelf, replicas);
+    lifecycle = new RaftMemberLifecycle(ports, self.getMayHoldSeat());
+    keeper = new MetadataBackupReceiver(shelf);
+    refounder = new Refounder(ports, lifecycle, self.getMayHoldSeat());
     directory.onLeader(_ -> announce());
   }
 
   /** Reads the disk, and takes up what it finds there. */
   public void start() {
-    tenure.start();
+    lifecycle.start();
   }
 
   /** Hands over the leadership and the seat if it can, then runs {@code done}, within a second. */
@@ -83,7 +83,7 @@ public final class Seats implements Network.Receiver {
           }
         };
     loop.after(LEAVE_MILLIS, once);
-    tenure.leave(once);
+    lifecycle.leave(once);
   }
 
   @Override
@@ -92,7 +92,7 @@ public final class Seats implements Network.Receiver {
     switch (message.getKindCase()) {
       case WHO_LEADS -> {
         from.send(Message.newBuilder().setSeating(tell(from)).build());
-        Seat seat = tenure.seat();
+        Seat seat = lifecycle.seat();
         if (seat != null) {
           seat.complained(from.remote(), message.getWhoLeads().getUnreachableTerm());
         }
@@ -104,8 +104,8 @@ public final class Seats implements Network.Receiver {
         }
       }
       case SEAT -> {
-        if (fromPeer && courier.understands(message.getSeat())) {
-          tenure.receive(from, message.getSeat());
+        if (fromPeer && raftTransport.understands(message.getSeat())) {
+          lifecycle.receive(from, message.getSeat());
         }
       }
       case RECOVERY -> {
@@ -116,7 +116,7 @@ public final class Seats implements Network.Receiver {
         } else if (fromPeer && recovery.hasKeep()) {
           keeper.receive(from, recovery.getKeep());
         } else if (fromPeer && recovery.hasKept() && lead != null) {
-          lead.archivist().receive(from, recovery.getKept());
+          lead.backupSender().receive(from, recovery.getKept());
         }
       }
       default -> {}
@@ -126,15 +126,15 @@ public final class Seats implements Network.Receiver {
   @Override
   public void broken(Link link) {
     askers.remove(link);
-    courier.broken(link);
-    Seat seat = tenure.seat();
+    raftTransport.broken(link);
+    Seat seat = lifecycle.seat();
     if (seat != null) {
       seat.broken(link);
     }
   }
 
   private void serve(Link from, Message message, Position seen) {
-    Seat seat = tenure.seat();
+    Seat seat = lifecycle.seat();
     Seat.Lead lead = lead();
     if (seat == null || lead == null) {
       redirect(from, message);
@@ -184,7 +184,7 @@ public final class Seats implements Network.Receiver {
 
   private void noteAsker(Link asker) {
     boolean anew = askers.add(asker);
-    Seat seat = tenure.seat();
+    Seat seat = lifecycle.seat();
     if (seat != null) {
       seat.reachedBy(asker.remote(), anew);
     }
@@ -193,17 +193,17 @@ public final class Seats implements Network.Receiver {
   private Seating seating() {
     Seat.Lead lead = lead();
     var seating = (lead != null ? lead.log().seating() : directory.seating()).toBuilder();
-    if (lead == null && seating.getLeader().getName().equals(courier.contact().getName())) {
+    if (lead == null && seating.getLeader().getName().equals(raftTransport.contact().getName())) {
       seating.clearLeader();
     }
-    if (!seating.hasLeader() && tenure.seated()) {
-      seating.setElectorate(tenure.electorate());
+    if (!seating.hasLeader() && lifecycle.seated()) {
+      seating.setElectorate(lifecycle.electorate());
     }
-    return seating.setSeen(directory.seen()).setSeated(tenure.seated()).build();
+    return seating.setSeen(directory.seen()).setSeated(lifecycle.seated()).build();
   }
 
   private Seat.@Nullable Lead lead() {
-    Seat seat = tenure.seat();
+    Seat seat = lifecycle.seat();
     return seat == null ? null : seat.lead();
   }
 
@@ -221,11 +221,11 @@ public final class Seats implements Network.Receiver {
   }
 
   /** A peer that was off while all the others changed address can't find them, so it is told. */
-  private void remind(Seat.Lead reign) {
-    if (reign.equals(lead())) {
+  private void remind(Seat.Lead leaderLog) {
+    if (leaderLog.equals(lead())) {
       Message news = Message.newBuilder().setSeating(seating()).build();
       directory.addresses().all().forEach(peer -> network.to(peer).send(news));
-      loop.after(REMINDER_MILLIS, () -> remind(reign));
+      loop.after(REMINDER_MILLIS, () -> remind(leaderLog));
     }
   }
 }

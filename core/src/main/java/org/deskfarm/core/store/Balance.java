@@ -86,7 +86,10 @@ final class Balance {
     surveyAt = now + SURVEY_MILLIS;
     draw = now / DRAW_MILLIS;
     shunned.clear();
-    peers.all().forEach(peer -> shunned.set(peer.number, !peer.lost && Habits.usuallyAway(peer)));
+    peers
+        .all()
+        .forEach(
+            peer -> shunned.set(peer.number, !peer.lost && AvailabilityHistory.usuallyAway(peer)));
     int staying = peers.members() - shunned.cardinality();
     if (staying < Math.max(shunned.cardinality(), Layout.DISK_LIMIT)) {
       // The store would pile up on a few PCs, and lose more in spread than it gained.

@@ -29,7 +29,7 @@ public final class Catalogue implements JobStorage {
   final StoreClock clock = new StoreClock();
   final Leases leases = new Leases();
   final Peers peers = new Peers(clock);
-  final Habits habits = new Habits(clock, peers);
+  final AvailabilityHistory habits = new AvailabilityHistory(clock, peers);
   final ObjectTable objects = new ObjectTable(peers);
   final Holdings holdings = new Holdings(objects, peers, leases);
   private final FrozenInputs inputs = new FrozenInputs(holdings);
@@ -154,7 +154,7 @@ public final class Catalogue implements JobStorage {
 
   @Override
   public FileList legacyInput(List<String> paths) {
-    var named = new TreeMap<String, Node>();
+    var named = new TreeMap<String, Inode>();
     paths.stream().map(Paths::tidy).forEach(path -> named.put(path, names.get(path)));
     return TreeWalk.files(named, (_, name) -> !name.startsWith("_") && !name.startsWith("."));
   }

@@ -20,14 +20,14 @@ final class Evictor {
   private final ObjectTable table;
   private final Members members;
   private final Headroom headroom;
-  private final Underway underway;
+  private final PendingRepairs underway;
   private final Function<Member, Reconciler> reconcilers;
 
   Evictor(
       ObjectTable table,
       Members members,
       Headroom headroom,
-      Underway underway,
+      PendingRepairs underway,
       Function<Member, Reconciler> reconcilers) {
     this.table = table;
     this.members = members;

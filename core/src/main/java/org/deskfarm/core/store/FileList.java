@@ -17,7 +17,7 @@ public final class FileList {
   private static final long FNV_PRIME = 0x100000001b3L;
 
   private final String[] names;
-  private final Node[] files;
+  private final Inode[] files;
 
   /** Neighbours in one folder make a run. These are each run's folder, and its first file. */
   private final String[] folders;
@@ -26,7 +26,7 @@ public final class FileList {
 
   private FileList(Builder builder) {
     names = builder.names.toArray(new String[0]);
-    files = builder.files.toArray(new Node[0]);
+    files = builder.files.toArray(new Inode[0]);
     folders = builder.folders.toArray(new String[0]);
     runStarts = builder.runStarts.toIntArray();
   }
@@ -78,10 +78,10 @@ public final class FileList {
   }
 
   /** The files with these ids, or null unless each still has its path. */
-  static @Nullable FileList find(ChosenFiles chosen, Node root) {
+  static @Nullable FileList find(ChosenFiles chosen, Inode root) {
     var files = new Builder();
     for (FolderFiles run : chosen.getFoldersList()) {
-      Node folder = root.find(Paths.names(run.getFolder()));
+      Inode folder = root.find(Paths.names(run.getFolder()));
       if (folder == null) {
         return null;
       }
@@ -90,8 +90,8 @@ public final class FileList {
         if (!children.hasNext()) {
           return null;
         }
-        Map.Entry<String, Node> child = children.next();
-        Node node = child.getValue();
+        Map.Entry<String, Inode> child = children.next();
+        Inode node = child.getValue();
         if (!node.isFolder() && id(child.getKey(), node) == run.getIds(found)) {
           files.add(run.getFolder(), child.getKey(), node);
           found++;
@@ -104,7 +104,7 @@ public final class FileList {
   /**
    * Tells a file from any other that its folder has ever had, since objects' ids are not reused.
    */
-  private static long id(String name, Node file) {
+  private static long id(String name, Inode file) {
     PackedManifest manifest = file.packed();
     long id = ObjectIds.hash(manifest.chunkCount() == 0 ? file.createdMillis : manifest.start());
     for (int i = 0; i < name.length(); i++) {
@@ -130,17 +130,17 @@ public final class FileList {
     return names[file];
   }
 
-  Node node(int file) {
+  Inode node(int file) {
     return files[file];
   }
 
   static final class Builder {
     private final ObjectArrayList<String> names = new ObjectArrayList<>();
-    private final ObjectArrayList<Node> files = new ObjectArrayList<>();
+    private final ObjectArrayList<Inode> files = new ObjectArrayList<>();
     private final ObjectArrayList<String> folders = new ObjectArrayList<>();
     private final IntArrayList runStarts = new IntArrayList();
 
-    void add(String folder, String name, Node file) {
+    void add(String folder, String name, Inode file) {
       if (folders.isEmpty() || !folders.top().equals(folder)) {
         folders.add(folder);
         runStarts.add(files.size());

@@ -99,7 +99,7 @@ final class FrozenInputs {
   private long advance(long job, Input input, long chunks) {
     long budget = chunks;
     while (budget > 0 && input.pinned != (input.ended ? 0 : input.files.count())) {
-      Node file = input.files.node(input.ended ? --input.pinned : input.pinned++);
+      Inode file = input.files.node(input.ended ? --input.pinned : input.pinned++);
       boolean firstOrLast = input.ended ? --file.readers == 0 : file.readers++ == 0;
       if (firstOrLast) {
         file.packed().forEachObject(input.ended ? holdings::unpin : holdings::pin);
@@ -118,8 +118,8 @@ final class FrozenInputs {
    *
    * @param stored the files in the tree and the trash
    */
-  void adopt(Map<Long, List<NamedFile>> copies, List<Node> stored) {
-    Map<Start, Node> nodes = new HashMap<>();
+  void adopt(Map<Long, List<NamedFile>> copies, List<Inode> stored) {
+    Map<Start, Inode> nodes = new HashMap<>();
     stored.stream()
         .filter(node -> node.packed().chunkCount() > 0)
         .forEach(node -> nodes.put(new Start(node.packed().chunk(0)), node));
@@ -128,10 +128,10 @@ final class FrozenInputs {
           var files = new FileList.Builder();
           for (NamedFile file : named) {
             if (file.getManifest().getChunksCount() > 0) {
-              Node node =
+              Inode node =
                   nodes.computeIfAbsent(
                       new Start(file.getManifest().getChunks(0)),
-                      _ -> Node.file(Node.SHARED, 0, file.getManifest()));
+                      _ -> Inode.file(Inode.SHARED, 0, file.getManifest()));
               files.add(Paths.parent(file.getPath()), Paths.name(file.getPath()), node);
             }
           }
@@ -169,7 +169,7 @@ final class FrozenInputs {
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.NAMELESS) || in.at(StoreFact.KindCase.JOB_INPUT)) {
       while (in.at(StoreFact.KindCase.NAMELESS)) {
-        Node.load(in.next().getNameless(), in);
+        Inode.load(in.next().getNameless(), in);
       }
       JobInputFact head = in.next().getJobInput();
       var files = new FileList.Builder();

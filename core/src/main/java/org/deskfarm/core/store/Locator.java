@@ -114,7 +114,7 @@ final class Locator {
   /** What to multiply each source by, so that their sum is this object. */
   IntList coefficients(long id, List<Source> sources) {
     int[] blocks = sources.stream().mapToInt(Source::block).toArray();
-    return IntList.of(Cauchy.coefficients(blocks, requireNonNull(table.group(id)).block(id)));
+    return IntList.of(ReedSolomon.coefficients(blocks, requireNonNull(table.group(id)).block(id)));
   }
 
   Recipe recipe(long id, List<Source> sources) {

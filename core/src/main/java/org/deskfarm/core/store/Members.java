@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.roster.Roster;
+import org.deskfarm.core.roster.SessionManager;
 import org.jspecify.annotations.Nullable;
 
 /** The peers that are here, arranged so that no question needs a scan of all of them. */
@@ -24,7 +24,7 @@ final class Members {
   private static final int SAMPLE = 12;
 
   private final Loop loop;
-  private final Roster roster;
+  private final SessionManager sessionManager;
   private final Map<String, Member> byName = new HashMap<>();
   private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
 
@@ -37,9 +37,9 @@ final class Members {
 
   private int reconciledCount;
 
-  Members(Loop loop, Roster roster) {
+  Members(Loop loop, SessionManager sessionManager) {
     this.loop = loop;
-    this.roster = roster;
+    this.sessionManager = sessionManager;
   }
 
   @Nullable Member named(String name) {
@@ -68,7 +68,7 @@ final class Members {
   }
 
   boolean crowded() {
-    return roster.crowded();
+    return sessionManager.crowded();
   }
 
   int reconciledCount() {
@@ -91,7 +91,7 @@ final class Members {
 
   /** Whether there is no reason to think that more copies are about to count. */
   boolean complete() {
-    return roster.settled() && reconciledCount == roster.present().size();
+    return sessionManager.settled() && reconciledCount == sessionManager.present().size();
   }
 
   /** Whether these peers are all on one floor, although another floor has a peer present. */

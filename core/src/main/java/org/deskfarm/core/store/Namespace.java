@@ -23,7 +23,7 @@ final class Namespace {
   private final StoreClock clock;
   private final Trash trash;
   final Reservations reservations = new Reservations();
-  private Node root = Node.folder(Node.SHARED, 0);
+  private Inode root = Inode.folder(Inode.SHARED, 0);
 
   Namespace(StoreClock clock, Trash trash) {
     this.clock = clock;
@@ -31,8 +31,8 @@ final class Namespace {
   }
 
   /** What is at a tidy path. */
-  Node get(String path) {
-    Node node = find(path);
+  Inode get(String path) {
+    Inode node = find(path);
     if (node == null) {
       throw new Refused(NOT_FOUND, path + " does not exist");
     }
@@ -52,9 +52,9 @@ final class Namespace {
   }
 
   /** Every file in the tree and in the trash. */
-  Stream<Node> files() {
+  Stream<Inode> files() {
     var trashed = trash.within(Paths.ROOT).stream().map(Trash.Item::node);
-    return Stream.concat(Stream.of(root), trashed).flatMap(Node::files);
+    return Stream.concat(Stream.of(root), trashed).flatMap(Inode::files);
   }
 
   /**
@@ -63,8 +63,8 @@ final class Namespace {
    */
   String ownerAt(String path, String maker) {
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
-      Node node = find(at);
-      if (node != null && !node.owner.equals(Node.SHARED)) {
+      Inode node = find(at);
+      if (node != null && !node.owner.equals(Inode.SHARED)) {
         return node.owner;
       }
     }
@@ -93,7 +93,7 @@ final class Namespace {
    * @param parentOwner of the folders that have to be made on the way
    * @param output whether a job does this, so that the trash need keep only the latest versions
    */
-  void attach(String path, Node node, String parentOwner, boolean output) {
+  void attach(String path, Inode node, String parentOwner, boolean output) {
     if (find(path) != null) {
       trash.add(path, root.detach(Paths.names(path)), output);
     }
@@ -103,7 +103,7 @@ final class Namespace {
   void move(Move move, Identity user, boolean owned) {
     String from = Paths.tidy(move.getFrom());
     String typed = Paths.tidy(move.getTo());
-    Node node = removable(from, user);
+    Inode node = removable(from, user);
     String to = move.getToFolder() ? inFolder(typed, from, node) : typed;
     if (node.isFolder() && to.startsWith(Paths.prefix(from))) {
       throw new Refused(INVALID, from + " can't be moved into itself");
@@ -116,7 +116,7 @@ final class Namespace {
   /** Removes all that was matched, or nothing. */
   void remove(Remove remove, Identity user) {
     for (Match match : remove.getMatchesList()) {
-      Node node = find(match.getPath());
+      Inode node = find(match.getPath());
       if (node == null || node.createdMillis != match.getCreatedMillis()) {
         throw new Refused(CHANGED, match.getPath() + " changed while it was being removed");
       }
@@ -131,7 +131,7 @@ final class Namespace {
       }
     }
     for (String path : paths) {
-      Node node = root.detach(Paths.names(path));
+      Inode node = root.detach(Paths.names(path));
       if (remove.getPurge()) {
         trash.destroy(node);
       } else {
@@ -170,23 +170,23 @@ final class Namespace {
   }
 
   void load(Snapshot.Reader in) {
-    root = Node.load(in);
+    root = Inode.load(in);
     reservations.load(in);
     trash.load(in);
   }
 
-  @Nullable Node find(String path) {
+  @Nullable Inode find(String path) {
     return root.find(Paths.names(path));
   }
 
   /** As `mv` reads a target that ends in a slash: a folder may become it, a file never does. */
-  private String inFolder(String folder, String from, Node node) {
+  private String inFolder(String folder, String from, Inode node) {
     return node.isFolder() && find(folder) == null ? folder : Paths.join(folder, Paths.name(from));
   }
 
-  private String parentOwner(String path, Node node, Identity user, boolean owned) {
-    String owner = node.owner.equals(Node.SHARED) ? user.name() : node.owner;
-    return owned ? ownerAt(path, owner) : Node.SHARED;
+  private String parentOwner(String path, Inode node, Identity user, boolean owned) {
+    String owner = node.owner.equals(Inode.SHARED) ? user.name() : node.owner;
+    return owned ? ownerAt(path, owner) : Inode.SHARED;
   }
 
   /** Checks all that could stand in a name's way, except for what is at the name itself. */
@@ -196,7 +196,7 @@ final class Namespace {
     }
     reservations.checkFree(path);
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
-      Node parent = find(Paths.parent(at));
+      Inode parent = find(Paths.parent(at));
       if (parent != null && !parent.isFolder()) {
         throw new Refused(INVALID, Paths.parent(at) + " is a file, not a folder");
       }
@@ -206,16 +206,16 @@ final class Namespace {
     }
   }
 
-  private void checkFits(String path, Node node, Identity user) {
+  private void checkFits(String path, Inode node, Identity user) {
     checkVacant(path, user);
     node.walk(path, (at, _) -> Paths.tidy(at));
   }
 
-  private Node removable(String path, Identity user) {
+  private Inode removable(String path, Identity user) {
     if (path.equals(Paths.ROOT)) {
       throw new Refused(INVALID, "the top of the store can't be moved, replaced or removed");
     }
-    Node node = get(path);
+    Inode node = get(path);
     String foreign = node.foreign(path, user);
     if (foreign != null) {
       throw foreign(foreign);

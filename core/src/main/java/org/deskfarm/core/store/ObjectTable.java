@@ -35,7 +35,8 @@ final class ObjectTable {
 
   private final Peers peers;
   private final RowIndex index = new RowIndex();
-  private final Shelves shelves = new Shelves((row, peer) -> place(row, peer) >= 0);
+  private final ObjectsByPeer objectsByPeer =
+      new ObjectsByPeer((row, peer) -> place(row, peer) >= 0);
   private final BitSet damaged = new BitSet();
   private long[] sizes = {};
   private int[] holds = {};
@@ -201,7 +202,7 @@ final class ObjectTable {
     if (copies < MAX_HOLDERS && place(row, peer.number) < 0) {
       holders[row * MAX_HOLDERS + copies] = (char) (peer.number + 1);
       storedBytes += sizes[row];
-      shelves.add(peer.number, row, id);
+      objectsByPeer.add(peer.number, row, id);
     }
   }
 
@@ -213,18 +214,18 @@ final class ObjectTable {
       System.arraycopy(holders, place + 1, holders, place, last - place);
       holders[last] = 0;
       storedBytes -= sizes[row];
-      shelves.remove(peer.number, id);
+      objectsByPeer.remove(peer.number, id);
     }
   }
 
   /** What {@code DiskState.inventory_digest} would be if the peer held just what is listed here. */
   long digest(Peer peer) {
-    return shelves.digest(peer.number);
+    return objectsByPeer.digest(peer.number);
   }
 
   /** In ascending order. */
   long[] objectsOf(Peer peer) {
-    IntList rows = shelves.rows(peer.number);
+    IntList rows = objectsByPeer.rows(peer.number);
     long[] ids = new long[rows.size()];
     Arrays.setAll(ids, i -> index.id(rows.getInt(i)));
     Arrays.sort(ids);
@@ -233,7 +234,7 @@ final class ObjectTable {
 
   /** In no particular order. */
   LongStream objectsOf(Peer peer, Kind kind) {
-    return shelves
+    return objectsByPeer
         .rows(peer.number)
         .intStream()
         .filter(row -> kinds[row] == kind.code())
@@ -259,10 +260,10 @@ final class ObjectTable {
       unpack(fact.getRows().newCodedInput());
     }
     index.finishLoading(in);
-    shelves.makeRoom();
+    objectsByPeer.makeRoom();
     for (int place = 0; place < rows() * MAX_HOLDERS; place++) {
       if (holders[place] != 0) {
-        shelves.list(holders[place] - 1, place / MAX_HOLDERS);
+        objectsByPeer.list(holders[place] - 1, place / MAX_HOLDERS);
       }
     }
   }
@@ -306,7 +307,7 @@ final class ObjectTable {
           int number = in.readUInt32();
           holders[row * MAX_HOLDERS + i] = (char) (number + 1);
           storedBytes += sizes[row];
-          shelves.count(number, id);
+          objectsByPeer.count(number, id);
         }
       }
     } catch (IOException e) {

@@ -28,7 +28,7 @@ final class Outputs {
 
   Reservation plan(String path, Identity user, boolean replace) {
     checkWritable(path, user, replace);
-    Node old = names.find(path);
+    Inode old = names.find(path);
     String stray = old == null ? null : notOutput(path, old);
     if (stray != null) {
       throw new Refused(
@@ -63,22 +63,22 @@ final class Outputs {
     Reservation reservation = names.reservations.remove(path);
     boolean legacy = reservation.getJob() == 0;
     String owner = legacy ? submitter : reservation.getOwner();
-    Node folder = Node.folder(owner, clock.date);
+    Inode folder = Inode.folder(owner, clock.date);
     var chunks = new LongArrayList();
     for (NamedFile file : files) {
-      Node node = Node.file(owner, clock.date, file.getManifest());
+      Inode node = Inode.file(owner, clock.date, file.getManifest());
       folder.attach(Paths.names(file.getPath()), node, owner, clock.date);
       node.packed().forEachObject(chunks::add);
     }
-    folder.origin = legacy ? null : new Node.Origin(reservation.getJob(), false);
+    folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
     chunks.forEach(holdings::hold);
     holdings.groups.protect(chunks, Kind.OUTPUT);
-    names.attach(path, folder, legacy ? Node.SHARED : owner, true);
+    names.attach(path, folder, legacy ? Inode.SHARED : owner, true);
   }
 
   boolean holds(String path, long job) {
-    Node node = names.find(path);
-    return node != null && new Node.Origin(job, false).equals(node.origin);
+    Inode node = names.find(path);
+    return node != null && new Inode.Origin(job, false).equals(node.origin);
   }
 
   private void checkWritable(String path, Identity user, boolean replace) {
@@ -94,7 +94,7 @@ final class Outputs {
    * objects, so it knows outputs from before folders named their jobs, and isn't misled by a copy
    * of one of Hadoop's. An empty folder has nothing to lose.
    */
-  private @Nullable String notOutput(String path, Node node) {
+  private @Nullable String notOutput(String path, Inode node) {
     boolean marked = node.origin != null || node.children().containsKey(MARKER);
     if (!node.isFolder() || !(marked || node.children().isEmpty())) {
       return path;

@@ -17,8 +17,8 @@ final class Peer {
   long knownSince;
   long awayMillis;
 
-  /** Its record of being away while jobs run, which {@link Habits} keeps. */
-  double missedUsually = Habits.UNKNOWN;
+  /** Its record of being away while jobs run, which {@link AvailabilityHistory} keeps. */
+  double missedUsually = AvailabilityHistory.UNKNOWN;
 
   double missedToday;
 

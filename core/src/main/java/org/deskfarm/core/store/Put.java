@@ -52,7 +52,7 @@ final class Put {
   }
 
   /** The file or folder that the put makes. Refuses bad names, and chunks that don't tile. */
-  Node assemble(CommitPut commit, String owner, long date) {
+  Inode assemble(CommitPut commit, String owner, long date) {
     List<PutFile> files = commit.getFilesList();
     if (files.size() + commit.getEmptyFoldersCount() > Paths.FILES_PER_PUT) {
       throw new Refused(INVALID, "one put can't hold more than " + Paths.FILES_PER_PUT + " files");
@@ -63,21 +63,21 @@ final class Put {
     if (files.size() == 1
         && files.getFirst().getName().isEmpty()
         && commit.getEmptyFoldersCount() == 0) {
-      return Node.file(owner, date, manifest(0, files.getFirst()));
+      return Inode.file(owner, date, manifest(0, files.getFirst()));
     }
-    Node folder = Node.folder(owner, date);
+    Inode folder = Inode.folder(owner, date);
     for (int i = 0; i < files.size(); i++) {
-      attach(folder, files.get(i).getName(), Node.file(owner, date, manifest(i, files.get(i))));
+      attach(folder, files.get(i).getName(), Inode.file(owner, date, manifest(i, files.get(i))));
     }
     for (String name : commit.getEmptyFoldersList()) {
       if (!name.isEmpty()) {
-        attach(folder, name, Node.folder(owner, date));
+        attach(folder, name, Inode.folder(owner, date));
       }
     }
     return folder;
   }
 
-  private void attach(Node folder, String name, Node node) {
+  private void attach(Inode folder, String name, Inode node) {
     String path = Paths.tidy(Paths.join(path(), name));
     if (!folder.vacant(Paths.names(name))) {
       throw new Refused(INVALID, path + " clashes with another name in the same put");

@@ -121,8 +121,8 @@ final class Puts {
     Put put = live(request.getLease(), user);
     checkVacant(put.request, user);
     String owner = owned ? names.ownerAt(put.path(), put.owner) : put.owner;
-    Node node = put.assemble(request, owner, clock.date);
-    Node old = names.find(put.path());
+    Inode node = put.assemble(request, owner, clock.date);
+    Inode old = names.find(put.path());
     if (old != null && old.isFolder() != node.isFolder()) {
       throw new Refused(
           INVALID,
@@ -149,7 +149,7 @@ final class Puts {
     if (put.request.getCode()) {
       code.add(put.path(), node.manifest());
     } else {
-      names.attach(put.path(), node, owned ? owner : Node.SHARED, false);
+      names.attach(put.path(), node, owned ? owner : Inode.SHARED, false);
       holdings.groups.protect(ids, Kind.PUT);
     }
     for (Put rival : byLease.values()) {

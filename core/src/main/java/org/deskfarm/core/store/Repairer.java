@@ -60,10 +60,10 @@ final class Repairer {
   private final RepairTargets targets;
   private final Function<Member, Reconciler> reconcilers;
   private final RepairQueue queue = new RepairQueue();
-  final Inspector inspector;
+  final RedundancyMonitor inspector;
   private final Budget lastCopyBudget = new Budget();
   private final Budget routineBudget = new Budget();
-  final Underway underway;
+  final PendingRepairs underway;
   private final Evictor evictor;
   private boolean anySpareRoom;
   private int earlyPasses;
@@ -87,8 +87,8 @@ final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     targets = new RepairTargets(table, locator, placer);
-    inspector = new Inspector(catalogue, members, locator, placer.balance, queue);
-    underway = new Underway(loop, table, inspector);
+    inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, queue);
+    underway = new PendingRepairs(loop, table, inspector);
     evictor = new Evictor(table, members, placer.headroom, underway, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
@@ -241,38 +241,39 @@ final class Repairer {
   }
 
   private Outcome order(long id, RepairQueue.Need need, Member target) {
-    var errand = new Errand(table, locator, id, target);
-    List<Budget.Flow> reads = errand.flows();
+    var repairTask = new RepairTask(table, locator, id, target);
+    List<Budget.Flow> reads = repairTask.flows();
     // Its last holder has just gone, and a reader can rebuild it at the same cost if need be.
-    boolean tooLate = need == RepairQueue.Need.COVERED_LAST_COPY && !errand.terms.isEmpty();
+    boolean tooLate = need == RepairQueue.Need.COVERED_LAST_COPY && !repairTask.terms.isEmpty();
     if (reads.isEmpty() || tooLate) {
       return Outcome.NOT_POSSIBLE;
     }
     long now = loop.now();
-    if (awaitsNearerCopies(errand, need) || !budget(need).allows(reads, now)) {
+    if (awaitsNearerCopies(repairTask, need) || !budget(need).allows(reads, now)) {
       return Outcome.MUST_WAIT;
     }
-    if (errand.buildsParity()) {
-      addDeliveries(errand, need);
+    if (repairTask.buildsParity()) {
+      addDeliveries(repairTask, need);
     }
     double share = need.lastCopy() ? LAST_COPY_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
-    double millis = budget(need).book(errand.flows(), errand.deliveries.isEmpty(), share, now);
-    errand.order(millis);
-    underway.started(errand, need.repair(), (long) millis);
+    double millis =
+        budget(need).book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
+    repairTask.order(millis);
+    underway.started(repairTask, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
   }
 
   /** A peer that reads a whole group builds all the parity that its floor is to have of it. */
-  private void addDeliveries(Errand errand, RepairQueue.Need need) {
-    Group group = requireNonNull(table.group(errand.id));
+  private void addDeliveries(RepairTask repairTask, RepairQueue.Need need) {
+    Group group = requireNonNull(table.group(repairTask.id));
     long[] unbuilt =
         group
             .parity()
-            .filter(id -> id != errand.id && table.copies(id) == 0 && !underway.busy(id))
+            .filter(id -> id != repairTask.id && table.copies(id) == 0 && !underway.busy(id))
             .toArray();
     var building = new ArrayList<>(underway.targets(group.parity()));
-    building.add(errand.target.peer);
+    building.add(repairTask.target.peer);
     List<Member> chosen =
         targets.forParity(
             group,
@@ -282,20 +283,20 @@ final class Repairer {
                 !member.resting(loop.now()) && placer.headroom.hasSpare(member, group.length));
     for (int i = 0; i < chosen.size(); i++) {
       Member to = chosen.get(i);
-      if (to.floor().equals(errand.target.floor())
-          && !to.equals(errand.target)
+      if (to.floor().equals(repairTask.target.floor())
+          && !to.equals(repairTask.target)
           && mayTake(to, unbuilt[i], need)) {
-        errand.deliveries.put(unbuilt[i], to);
+        repairTask.deliveries.put(unbuilt[i], to);
         placer.charge(to, Member.Load.PARITY);
       }
     }
   }
 
   /** Parity doesn't read across floors what is about to be copied to its own floor anyway. */
-  private boolean awaitsNearerCopies(Errand errand, RepairQueue.Need need) {
+  private boolean awaitsNearerCopies(RepairTask repairTask, RepairQueue.Need need) {
     return need.protection()
-        && errand.terms.stream()
-            .filter(term -> !term.holders().getFirst().floor().equals(errand.target.floor()))
+        && repairTask.terms.stream()
+            .filter(term -> !term.holders().getFirst().floor().equals(repairTask.target.floor()))
             .anyMatch(term -> queue.contains(term.id(), need) || underway.busy(term.id()));
   }
 

@@ -31,16 +31,16 @@ public final class Selection {
 
   private static final int LEFT_OUT_SHOWN = 5;
 
-  private final Node root;
+  private final Inode root;
   private final NavigableSet<String> leftOut = new TreeSet<>();
 
-  Selection(Node root) {
+  Selection(Inode root) {
     this.root = root;
   }
 
   /** Of the names in a named folder, those that {@link InputNames} takes for input. */
   Input input(List<String> typed) {
-    var named = new TreeMap<String, Node>();
+    var named = new TreeMap<String, Inode>();
     typed.forEach(each -> named.putAll(matches(each)));
     FileList files = TreeWalk.files(named, this::taken);
     leftOut.removeAll(named.keySet());
@@ -65,11 +65,11 @@ public final class Selection {
   }
 
   /** What is at a name, or at each path that a pattern matches. Refuses if nothing is. */
-  NavigableMap<String, Node> matches(String typed) {
+  NavigableMap<String, Inode> matches(String typed) {
     String path = Paths.tidy(typed);
     var found = new TreeMap<>(Map.of(Paths.ROOT, root));
     for (String part : Paths.names(path)) {
-      var below = new TreeMap<String, Node>();
+      var below = new TreeMap<String, Inode>();
       found.forEach(
           (at, folder) ->
               matching(part, folder.children(), name -> taken(at, name))

@@ -20,15 +20,15 @@ final class Snapshot {
   /** Numbers a snapshot's files in the order in which they come, so that jobs can refer to them. */
   abstract static class Numbering {
     private final List<String> names = new ArrayList<>();
-    private final List<Node> files = new ArrayList<>();
+    private final List<Inode> files = new ArrayList<>();
 
-    void number(String name, Node file) {
+    void number(String name, Inode file) {
       file.numberInSnapshot = files.size();
       names.add(name);
       files.add(file);
     }
 
-    boolean has(Node file) {
+    boolean has(Inode file) {
       return file.numberInSnapshot < files.size() && files.get(file.numberInSnapshot).equals(file);
     }
 
@@ -36,7 +36,7 @@ final class Snapshot {
       return names.get(number);
     }
 
-    Node file(int number) {
+    Inode file(int number) {
       return files.get(number);
     }
   }

@@ -12,8 +12,8 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -27,7 +27,7 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TimePassed;
 
 /** The leader's half of the store, for one spell of leading. All of it runs on the loop. */
-public final class StoreLeader implements Whereabouts, Roster.Listener {
+public final class StoreLeader implements ObjectLocations, SessionManager.Listener {
   /** How often the passing of time is logged, and so how late anything expires. */
   static final long CLOCK_STEP_MILLIS = 10_000;
 
@@ -42,43 +42,44 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   private final Loop loop;
   private final Catalogue catalogue;
-  private final Roster roster;
+  private final SessionManager sessionManager;
   private final Replica.Log log;
   private final Recorder recorder;
   private final Members members;
   private final Locator locator;
   private final Placer placer;
-  private final Inquiries inquiries;
-  private final Custody custody;
+  private final StoreQueries queries;
+  private final ReplicaReports replicaReports;
   private final Decisions decisions;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
 
-  public StoreLeader(Loop loop, Catalogue catalogue, Roster roster, Replica.Log log) {
+  public StoreLeader(
+      Loop loop, Catalogue catalogue, SessionManager sessionManager, Replica.Log log) {
     this.loop = loop;
     this.catalogue = catalogue;
-    this.roster = roster;
+    this.sessionManager = sessionManager;
     this.log = log;
     recorder = new Recorder(loop, log);
-    members = new Members(loop, roster);
+    members = new Members(loop, sessionManager);
     locator = new Locator(loop, catalogue.objects, members);
     var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
-    inquiries = new Inquiries(loop, catalogue, roster, members, locator, placer);
-    custody =
-        new Custody(
+    queries = new StoreQueries(loop, catalogue, sessionManager, members, locator, placer);
+    replicaReports =
+        new ReplicaReports(
             catalogue,
-            roster,
+            sessionManager,
             recorder,
             members,
             locator,
             placer,
-            () -> loop.execute(inquiries::retryHeld));
+            () -> loop.execute(queries::retryHeld));
     var memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, locator, memory);
     catalogue.memoryLimit = memory;
-    catalogue.holdings.watch(custody);
+    catalogue.holdings.watch(replicaReports);
     tickedAt = loop.now();
   }
 
@@ -86,7 +87,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
   public void close() {
     catalogue.holdings.watch(null);
     catalogue.memoryLimit = null;
-    inquiries.close();
+    queries.close();
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
@@ -104,13 +105,13 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
       case REMOVE -> change(call, record.setRemove(request.getRemove()));
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
-      case LIST -> inquiries.list(request.getList(), call);
-      case OPEN -> inquiries.open(request.getOpen(), call);
-      case NEXT_PAGE -> inquiries.nextPage(request.getNextPage(), call);
-      case PLACE -> inquiries.place(request.getPlace(), call);
-      case LOCATE -> inquiries.locate(request.getLocate(), call);
-      case FSCK -> inquiries.fsck(request.getFsck(), call);
-      case CENSUS -> inquiries.census(request.getCensus(), call);
+      case LIST -> queries.list(request.getList(), call);
+      case OPEN -> queries.open(request.getOpen(), call);
+      case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
+      case PLACE -> queries.place(request.getPlace(), call);
+      case LOCATE -> queries.locate(request.getLocate(), call);
+      case FSCK -> queries.fsck(request.getFsck(), call);
+      case CENSUS -> queries.census(request.getCensus(), call);
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
@@ -120,17 +121,17 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     long now = loop.now();
     long passed = now - tickedAt;
     tickedAt = now;
-    inquiries.retryHeld();
-    custody.deleteDiscarded();
-    if (!roster.settled()) {
+    queries.retryHeld();
+    replicaReports.deleteDiscarded();
+    if (!sessionManager.settled()) {
       return;
     }
     if (!everSettled) {
       everSettled = true;
-      absent(catalogue.peers.all().stream()).forEach(custody.repairer.inspector::suspect);
+      absent(catalogue.peers.all().stream()).forEach(replicaReports.repairer.inspector::suspect);
     }
     placer.balance.tick(now);
-    custody.repairer.tick();
+    replicaReports.repairer.tick();
     unloggedMillis += passed;
     if (unloggedMillis >= CLOCK_STEP_MILLIS) {
       logTime();
@@ -152,7 +153,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     status
         .setObjects(catalogue.objects.count())
         .setRepairBytes(catalogue.holdings.repairBytes())
-        .setRepairBacklog(custody.repairer.backlog());
+        .setRepairBacklog(replicaReports.repairer.backlog());
   }
 
   /**
@@ -162,7 +163,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     // Read once: a sort throws if its order changes under it.
     long now = loop.now();
     long needed = catalogue.footprint();
-    return roster.present().stream()
+    return sessionManager.present().stream()
         .filter(session -> session.info().getMayHoldSeat())
         .sorted(
             Comparator.comparing((Session session) -> !MemoryLimit.holds(session.info(), needed))
@@ -183,17 +184,17 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   @Override
   public void joined(Session peer) {
-    custody.joined(peer);
+    replicaReports.joined(peer);
   }
 
   @Override
   public void reported(Session peer, Report report) {
-    custody.reported(peer, report);
+    replicaReports.reported(peer, report);
   }
 
   @Override
   public void left(Session peer) {
-    custody.left(peer);
+    replicaReports.left(peer);
   }
 
   @Override
@@ -266,7 +267,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   @Override
   public void shuffling(boolean shuffling) {
-    custody.repairer.shuffling(shuffling);
+    replicaReports.repairer.shuffling(shuffling);
     if (!shuffling) {
       placer.depots.emptied();
     }
@@ -279,7 +280,7 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
 
   @Override
   public void trunkCarries(double bytesPerSecond) {
-    custody.repairer.trunkCarries(bytesPerSecond);
+    replicaReports.repairer.trunkCarries(bytesPerSecond);
   }
 
   /** The chance to resume a put gives way to writes that need its room now. */
@@ -299,11 +300,12 @@ public final class StoreLeader implements Whereabouts, Roster.Listener {
     unloggedMillis = 0;
     // One of them may be back before the record is applied.
     recorder.append(
-        StoreRecord.newBuilder().setTimePassed(passed), () -> away.forEach(custody::logIfChanged));
+        StoreRecord.newBuilder().setTimePassed(passed),
+        () -> away.forEach(replicaReports::logIfChanged));
   }
 
   private Stream<Peer> absent(Stream<Peer> peers) {
-    return peers.filter(peer -> roster.session(peer.name()) == null);
+    return peers.filter(peer -> sessionManager.session(peer.name()) == null);
   }
 
   private double absence(Session session) {

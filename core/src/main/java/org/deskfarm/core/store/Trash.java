@@ -16,7 +16,7 @@ final class Trash {
   /** So that a job that replaces its output every few minutes doesn't fill the disks. */
   static final int REPLACED_VERSIONS = 2;
 
-  record Item(String path, Node node, long expires, boolean replaced) {}
+  record Item(String path, Inode node, long expires, boolean replaced) {}
 
   private final StoreClock clock;
   private final Holdings holdings;
@@ -33,7 +33,7 @@ final class Trash {
     this.inputs = inputs;
   }
 
-  void add(String path, Node node, boolean replaced) {
+  void add(String path, Inode node, boolean replaced) {
     enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
     if (replaced) {
       var versions =
@@ -64,7 +64,7 @@ final class Trash {
     destroy(item.node);
   }
 
-  void destroy(Node node) {
+  void destroy(Inode node) {
     inputs.finishPinning();
     node.files().forEach(file -> file.packed().forEachObject(holdings::release));
   }
@@ -97,7 +97,7 @@ final class Trash {
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.TRASH)) {
       TrashFact fact = in.next().getTrash();
-      enter(new Item(fact.getPath(), Node.load(in), fact.getExpires(), fact.getReplaced()));
+      enter(new Item(fact.getPath(), Inode.load(in), fact.getExpires(), fact.getReplaced()));
     }
   }
 

@@ -24,8 +24,8 @@ final class TreeWalk {
   }
 
   /** The files at and under these paths, each once. */
-  static FileList files(Map<String, Node> named, BiPredicate<String, String> wanted) {
-    var ordered = new TreeMap<String, Node>();
+  static FileList files(Map<String, Inode> named, BiPredicate<String, String> wanted) {
+    var ordered = new TreeMap<String, Inode>();
     named.forEach((path, node) -> ordered.put(node.isFolder() ? Paths.prefix(path) : path, node));
     var files = new FileList.Builder();
     var walk = new TreeWalk(files, wanted, _ -> {});
@@ -39,7 +39,7 @@ final class TreeWalk {
     return nested ? sortedAndDistinct(files.build()) : files.build();
   }
 
-  void add(String path, Node node) {
+  void add(String path, Inode node) {
     if (node.isFolder()) {
       addFolder(path, node);
     } else {
@@ -47,7 +47,7 @@ final class TreeWalk {
     }
   }
 
-  private void addFolder(String path, Node folder) {
+  private void addFolder(String path, Inode folder) {
     if (folder.children().isEmpty()) {
       emptyFolders.accept(path);
     }

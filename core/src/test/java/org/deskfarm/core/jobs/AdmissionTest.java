@@ -136,7 +136,7 @@ class AdmissionTest {
     put(ANN, "/in/a", 0);
     SubmitJob.Builder job = job("/in", "/out").setToken("night").setReplace(true).setReducers(0);
     long first = submit(ANN, job);
-    assertThat(jobs.story(first).state()).isEqualTo(JobState.COMMITTED);
+    assertThat(jobs.history(first).state()).isEqualTo(JobState.COMMITTED);
     restart();
     assertThat(submit(ANN, job.clone().setName("again").setPriority(-1))).isEqualTo(first);
     assertThatThrownBy(() -> submit(ANN, job.clone().setOutput("/elsewhere")))
@@ -174,7 +174,7 @@ class AdmissionTest {
     put(ANN, "/in/Thumbs.db", 1);
     SubmitJob.Builder job = job("/in", "/in").setReplace(true).setIndependentKeys(true);
     long id = apply(ANN, Submission.newBuilder().setJob(job).setSlots(4));
-    JobStatus status = jobs.story(id).status();
+    JobStatus status = jobs.history(id).status();
     assertThat(status.getInputFiles()).isEqualTo(2);
     assertThat(status.getReducers()).isEqualTo(2);
     assertThat(input(id).sliceBytes()).isEqualTo(10_250_000);

@@ -8,7 +8,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.QuarantineImage;
-import org.deskfarm.format.wire.Victory;
+import org.deskfarm.format.wire.TaskWon;
 import org.junit.jupiter.api.Test;
 
 class QuarantineTest {
@@ -41,7 +41,7 @@ class QuarantineTest {
 
   private void won(long job, String peer, JobState state) {
     quarantine.follow(
-        JobRecord.newBuilder().setJob(job).setWon(Victory.newBuilder().setPeer(peer)).build(),
+        JobRecord.newBuilder().setJob(job).setWon(TaskWon.newBuilder().setPeer(peer)).build(),
         JobStatus.newBuilder().setJob(job).setOutput("/out" + job).setState(state).build());
   }
 

@@ -14,8 +14,8 @@ import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.parity.Galois;
@@ -304,9 +304,9 @@ final class FakeOffice {
   }
 
   /** One spell of leading. */
-  final class Term implements Replica.Log, Roster.Listener {
-    final Roster roster = new Roster(loop, this, this);
-    final StoreLeader leader = new StoreLeader(loop, catalogue, roster, this);
+  final class Term implements Replica.Log, SessionManager.Listener {
+    final SessionManager sessionManager = new SessionManager(loop, this, this);
+    final StoreLeader leader = new StoreLeader(loop, catalogue, sessionManager, this);
     private final List<Runnable> backlog = new ArrayList<>();
     private boolean frozen;
     private long committedAt;
@@ -330,7 +330,7 @@ final class FakeOffice {
 
     void tick() {
       if (!frozen) {
-        roster.tick();
+        sessionManager.tick();
         leader.tick();
       }
     }

@@ -72,7 +72,7 @@ final class FakePeer {
             .setInfo(info)
             .setReport(opened.next(List.of()))
             .build();
-    opened.toLeader(() -> opened.term.roster.hello(opened, hello));
+    opened.toLeader(() -> opened.term.sessionManager.hello(opened, hello));
   }
 
   void leave() {
@@ -80,7 +80,7 @@ final class FakePeer {
     up = false;
     connection = null;
     if (old != null) {
-      old.toLeader(() -> old.term.roster.broken(old));
+      old.toLeader(() -> old.term.sessionManager.broken(old));
     }
   }
 
@@ -99,7 +99,7 @@ final class FakePeer {
     Connection current = connection;
     if (current != null && !asleep) {
       Report report = current.next(events);
-      current.toLeader(() -> current.term.roster.report(current, report));
+      current.toLeader(() -> current.term.sessionManager.report(current, report));
     }
   }
 

@@ -34,7 +34,7 @@ class ParityTest {
     }
     for (int round = 0; round < 200; round++) {
       int[] chosen = random.ints(0, blocks.length).distinct().limit(width + 1).toArray();
-      int[] coefficients = Cauchy.coefficients(Arrays.copyOf(chosen, width), chosen[width]);
+      int[] coefficients = ReedSolomon.coefficients(Arrays.copyOf(chosen, width), chosen[width]);
       int sum =
           IntStream.range(0, width)
               .map(i -> Galois.multiply(coefficients[i], blocks[chosen[i]]))

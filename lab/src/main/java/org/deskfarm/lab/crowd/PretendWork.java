@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.node.Agenda;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.node.OutputPlace;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.format.KeyRanges;
@@ -42,7 +42,7 @@ final class PretendWork implements Work {
   private final StandIn self;
   private final Loop loop;
   private final Caller caller;
-  private final Map<Long, Agenda.Ticket> tickets = new HashMap<>();
+  private final Map<Long, TaskSlots.Ticket> tickets = new HashMap<>();
 
   private record FeedName(long job, int band) {}
 
@@ -62,7 +62,7 @@ final class PretendWork implements Work {
   }
 
   @Override
-  public void start(StartAttempt order, Agenda.Ticket ticket) {
+  public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     tickets.put(order.getTask().getAttempt(), ticket);
     loop.execute(() -> awaitInput(order, ticket));
   }
@@ -84,7 +84,7 @@ final class PretendWork implements Work {
     followed.keySet().removeIf(feed -> feed.job == job);
   }
 
-  private void awaitInput(StartAttempt order, Agenda.Ticket ticket) {
+  private void awaitInput(StartAttempt order, TaskSlots.Ticket ticket) {
     Task task = order.getTask();
     if (!tickets.containsKey(task.getAttempt())) {
       return;
@@ -98,7 +98,7 @@ final class PretendWork implements Work {
     }
   }
 
-  private void compute(StartAttempt order, Agenda.Ticket ticket, long spent, long millis) {
+  private void compute(StartAttempt order, TaskSlots.Ticket ticket, long spent, long millis) {
     if (!tickets.containsKey(order.getTask().getAttempt())) {
       return;
     }
@@ -165,7 +165,7 @@ final class PretendWork implements Work {
   }
 
   private void close(long attempt, AttemptDone.Builder done) {
-    Agenda.Ticket ticket = tickets.remove(attempt);
+    TaskSlots.Ticket ticket = tickets.remove(attempt);
     if (ticket != null) {
       ticket.close(done);
     }

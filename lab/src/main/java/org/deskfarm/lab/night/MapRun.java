@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Chunk;
@@ -37,7 +37,7 @@ final class MapRun extends TaskRun {
   private long orphanBytes;
   private int tries;
 
-  MapRun(PcWork work, StartAttempt order, Agenda.Ticket ticket) {
+  MapRun(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work, order, ticket);
     boolean sample = order.getName().getSample();
     shares = sample ? null : site.shares(order.getTask());

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
@@ -34,7 +34,7 @@ final class PcWork implements Work {
   }
 
   @Override
-  public void start(StartAttempt order, Agenda.Ticket ticket) {
+  public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     TaskRun attempt =
         order.getTask().hasMap()
             ? new MapRun(this, order, ticket)

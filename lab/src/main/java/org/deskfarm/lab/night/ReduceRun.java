@@ -1,6 +1,6 @@
 package org.deskfarm.lab.night;
 
-import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskOutput;
@@ -14,7 +14,7 @@ final class ReduceRun extends TaskRun {
   private final Home home;
   private Home.Input input = new Home.Input(0, 0, 0);
 
-  ReduceRun(PcWork work, StartAttempt order, Agenda.Ticket ticket) {
+  ReduceRun(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work, order, ticket);
     home = work.home(order.getTask().getJob(), order.getBand());
   }

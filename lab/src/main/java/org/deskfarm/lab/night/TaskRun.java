@@ -8,8 +8,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.deskfarm.core.node.Agenda;
 import org.deskfarm.core.node.OutputPlace;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.ObjectRef;
@@ -37,7 +37,7 @@ abstract class TaskRun {
   /** Without its splits and boundaries, which would be most of the simulator's memory. */
   final StartAttempt order;
 
-  private final Agenda.Ticket ticket;
+  private final TaskSlots.Ticket ticket;
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
   private final List<Transfer> transfers = new ArrayList<>();
   private final Deque<OutputPlace> unstored = new ArrayDeque<>();
@@ -47,7 +47,7 @@ abstract class TaskRun {
   private long lapStart;
   private boolean over;
 
-  TaskRun(PcWork work, StartAttempt order, Agenda.Ticket ticket) {
+  TaskRun(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     this.work = work;
     this.ticket = ticket;
     process = work.process;

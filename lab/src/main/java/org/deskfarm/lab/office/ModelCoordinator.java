@@ -7,8 +7,8 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.roster.Roster;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.wire.LogRecord;
@@ -21,9 +21,9 @@ import org.deskfarm.lab.sim.VirtualLoop;
 import org.jspecify.annotations.Nullable;
 
 /** The product's catalogue, roster and store leader, with no seats under them. */
-final class ModelCoordinator implements Roster.Listener {
+final class ModelCoordinator implements SessionManager.Listener {
   final Catalogue catalogue = new Catalogue();
-  final Roster roster;
+  final SessionManager roster;
   final StoreLeader store;
   final Ticker ticker;
 
@@ -36,7 +36,7 @@ final class ModelCoordinator implements Roster.Listener {
     loop = new VirtualLoop(timeline);
     log = new ModelLog(loop, catalogue);
     var stillLoop = new StillLoop();
-    roster = new Roster(stillLoop, log, this);
+    roster = new SessionManager(stillLoop, log, this);
     while (!roster.settled()) {
       stillLoop.now += 100;
       roster.tick();

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
-import org.deskfarm.core.seats.CopyShelf;
+import org.deskfarm.core.seats.MetadataBackupStore;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.CatalogueCopy;
@@ -13,7 +13,7 @@ import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.SeatRecord;
 
 /** For a peer that may hold no seat, and is given no log. As a keeper, it stores nothing. */
-public final class NoSeatFiles implements SeatDisk, CopyShelf {
+public final class NoSeatFiles implements SeatDisk, MetadataBackupStore {
   @Override
   public Contents load() {
     return new Contents(Condition.INTACT, List.of());

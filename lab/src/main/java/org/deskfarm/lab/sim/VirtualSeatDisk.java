@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.deskfarm.core.seats.CopyShelf;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.seats.MetadataBackupStore;
 import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.CatalogueCopy;
@@ -93,7 +93,7 @@ public final class VirtualSeatDisk {
   }
 
   /** One process's use of the disk. Sealing is left out: a simulated copy is plain. */
-  public final class Mount implements SeatDisk, CopyShelf {
+  public final class Mount implements SeatDisk, MetadataBackupStore {
     private final VirtualLoop loop;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean syncing;

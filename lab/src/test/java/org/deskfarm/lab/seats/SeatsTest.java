@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.RollCall;
+import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
@@ -366,7 +366,7 @@ class SeatsTest {
     office.pcs.get(4).start();
     Client client = office.client();
     assertThat(client.await(false, 5_000)).isEmpty();
-    RollCall call = client.await(client.directory::rollCall);
+    QuorumStatus call = client.await(client.directory::rollCall);
     assertThat(call.seats()).hasSize(5);
     assertThat(call.missing()).containsExactlyInAnyOrder("0", "3", "4");
   }
@@ -382,7 +382,7 @@ class SeatsTest {
     followers.subList(0, 3).forEach(pc -> pc.freezeFor(3_600_000));
     Client client = office.client();
     assertThat(client.await(false, 5_000)).isEmpty();
-    RollCall call = client.await(client.directory::rollCall);
+    QuorumStatus call = client.await(client.directory::rollCall);
     assertThat(call.seats()).hasSize(6).doesNotContain(dropped.name());
     assertThat(call.missing()).hasSize(3);
   }

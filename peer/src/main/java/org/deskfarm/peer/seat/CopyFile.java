@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import org.deskfarm.core.seats.CopyShelf;
+import org.deskfarm.core.seats.MetadataBackupStore;
 import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.CatalogueCopy;
@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A peer's sealed copy of the catalogue: its pieces, framed as a seat's log is. */
-public final class CopyFile implements CopyShelf {
+public final class CopyFile implements MetadataBackupStore {
   private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
 
   private interface Write {

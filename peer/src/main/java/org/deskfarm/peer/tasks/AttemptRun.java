@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.node.Agenda;
 import org.deskfarm.core.node.OutputPlace;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -54,7 +54,7 @@ final class AttemptRun implements Runnable {
   private final StartAttempt order;
   private final Task task;
   private final TaskName name;
-  private final Agenda.Ticket ticket;
+  private final TaskSlots.Ticket ticket;
   private final JobSpace space;
   private final Tools tools;
   private final Path scratch;
@@ -63,7 +63,7 @@ final class AttemptRun implements Runnable {
   private final AtomicLong crossingBytes = new AtomicLong();
   private long lapStart = System.nanoTime();
 
-  AttemptRun(StartAttempt order, Agenda.Ticket ticket, JobSpace space, Tools tools) {
+  AttemptRun(StartAttempt order, TaskSlots.Ticket ticket, JobSpace space, Tools tools) {
     this.order = order;
     task = order.getTask();
     name = order.getName();

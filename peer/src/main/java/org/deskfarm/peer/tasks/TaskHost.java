@@ -3,7 +3,7 @@ package org.deskfarm.peer.tasks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Gather;
@@ -31,7 +31,7 @@ public final class TaskHost implements Work {
   }
 
   @Override
-  public void start(StartAttempt order, Agenda.Ticket ticket) {
+  public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     Task task = order.getTask();
     var attempt = new AttemptRun(order, ticket, space(task.getJob()), tools);
     attempts.put(task.getAttempt(), Thread.startVirtualThread(attempt));

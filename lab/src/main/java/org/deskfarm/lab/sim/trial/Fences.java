@@ -8,7 +8,7 @@ import java.util.Map;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskName;
-import org.deskfarm.format.wire.Victory;
+import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
 
 /** Checks what must never be undone: a copy that is counted on, and a task that has been won. */
@@ -56,7 +56,7 @@ final class Fences {
     if (!record.hasWon()) {
       return List.of();
     }
-    Victory victory = record.getWon();
+    TaskWon victory = record.getWon();
     TaskName task = victory.getAttempt().getTask();
     List<Winner> rivals = rivals(record.getJob(), task);
     reported.computeIfAbsent(record.getJob(), _ -> new ArrayList<>()).add(task);

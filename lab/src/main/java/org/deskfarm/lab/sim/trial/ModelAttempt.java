@@ -3,9 +3,9 @@ package org.deskfarm.lab.sim.trial;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
-import org.deskfarm.core.node.Agenda;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.node.OutputPlace;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Locations;
@@ -34,7 +34,7 @@ final class ModelAttempt {
   private final ModelWork work;
   private final Office office;
   private final VirtualLoop loop;
-  private final Agenda.Ticket ticket;
+  private final TaskSlots.Ticket ticket;
   private final Code code;
   private final StartAttempt order;
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
@@ -43,7 +43,7 @@ final class ModelAttempt {
   private long fetchedBytes;
   private boolean over;
 
-  ModelAttempt(ModelWork work, StartAttempt order, Agenda.Ticket ticket) {
+  ModelAttempt(ModelWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     this.work = work;
     this.ticket = ticket;
     pc = work.pc;

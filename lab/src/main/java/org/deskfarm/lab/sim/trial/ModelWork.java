@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.deskfarm.core.node.Agenda;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
@@ -26,7 +26,7 @@ final class ModelWork implements Work {
   }
 
   @Override
-  public void start(StartAttempt order, Agenda.Ticket ticket) {
+  public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     var attempt = new ModelAttempt(this, order, ticket);
     attempts.put(order.getTask().getAttempt(), attempt);
     station.office.attempts.add(attempt);

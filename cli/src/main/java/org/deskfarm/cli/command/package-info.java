@@ -1,0 +1,2 @@
+/** What all subcommands share: the root command, common options and exit statuses. */
+package org.deskfarm.cli.command;

@@ -1,0 +1,2 @@
+/** The commands that submit, watch and explain jobs. */
+package org.deskfarm.cli.jobs;

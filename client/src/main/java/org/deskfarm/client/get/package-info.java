@@ -1,0 +1,2 @@
+/** Reading stored files back, with their checks. */
+package org.deskfarm.client.get;

@@ -1,0 +1,207 @@
+package org.deskfarm.core.access;
+
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.wire.AccessImage;
+import org.deskfarm.format.wire.AccessReply;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.AddUser;
+import org.deskfarm.format.wire.Enrol;
+import org.deskfarm.format.wire.Holder;
+import org.deskfarm.format.wire.Invite;
+import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Revocation;
+import org.deskfarm.format.wire.Revoke;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has been admitted and who revoked, as the log says. {@link Authorizer} checks who may ask.
+ */
+public final class PrincipalRegistry {
+  /** A P-256 public key, in the X.509 encoding. */
+  private static final int KEY_BYTES = 91;
+
+  private static final Duration LONGEST_INVITATION = Duration.ofDays(90);
+
+  private final Catalogue catalogue;
+  private final Map<Identity, Holder> holders = new LinkedHashMap<>();
+  private final Map<Identity, Revocation> revocations = new LinkedHashMap<>();
+  private Issuer issuer;
+  private long generation;
+
+  public PrincipalRegistry(Catalogue catalogue, AccessImage image) {
+    this.catalogue = catalogue;
+    issuer = image.getIssuer();
+    generation = image.getGeneration();
+    image.getHoldersList().forEach(this::put);
+    image
+        .getRevocationsList()
+        .forEach(barred -> revocations.put(identity(barred.getRole(), barred.getName()), barred));
+  }
+
+  public void save(AccessImage.Builder image) {
+    image.setIssuer(issuer).setGeneration(generation);
+    image.addAllHolders(holders()).addAllRevocations(revocations());
+  }
+
+  /** {@code now} is the leader's own clock, so one that once ran ahead expires nothing later. */
+  public Reply.Builder apply(AccessRequest change, String caller, long now) {
+    var reply = Reply.newBuilder();
+    if (!change.hasAppoint() && !change.hasDrain() && issuer.getKey().isEmpty()) {
+      return reply.setAccess(AccessReply.newBuilder().setNoIssuer(true));
+    }
+    switch (change.getKindCase()) {
+      case APPOINT -> appoint(change.getAppoint(), caller);
+      case INVITE -> reply.getAccessBuilder().setHolder(invite(change.getInvite(), now));
+      case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now));
+      case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now));
+      case REVOKE -> revoke(change.getRevoke(), caller, now);
+      case DRAIN -> catalogue.departures().drain(change.getDrain());
+      default -> throw new Refused(INVALID, "this version doesn't know that change");
+    }
+    return reply;
+  }
+
+  Issuer issuer() {
+    return issuer;
+  }
+
+  /** Null also for those whom the authority certified directly, such as the first peer. */
+  @Nullable Holder holder(Identity identity) {
+    return holders.get(identity);
+  }
+
+  List<Holder> holders() {
+    return List.copyOf(holders.values());
+  }
+
+  List<Revocation> revocations() {
+    return List.copyOf(revocations.values());
+  }
+
+  boolean isRevoked(Identity identity) {
+    return revocations.containsKey(identity) && !holders.containsKey(identity);
+  }
+
+  private void appoint(Issuer appointed, String admin) {
+    if (issuer.getKey().isEmpty()) {
+      issuer = appointed;
+      put(Holder.newBuilder().setRole(Role.ADMIN.name()).setName(admin).build());
+    }
+  }
+
+  private Holder invite(Invite invite, long now) {
+    if (invite.getUses() < 1
+        || invite.getLifetimeMillis() < 1
+        || invite.getLifetimeMillis() > LONGEST_INVITATION.toMillis()) {
+      throw new Refused(INVALID, "an invitation is for at least one PC, and for up to 90 days");
+    }
+    String name = "invitation-" + Long.toString(nextGeneration(now), Character.MAX_RADIX);
+    Holder.Builder holder = admit(Role.GUEST, name, invite.getPublicKey(), now);
+    holders.values().removeIf(old -> old.getExpiresMillis() != 0 && old.getExpiresMillis() < now);
+    return put(
+        holder
+            .setExpiresMillis(now + invite.getLifetimeMillis())
+            .setUsesLeft(invite.getUses())
+            .setMayHoldSeat(invite.getMayHoldSeat())
+            .build());
+  }
+
+  private Holder enrol(Enrol enrol, String guest, long now) {
+    Holder invitation = holders.get(new Identity(Role.GUEST, guest));
+    if (invitation == null || now > invitation.getExpiresMillis()) {
+      throw new Refused(FORBIDDEN, "the token has expired or been revoked; ask for a new one");
+    } else if (invitation.getUsesLeft() == 0) {
+      throw new Refused(FORBIDDEN, "the token has been used up; ask for a new one");
+    } else if (isPeer(enrol.getName())) {
+      throw new Refused(
+          EXISTS,
+          "there already is a peer named " + enrol.getName() + "; revoke it, or choose a --name");
+    }
+    Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), now);
+    put(invitation.toBuilder().setUsesLeft(invitation.getUsesLeft() - 1).build());
+    return put(peer.setMayHoldSeat(enrol.getMayHoldSeat() && invitation.getMayHoldSeat()).build());
+  }
+
+  private Holder addUser(AddUser user, long now) {
+    // Files and jobs belong to a name, so users and administrators can't share one.
+    if (person(user.getName()) != null) {
+      throw new Refused(EXISTS, "the name " + user.getName() + " is taken");
+    }
+    Role role = user.getAdmin() ? Role.ADMIN : Role.USER;
+    return put(admit(role, user.getName(), user.getPublicKey(), now).build());
+  }
+
+  private void revoke(Revoke revoke, String admin, long now) {
+    String name = revoke.getName();
+    Identity target = revoke.getPeer() ? new Identity(Role.PEER, name) : person(name);
+    if (target == null || (revoke.getPeer() && !isPeer(name))) {
+      throw new Refused(
+          NOT_FOUND, "there is no " + (revoke.getPeer() ? "peer" : "user") + " named " + name);
+    } else if (target.equals(new Identity(Role.ADMIN, admin))) {
+      throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
+    }
+    if (revoke.getPeer()) {
+      catalogue.departures().dismiss(name, revoke.getForce());
+    }
+    holders.remove(target);
+    generation = nextGeneration(now);
+    var barred = Revocation.newBuilder().setRole(target.role().name()).setName(name);
+    revocations.put(target, barred.setGeneration(generation).build());
+  }
+
+  private boolean isPeer(String name) {
+    var peer = new Identity(Role.PEER, name);
+    return holders.containsKey(peer) || (catalogue.departures().knows(name) && !isRevoked(peer));
+  }
+
+  private @Nullable Identity person(String name) {
+    return Stream.of(Role.USER, Role.ADMIN, Role.GUEST)
+        .map(role -> new Identity(role, name))
+        .filter(holders::containsKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Holder.Builder admit(Role role, String name, ByteString key, long now) {
+    if (!Identity.NAME.matcher(name).matches()) {
+      throw new Refused(INVALID, "a name is 1 to 64 letters, digits and . _ @ -");
+    } else if (key.size() != KEY_BYTES) {
+      throw new Refused(INVALID, "the key is not a P-256 public key");
+    }
+    generation = nextGeneration(now);
+    return Holder.newBuilder()
+        .setRole(role.name())
+        .setName(name)
+        .setPublicKey(key)
+        .setGeneration(generation);
+  }
+
+  /** Taken from the clock, so that it keeps rising after a recovery from an old catalogue. */
+  private long nextGeneration(long now) {
+    return Math.max(generation + 1, now);
+  }
+
+  private Holder put(Holder holder) {
+    holders.put(identity(holder.getRole(), holder.getName()), holder);
+    return holder;
+  }
+
+  private static Identity identity(String role, String name) {
+    return new Identity(Role.valueOf(role), name);
+  }
+}

@@ -1,0 +1,530 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.Tally;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskWon;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job under one leader: its attempts, from their start until the log has their result. Nothing
+ * here is needed for a right answer, which {@link Job} guards alone.
+ */
+final class JobExecution implements Winners.Listener {
+  private static final long TALLY_MILLIS = 5_000;
+
+  final Job job;
+  final Planner planner;
+  final LostOutputs losses;
+
+  private final SchedulerContext context;
+  private final Runnable changed;
+  private final Runnable roomMade;
+  private final Disputes disputes;
+  private final List<MapOutputFeed> feeds = new ArrayList<>();
+
+  /** The peers that have been sent the boundaries of the ranges. */
+  private final Set<WorkerState> informed = new HashSet<>();
+
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<Attempt> pastComputing = new HashSet<>();
+  private final Set<Long> rerun = new LinkedHashSet<>();
+  private final Counters counters = new Counters();
+  private final Tally.Builder tally = Tally.newBuilder();
+  private long nextAttempt;
+  private boolean awaitingLog;
+  private boolean layingOut;
+  private boolean mapsComplete;
+  private long servedAt = Long.MIN_VALUE;
+  private long tickedAt;
+  private long loggedAt;
+
+  /** Whatever this leader had been told by then is in the catalogue, such as a rescued copy. */
+  private long appliedAsOf;
+
+  private String taskStatus = "";
+
+  /**
+   * {@code changed} is called whenever one of the job's records has been applied, and {@code
+   * roomMade} when there may be work for any peer.
+   */
+  JobExecution(Job job, SchedulerContext context, Runnable changed, Runnable roomMade) {
+    this.roomMade = roomMade;
+    this.job = job;
+    this.context = context;
+    this.changed = changed;
+    planner = new Planner(job, context);
+    losses = new LostOutputs(job, context.store);
+    disputes = new Disputes(job, this::distrust);
+    openFeeds();
+    job.winners.watch(this);
+    tickedAt = context.now();
+    loggedAt = tickedAt;
+    appliedAsOf = tickedAt;
+    nextAttempt = ObjectIds.first(job.leaseOf(context.mark));
+  }
+
+  @Override
+  public void entered(Winner winner) {
+    planner.changed(winner.getTask());
+    feeds.forEach(feed -> feed.entered(winner));
+  }
+
+  @Override
+  public void ousted(Winner winner) {
+    planner.changed(winner.getTask());
+    feeds.forEach(feed -> feed.ousted(winner));
+  }
+
+  /** Answers a gathering peer, now or when there is news. */
+  void follow(ListMapOutputs request, Consumer<MapOutputs> answer) {
+    if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
+      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
+    }
+    MapOutputFeed feed = feeds.get(request.getBand());
+    feed.noteWanted(request).forEach(winner -> losses.needed(winner, context.now()));
+    if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
+      losses.allNeeded(context.now());
+    }
+    feed.ask(request, losses.any(), answer);
+  }
+
+  void publish() {
+    feeds.forEach(MapOutputFeed::tick);
+  }
+
+  /** Logs the job's layout as soon as it can be decided, since no map starts before that. */
+  void layOutIfDue() {
+    ShuffleLayout layout = layingOut ? null : planner.dueLayout();
+    if (layout != null) {
+      layingOut = true;
+      List.copyOf(attempts.values()).forEach(this::remove);
+      append(
+          JobRecord.newBuilder().setLayout(layout),
+          () -> {
+            planner.laidOut();
+            openFeeds();
+            roomMade.run();
+          });
+    }
+  }
+
+  /** Whether the last map has won since this was last asked. */
+  boolean mapsJustCompleted() {
+    boolean before = mapsComplete;
+    mapsComplete = job.winners.mapsComplete();
+    return mapsComplete && !before;
+  }
+
+  Collection<Attempt> attempts() {
+    return attempts.values();
+  }
+
+  /** The attempts that have a slot or will need one. */
+  int demand() {
+    return attempts.size() - pastComputing.size();
+  }
+
+  /** When the job was last given a slot. */
+  long servedAt() {
+    return servedAt;
+  }
+
+  String taskStatus() {
+    return taskStatus;
+  }
+
+  /** Whether this leader has a lease with room to number another attempt. */
+  boolean leased() {
+    int lease = job.leaseOf(context.mark);
+    return lease != 0 && ObjectIds.lease(nextAttempt) == lease && !job.shuffle.legacy();
+  }
+
+  boolean hasWork() {
+    return leased() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
+  }
+
+  void start(TaskName task, WorkerState worker) {
+    servedAt = context.now();
+    Winner old = task.getSample() ? null : job.winners.of(task);
+    Attempt attempt = enter(nextAttempt, task, worker, old == null ? 0 : old.getAttempt());
+    nextAttempt += ObjectIds.PER_ATTEMPT;
+    if (planner.contested(task)) {
+      tally.setBackupAttempts(tally.getBackupAttempts() + 1);
+    }
+    if (old != null && rerun.add(old.getAttempt())) {
+      if (task.hasRange()) {
+        tally.setFinishedReducesRerun(tally.getFinishedReducesRerun() + 1);
+      } else {
+        tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + 1);
+      }
+      append(JobRecord.newBuilder(), () -> {});
+    }
+    worker.order(JobOrder.newBuilder().setStart(order(attempt)));
+  }
+
+  private StartAttempt.Builder order(Attempt attempt) {
+    TaskName task = attempt.task;
+    String floor = attempt.worker.session.floor();
+    var start =
+        StartAttempt.newBuilder()
+            .setTask(job.task(attempt.id, task))
+            .setName(task)
+            .setPriority(job.spec.getPriority())
+            .setOutputStays(planner.outputStays());
+    if (task.hasRange()) {
+      return start.setBand(job.shuffle.bandOf(task.getRange()));
+    }
+    if (task.getSample()) {
+      start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
+    } else if (!informed.add(attempt.worker)) {
+      start.setSameBoundaries(true).getTaskBuilder().getMapBuilder().clearBoundaries();
+    }
+    if (planner.rebuilds(attempt)) {
+      List<Chunk> chunks =
+          task.getSplitsList().stream().flatMap(s -> job.splits.chunks(s).stream()).toList();
+      start.setRecipes(context.store.recipesOn(Tasks.objects(chunks), floor));
+    }
+    return start.addAllBandFloors(job.shuffle.floors());
+  }
+
+  void joined(WorkerState worker) {
+    planner.peersChanged();
+    planner.homes.joined(worker);
+  }
+
+  void gathered(WorkerState worker, Gather gather) {
+    planner.homes.adopt(worker, gather.getRangesList());
+  }
+
+  void progress(WorkerState worker, AttemptProgress progress, boolean joining) {
+    Attempt attempt = find(progress.getAttempt(), progress.getTask(), worker, joining);
+    if (attempt != null) {
+      attempt.update(progress, context.now());
+      if (attempt.stage == Stage.STORING) {
+        pastComputing.add(attempt);
+      }
+      taskStatus = progress.getStatus().isEmpty() ? taskStatus : progress.getStatus();
+    }
+  }
+
+  void done(WorkerState worker, AttemptDone report, boolean joining) {
+    Attempt attempt = find(report.getAttempt(), report.getTask(), worker, joining);
+    if (attempt == null) {
+      return;
+    }
+    AttemptDone done = counters.admit(report, job.history.counterNames());
+    if (attempt.task.getSample()) {
+      planner.sampled(attempt, done.getResult().getOutput().getSample());
+      attempt.reported = true;
+      remove(attempt);
+    } else if (done.getResult().hasOutput()
+        && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
+      propose(attempt, done);
+    } else if (done.getResult().hasFailure()) {
+      attempt.setback = Span.Outcome.FAILED;
+      planner.failed(attempt, done.getResult().getFailure().getBlame());
+      waste(attempt);
+      remove(attempt);
+      var setback =
+          TaskFailed.newBuilder()
+              .setTask(attempt.task)
+              .setPeer(worker.name())
+              .setAlone(context.hasOneWorker())
+              .setNeedsSecondOpinion(true)
+              .setResult(done.getResult());
+      append(JobRecord.newBuilder().setFailed(setback), () -> {});
+      oustIfWrittenWrong(done.getResult().getFailure());
+    } else {
+      planner.gaveUp(attempt);
+      discard(attempt);
+    }
+  }
+
+  /** Of any peer, whether or not it has slots. */
+  void peerLeft(Session peer) {
+    losses.peerLeft(peer.name(), peer.quiet(context.now()));
+    planner.peersChanged();
+    feeds.forEach(feed -> feed.left(peer.name()));
+  }
+
+  /** A departure is nobody's failure: the tasks simply go back to the backlog. */
+  void left(WorkerState worker) {
+    informed.remove(worker);
+    if (planner.left(worker) && context.sessionManager.crowded()) {
+      losses.allNeeded(context.now());
+    }
+    for (Attempt attempt : List.copyOf(worker.attempts)) {
+      if (attempt.job == job.id() && !attempt.reported) {
+        tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
+        attempt.setback = Span.Outcome.DEPARTED;
+        discard(attempt);
+      }
+    }
+  }
+
+  void tick() {
+    long now = context.now();
+    if (job.winners.complete()) {
+      job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> losses.needed(p, now));
+    }
+    if (context.sessionManager.crowded()
+        ? !context.sessionManager.settled()
+        : now - tickedAt >= LostOutputs.LEAST_GRACE_MILLIS) {
+      losses.restart(now);
+    }
+    losses.review(now);
+    long slack = planner.slackMillis();
+    long reduced =
+        planner.reducedMillis()
+            + attempts.values().stream()
+                .filter(each -> each.task.hasRange() && each.stage == Stage.COMPUTING)
+                .mapToLong(each -> now - each.stageSince)
+                .sum();
+    List<TaskName> due = losses.due(now, appliedAsOf, slack, reduced);
+    boolean lossAwaitsLog = losses.due(now, now, slack, reduced).size() > due.size();
+    // Holders may still be on their way to a leader that is new.
+    List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
+    planner.review(attempts.values(), lost, losses.anyNeeded(now));
+    if ((attempts.isEmpty() && !planner.stranded().isEmpty())
+        || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
+      tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
+    }
+    tickedAt = now;
+    if (awaitingLog) {
+      return;
+    }
+    BandMove move = planner.dueMove();
+    if (job.shuffle.legacy()) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
+    } else if (move != null) {
+      awaitingLog = true;
+      append(
+          JobRecord.newBuilder().setMove(move),
+          () -> {
+            awaitingLog = false;
+            planner.homes.moved();
+          });
+    } else if (!leased()) {
+      awaitingLog = true;
+      append(
+          JobRecord.newBuilder().setOpenLease(context.mark),
+          () -> {
+            awaitingLog = false;
+            nextAttempt = ObjectIds.first(job.leaseOf(context.mark));
+          });
+    } else if (job.ready()
+        || lossAwaitsLog
+        || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder(), () -> awaitingLog = false);
+    }
+  }
+
+  /** The job is over. */
+  void close() {
+    job.winners.watch(null);
+    List.copyOf(attempts.values()).forEach(this::remove);
+    context
+        .everyWorker()
+        .forEach(worker -> worker.order(JobOrder.newBuilder().setForget(job.id())));
+  }
+
+  private void openFeeds() {
+    if (job.shuffle.laidOut() && !job.shuffle.legacy() && job.spec.getReducers() > 0) {
+      job.shuffle
+          .bands()
+          .forEach(band -> feeds.add(new MapOutputFeed(job, context, band.getNumber())));
+    }
+  }
+
+  /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
+  private @Nullable Attempt find(long id, TaskName task, WorkerState worker, boolean joining) {
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      // One that has reported may be heard of again, in its host's next session.
+      attempt.worker = worker;
+      return attempt.reported ? null : attempt;
+    }
+    if (joining && !job.shuffle.legacy() && job.winners.open(task)) {
+      return enter(id, task, worker, 0);
+    }
+    worker.retire(id);
+    return null;
+  }
+
+  private Attempt enter(long id, TaskName task, WorkerState worker, long replaces) {
+    var attempt = new Attempt(id, job.id(), task, worker, replaces, context.now());
+    attempts.put(id, attempt);
+    worker.attempts.add(attempt);
+    planner.started(attempt);
+    return attempt;
+  }
+
+  /** The host keeps the result until it is retired, in case this leader falls before the commit. */
+  private void propose(Attempt attempt, AttemptDone done) {
+    attempt.reported = true;
+    pastComputing.add(attempt);
+    attempt.worker.attempts.remove(attempt);
+    planner.succeeded(attempt, done);
+    // Nearly every rival is a backup, and those are far quicker to find.
+    discardRivals(attempt, TaskName::equals);
+    discardRivals(attempt, Tasks::overlap);
+    if (attempt.task.hasRange()) {
+      tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
+    }
+    String peer = attempt.worker.name();
+    var won =
+        TaskWon.newBuilder()
+            .setAttempt(forLedger(done))
+            .setPeer(peer)
+            .setReplaces(attempt.replaces)
+            .setLocalInputBytes(attempt.localBytes);
+    append(
+        JobRecord.newBuilder().setWon(won),
+        () -> {
+          settleDispute(done, peer);
+          remove(attempt);
+          feeds.forEach(MapOutputFeed::publishIfDue);
+        });
+  }
+
+  private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
+    if (planner.contested(attempt.task)) {
+      attempts.values().stream()
+          .filter(other -> !other.reported && rivals.test(other.task, attempt.task))
+          .toList()
+          .forEach(this::discard);
+    }
+  }
+
+  /**
+   * Leaves out what the log has no use for. A run's digest comes to stand for all that is known of
+   * it, so that it differs between any two runs that a reduce couldn't use alike.
+   */
+  private static AttemptDone.Builder forLedger(AttemptDone done) {
+    AttemptDone.Builder logged = done.toBuilder();
+    TaskOutput.Builder output = logged.getResultBuilder().getOutputBuilder();
+    long place = ObjectIds.hash(Tasks.key(done.getTask()));
+    for (MapOutput.Builder run : output.getRunsBuilderList()) {
+      long content = ObjectIds.hash(run.getRecords() + ObjectIds.hash(run.getRecordsHash()));
+      run.setDigest(ObjectIds.hash(++place + ObjectIds.hash(run.getDigest() + content)))
+          .clearSectionBytes();
+    }
+    if (done.getTask().getBands() == 0) {
+      output.clearSplitHashes();
+    }
+    return logged;
+  }
+
+  /** A run that fails its own check was sealed so, and all its copies are alike. */
+  private void oustIfWrittenWrong(TaskFailure failure) {
+    if (failure.getBlame() == TaskFailure.Blame.CORRUPTION && failure.getDamagedObject() != 0) {
+      job.winners.maps().stream()
+          .filter(map -> Tasks.objects(map.getOutput()).contains(failure.getDamagedObject()))
+          .findAny()
+          .ifPresent(
+              map ->
+                  append(
+                      JobRecord.newBuilder()
+                          .setRevoke(Ousting.newBuilder().addAttempts(map.getAttempt())),
+                      () -> {}));
+    }
+  }
+
+  private void distrust(String peer) {
+    planner.distrust(peer);
+    attempts.values().stream()
+        .filter(each -> !each.reported && each.worker.name().equals(peer))
+        .toList()
+        .forEach(this::discard);
+  }
+
+  private void settleDispute(AttemptDone done, String peer) {
+    Ousting ousting =
+        done.getTask().getBands() == 0 || job.shuffle.mapsOnce()
+            ? null
+            : disputes.settle(done, peer);
+    if (ousting != null) {
+      append(
+          JobRecord.newBuilder().setRevoke(ousting),
+          () ->
+              attempts.values().stream()
+                  .filter(
+                      each -> job.shuffle.mapsOnce() && !each.reported && each.task.getBands() != 0)
+                  .toList()
+                  .forEach(this::discard));
+    }
+  }
+
+  private void discard(Attempt attempt) {
+    if (!attempt.task.getSample()) {
+      tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
+      waste(attempt);
+    }
+    remove(attempt);
+  }
+
+  private void waste(Attempt attempt) {
+    tally.setWastedTaskMillis(tally.getWastedTaskMillis() + context.now() - attempt.startedAt);
+  }
+
+  private void remove(Attempt attempt) {
+    if (attempts.remove(attempt.id) == null) {
+      return;
+    }
+    attempt.worker.attempts.remove(attempt);
+    pastComputing.remove(attempt);
+    planner.ended(attempt);
+    context.attemptTimeline.ended(attempt);
+    attempt.worker.retire(attempt.id);
+  }
+
+  private void append(JobRecord.Builder record, Runnable applied) {
+    record.setJob(job.id()).setTally(tally.build());
+    tally.clear();
+    long appendedAt = context.now();
+    loggedAt = appendedAt;
+    context.append(
+        record,
+        _ -> {
+          appliedAsOf = appendedAt;
+          applied.run();
+          changed.run();
+        });
+  }
+}

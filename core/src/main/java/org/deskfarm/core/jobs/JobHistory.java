@@ -1,0 +1,216 @@
+package org.deskfarm.core.jobs;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Tally;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskTimes;
+import org.deskfarm.format.wire.Winner;
+
+/** A job's status, figures and logs. They are in the log, so they outlast leaders and the job. */
+final class JobHistory {
+  /** Logs are kept of this many winning attempts, the first; and of as many failures, the last. */
+  private static final int LOGS_KEPT = 20;
+
+  private final JobStatus.Builder status;
+  private final String token;
+  private final ByteString fingerprint;
+  private final List<AttemptLog> logs;
+
+  JobHistory(JobImage image) {
+    status = image.getStatus().toBuilder();
+    token = image.getToken();
+    fingerprint = image.getFingerprint();
+    logs = new ArrayList<>(image.getLogsList());
+  }
+
+  JobImage.Builder image() {
+    return JobImage.newBuilder()
+        .setStatus(status)
+        .setToken(token)
+        .setFingerprint(fingerprint)
+        .addAllLogs(logs);
+  }
+
+  long id() {
+    return status.getJob();
+  }
+
+  String user() {
+    return status.getUser();
+  }
+
+  String token() {
+    return token;
+  }
+
+  /** See {@link Tokens#fingerprint}. */
+  ByteString fingerprint() {
+    return fingerprint;
+  }
+
+  JobState state() {
+    return status.getState();
+  }
+
+  JobStatus status() {
+    return status.build();
+  }
+
+  long inputBytes() {
+    return status.getInputBytes();
+  }
+
+  long shuffleBytes() {
+    return status.getFiguresOrBuilder().getShuffleBytes();
+  }
+
+  Set<String> counterNames() {
+    return status.getFiguresOrBuilder().getCountersMap().keySet();
+  }
+
+  List<AttemptLog> logs() {
+    return logs;
+  }
+
+  void add(Tally tally) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures
+        .setAttempts(figures.getAttempts() + tally.getDiscardedAttempts())
+        .setDepartedAttempts(figures.getDepartedAttempts() + tally.getDepartedAttempts())
+        .setBackupAttempts(figures.getBackupAttempts() + tally.getBackupAttempts())
+        .setFinishedMapsRerun(figures.getFinishedMapsRerun() + tally.getFinishedMapsRerun())
+        .setFinishedReducesRerun(
+            figures.getFinishedReducesRerun() + tally.getFinishedReducesRerun())
+        .setWastedTaskMillis(figures.getWastedTaskMillis() + tally.getWastedTaskMillis())
+        .setStalledMillis(figures.getStalledMillis() + tally.getStalledMillis())
+        .setLargestRangeBytes(
+            Math.max(figures.getLargestRangeBytes(), tally.getLargestRangeBytes()));
+  }
+
+  void discarded(long millis) {
+    add(Tally.newBuilder().setDiscardedAttempts(1).setWastedTaskMillis(millis).build());
+  }
+
+  void leaderChanged() {
+    status.getFiguresBuilder().setLeaderChanges(status.getFigures().getLeaderChanges() + 1);
+  }
+
+  void tasksChanged(Winners winners) {
+    status
+        .setMapsDone(winners.maps().size())
+        .setReducersDone(winners.partitionsDone())
+        .setRanges(winners.reduceTasks())
+        .setRangesDone(winners.reduces().size());
+  }
+
+  void won(AttemptDone done, String peer, String input, Winners winners, long time) {
+    TaskName task = done.getTask();
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures.setAttempts(figures.getAttempts() + 1);
+
+    TaskTimes.Builder times =
+        task.hasRange() ? figures.getReduceTimesBuilder() : figures.getMapTimesBuilder();
+    times
+        .setFetchMillis(times.getFetchMillis() + done.getTimes().getFetchMillis())
+        .setRunMillis(times.getRunMillis() + done.getTimes().getRunMillis())
+        .setStoreMillis(times.getStoreMillis() + done.getTimes().getStoreMillis())
+        .setLongestRunMillis(Math.max(times.getLongestRunMillis(), done.getTimes().getRunMillis()));
+    if (status.getMapsDone() == 0) {
+      figures.setFirstMapDoneMillis(time - status.getSubmittedMillis());
+    }
+    if (winners.mapsComplete() && figures.getMapsDoneMillis() == 0) {
+      figures.setMapsDoneMillis(time - status.getSubmittedMillis());
+    }
+    tasksChanged(winners);
+    String log = done.getResult().getLog();
+    if (!log.isEmpty() && logs.stream().filter(JobHistory::ofWinner).count() < LOGS_KEPT) {
+      logs.add(entry(task, peer, input, log).build());
+    }
+  }
+
+  void ousted(Winner winner, boolean mustRunAgain) {
+    boolean reduce = winner.getTask().hasRange();
+    add(
+        Tally.newBuilder()
+            .setWastedTaskMillis(winner.getMillis())
+            .setFinishedReducesRerun(mustRunAgain && reduce ? 1 : 0)
+            .setFinishedMapsRerun(mustRunAgain && !reduce ? 1 : 0)
+            .build());
+  }
+
+  void failed(TaskFailed setback, String input) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures.setAttempts(figures.getAttempts() + 1);
+    figures.setFailedAttempts(figures.getFailedAttempts() + 1);
+    if (figures.getFailedAttempts() > LOGS_KEPT) {
+      logs.stream().filter(log -> !ofWinner(log)).findFirst().ifPresent(logs::remove);
+    }
+    logs.add(
+        entry(setback.getTask(), setback.getPeer(), input, setback.getResult().getLog())
+            .setFailure(setback.getResult().getFailure().getMessage())
+            .build());
+  }
+
+  void ended(JobState state, String failure, long time) {
+    status.setState(state).setFailure(failure).setElapsedMillis(time - status.getSubmittedMillis());
+    if (state == JobState.COMMITTED) {
+      status.setProgress(1).setMappedBytes(status.getInputBytes());
+    }
+  }
+
+  /**
+   * Adds a winner to the figures, or with a {@code sign} of -1 takes it out. A split that is mapped
+   * for each band gives its records and counters once, with the first band.
+   *
+   * @param share the part of the bands that it covers
+   */
+  void count(Winner winner, long inputBytes, double share, int sign) {
+    TaskName task = winner.getTask();
+    TaskOutput output = winner.getOutput();
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    status.setMappedBytes(status.getMappedBytes() + sign * (long) (share * inputBytes));
+    figures.setLocalInputBytes(
+        figures.getLocalInputBytes() + sign * (long) (share * winner.getLocalInputBytes()));
+    long runBytes = output.getRunsList().stream().mapToLong(run -> run.getObject().getSize()).sum();
+    figures.setShuffleBytes(figures.getShuffleBytes() + sign * runBytes);
+    if (task.getBands() != 0 && (task.getBands() & 1) == 0) {
+      return;
+    }
+    if (!task.hasRange()) {
+      figures.setInputRecords(figures.getInputRecords() + sign * output.getInputRecords());
+    }
+    if (output.getRunsCount() == 0) {
+      long size = output.getChunksList().stream().mapToLong(Chunk::getLength).sum();
+      figures.setOutputBytes(figures.getOutputBytes() + sign * size);
+      figures.setOutputRecords(figures.getOutputRecords() + sign * output.getOutputRecords());
+    }
+    Counters.of(output, counterNames())
+        .forEach(
+            (name, amount) ->
+                figures.putCounters(name, figures.getCountersOrDefault(name, 0) + sign * amount));
+  }
+
+  private static boolean ofWinner(AttemptLog log) {
+    return log.getFailure().isEmpty();
+  }
+
+  private static AttemptLog.Builder entry(TaskName task, String peer, String input, String log) {
+    return AttemptLog.newBuilder()
+        .setTask(Tasks.label(task))
+        .setPeer(peer)
+        .setInput(input)
+        .setLog(log);
+  }
+}

@@ -1,0 +1,107 @@
+package org.deskfarm.core.jobs;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.ObjectLocations;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.Stall;
+
+/** A running job's status: what the log says, with what the leader sees of its attempts. */
+final class JobStatusView {
+  /** The part of a job with reducers that its maps are taken to be. */
+  private static final double MAP_SHARE = 0.7;
+
+  private static final int NAMED = 10;
+
+  /** Long enough for extra copies and parity to have made way. */
+  private static final long STORING_MILLIS = 3_000;
+
+  private JobStatusView() {}
+
+  static JobStatus of(JobExecution run, SchedulerContext context) {
+    JobStatus.Builder status = run.job.history.status().toBuilder();
+    status
+        .setElapsedMillis(Math.max(0, context.loop.wallClock() - status.getSubmittedMillis()))
+        .setRunningAttempts(run.attempts().size())
+        .setProgress(progress(run))
+        .setTaskStatus(run.taskStatus());
+    Stall stall = stall(run, context.store).toBuilder().setObstacle(obstacle(run, context)).build();
+    if ((stall.getChunks() > 0 || !stall.getObstacle().isEmpty())
+        && context.sessionManager.settled()) {
+      status.setStall(stall);
+    }
+    return status.build();
+  }
+
+  /** What stops the job, other than absent input; empty if nothing does. */
+  static String obstacle(JobExecution run, SchedulerContext context) {
+    if (context.workers().isEmpty()) {
+      return "no PC that is present has a slot for tasks";
+    }
+    List<String> holders = run.losses.awaitedHolders(context.now());
+    if (!holders.isEmpty()
+        && run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
+      return "finished work is on PCs that are away, and is done again if none is back soon: "
+          + String.join(", ", holders.stream().limit(NAMED).toList());
+    }
+    String refusal = context.store.writeRefusal();
+    long since = context.now() - STORING_MILLIS;
+    boolean refused =
+        !refusal.isEmpty()
+            && run.attempts().stream()
+                .anyMatch(
+                    each ->
+                        each.stage == Stage.STORING && !each.reported && each.stageSince < since);
+    return refused ? "its output can't be stored: " + refusal : "";
+  }
+
+  private static double progress(JobExecution run) {
+    Job job = run.job;
+    double splits = job.winners.mapped() * job.splits.count();
+    double ranges = job.winners.reduces().size();
+    for (Attempt attempt : run.attempts()) {
+      double part = run.planner.doubled(attempt.task) ? 0.5 : 1;
+      double done =
+          attempt.replaces == 0 && !attempt.task.getSample() ? part * attempt.computed() : 0;
+      splits +=
+          done
+              * attempt.task.getSplitsCount()
+              * Integer.bitCount(job.shuffle.bandsOf(attempt.task))
+              / job.shuffle.bands().size();
+      ranges += attempt.task.hasRange() ? done : 0;
+    }
+    double mapped = job.splits.count() == 0 ? 1 : splits / job.splits.count();
+    int reduces = job.shuffle.ranges().count();
+    double progress =
+        reduces == 0 ? mapped : MAP_SHARE * mapped + (1 - MAP_SHARE) * ranges / reduces;
+    return Math.min(progress, 0.999);
+  }
+
+  private static Stall stall(JobExecution run, ObjectLocations store) {
+    record Part(String file, List<Chunk> chunks) {}
+    JobInput splits = run.job.splits;
+    List<ShippedFile> code = run.job.spec.getShippedList();
+    List<Part> parts =
+        Stream.concat(
+                run.planner.stranded().stream()
+                    .map(s -> new Part(splits.path(s), splits.chunks(s))),
+                code.stream().map(f -> new Part(f.getName(), f.getManifest().getChunksList())))
+            .filter(part -> !Tasks.objects(part.chunks).stream().allMatch(store::readable))
+            .toList();
+    List<Long> missing =
+        parts.stream()
+            .flatMap(part -> Tasks.objects(part.chunks).stream())
+            .distinct()
+            .filter(object -> !store.readable(object))
+            .toList();
+    Stream<String> absent = missing.stream().flatMap(object -> store.awayHolders(object).stream());
+    return Stall.newBuilder()
+        .setChunks(missing.size())
+        .addAllFiles(parts.stream().map(Part::file).distinct().limit(NAMED).toList())
+        .addAllAbsentPeers(absent.distinct().limit(NAMED).toList())
+        .build();
+  }
+}

@@ -1,0 +1,289 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Stage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which peer gathers each unfinished range while the maps run, and so is the best place to reduce
+ * it. A peer's ranges are consecutive where they can be, so that one read fetches them, and lie in
+ * its floor's band. A peer that leaves keeps its ranges for as long as gathering them again would
+ * take, if the job can wait.
+ */
+final class ReducerAssignment {
+  private static final long TINY_BYTES = 500_000;
+
+  private static final double GATHERED_BYTES_PER_MILLI = 50_000;
+
+  private record Absence(List<Integer> ranges, long until) {}
+
+  private final Job job;
+  private final SchedulerContext context;
+  private final Bands bands;
+  private final RangeSizes sizes;
+  private final Map<String, Absence> absences = new LinkedHashMap<>();
+  private final Map<Integer, Integer> claims = new HashMap<>();
+  private final NavigableSet<Integer> homeless = new TreeSet<>();
+  private final Map<WorkerState, NavigableSet<Integer>> homes = new LinkedHashMap<>();
+
+  /** By floor. Hundreds of idle peers may ask at once, and the answer is the same for all. */
+  private final Map<String, Long> noneSpareAt = new HashMap<>();
+
+  private boolean stale = true;
+
+  ReducerAssignment(Job job, SchedulerContext context, Bands bands, RangeSizes sizes) {
+    this.job = job;
+    this.context = context;
+    this.bands = bands;
+    this.sizes = sizes;
+    review(false);
+  }
+
+  /** The job has been laid out, or a range has been won or put out. */
+  void invalidate() {
+    stale = true;
+  }
+
+  /**
+   * Drops the ranges that have been won, and takes back those whose winner was put out.
+   *
+   * @param patient whether there is still time to wait for absent homes
+   */
+  void review(boolean patient) {
+    stale |= absences.values().removeIf(absence -> !patient || context.now() >= absence.until);
+    if (!stale) {
+      return;
+    }
+    stale = false;
+    var unfinished = new TreeSet<Integer>();
+    for (int range = 0; range < job.shuffle.ranges().count(); range++) {
+      if (job.winners.open(Tasks.reduce(range))) {
+        unfinished.add(range);
+      }
+    }
+    for (var home : homes.entrySet()) {
+      if (home.getValue().retainAll(unfinished)) {
+        tell(home.getKey());
+      }
+    }
+    homes.values().forEach(ranges -> ranges.forEach(unfinished::remove));
+    absences.values().forEach(absence -> absence.ranges.forEach(unfinished::remove));
+    homeless.clear();
+    homeless.addAll(unfinished);
+  }
+
+  /** Shares the ranges that have no home out between those of these peers that read their band. */
+  void settle(Set<WorkerState> workers) {
+    homes.keySet().stream()
+        .filter(worker -> !workers.contains(worker))
+        .toList()
+        .forEach(this::evict);
+    for (Band band : job.shuffle.bands()) {
+      int first = band.getFirstRange();
+      NavigableSet<Integer> ranges = homeless.subSet(first, true, first + band.getRanges(), false);
+      if (!ranges.isEmpty()) {
+        settle(ranges, workers.stream().filter(worker -> bands.reads(worker, first)).toList());
+      }
+    }
+  }
+
+  /** By slots, as far as the peers' disks have room. */
+  private void settle(NavigableSet<Integer> ranges, List<WorkerState> workers) {
+    if (workers.isEmpty()) {
+      return;
+    }
+    Map<WorkerState, Integer> extra = new LinkedHashMap<>();
+    ToIntFunction<WorkerState> next =
+        worker -> at(worker).size() + extra.getOrDefault(worker, 0) + 1;
+    double finalBytes = sizes.mean() / Math.max(job.winners.mapped(), Double.MIN_NORMAL);
+    Map<WorkerState, Integer> turns = turns(workers);
+    var queue =
+        new PriorityQueue<>(
+            Comparator.comparing(
+                    (WorkerState worker) ->
+                        next.applyAsInt(worker) * finalBytes > worker.session.disk().getFreeBytes())
+                .thenComparingDouble(worker -> (double) next.applyAsInt(worker) / worker.slots())
+                .thenComparing(turns::get)
+                .thenComparing(WorkerState::name));
+    queue.addAll(workers);
+    for (int left = ranges.size(); left > 0; left--) {
+      WorkerState worker = queue.remove();
+      extra.merge(worker, 1, Integer::sum);
+      queue.add(worker);
+    }
+    extra.forEach(
+        (worker, count) -> {
+          for (int i = 0; i < count; i++) {
+            homes.computeIfAbsent(worker, _ -> new TreeSet<>()).add(ranges.removeFirst());
+          }
+          tell(worker);
+        });
+  }
+
+  /** The band has moved, so its ranges need homes on its new floor. */
+  void moved() {
+    for (WorkerState worker : List.copyOf(homes.keySet())) {
+      if (!at(worker).stream().allMatch(range -> bands.reads(worker, range))) {
+        evict(worker);
+      }
+    }
+  }
+
+  /** Returns whether the peer had an unfinished range. The maps have {@code slackMillis} to run. */
+  boolean left(WorkerState worker, long slackMillis) {
+    List<Integer> ranges = List.copyOf(at(worker));
+    boolean hadAny = evict(worker);
+    long cost = (long) (ranges.stream().mapToLong(sizes::bytes).sum() / GATHERED_BYTES_PER_MILLI);
+    long wait = Math.min(Math.min(cost, slackMillis - cost), LostOutputs.NAP_MILLIS);
+    if (hadAny && wait > 0) {
+      ranges.forEach(homeless::remove);
+      absences.put(worker.name(), new Absence(ranges, context.now() + wait));
+    }
+    return hadAny;
+  }
+
+  /** The peer is back. Its ranges are its own again if it {@linkplain #adopt still has them}. */
+  void joined(WorkerState worker) {
+    Absence absence = absences.remove(worker.name());
+    if (absence != null) {
+      homeless.addAll(absence.ranges);
+      invalidate();
+    }
+  }
+
+  /** Keeps what a joining peer has gathered, where no other peer has been given it since. */
+  void adopt(WorkerState worker, List<Integer> ranges) {
+    for (int range : ranges) {
+      if (homeless.remove(range)) {
+        homes.computeIfAbsent(worker, _ -> new TreeSet<>()).add(range);
+      }
+    }
+    tell(worker);
+  }
+
+  private boolean evict(WorkerState worker) {
+    boolean hadAny = at(worker).stream().anyMatch(range -> job.winners.open(Tasks.reduce(range)));
+    homeless.addAll(at(worker));
+    if (homes.remove(worker) != null) {
+      tell(worker);
+    }
+    return hadAny;
+  }
+
+  void claim(int range) {
+    claims.merge(range, 1, Integer::sum);
+  }
+
+  void release(int range) {
+    claims.merge(range, -1, Integer::sum);
+  }
+
+  boolean contested(int range) {
+    return claims.getOrDefault(range, 0) > 1;
+  }
+
+  /** The largest range that waits for this peer. */
+  @Nullable Integer own(WorkerState worker) {
+    return waiting(at(worker)).stream().max(Comparator.comparingLong(sizes::bytes)).orElse(null);
+  }
+
+  /**
+   * A range that is worth fetching all over again to an idle peer: one that is tiny or has no home,
+   * or whose home seems asleep or is short of slots rather than of bandwidth.
+   *
+   * @param slow whether a reduce takes so long that even one wave is worth saving
+   * @param anyWillDo whether a range without a home goes to whoever asks first. In a crowd that is
+   *     often a cold newcomer, so it waits a moment to be {@linkplain #settle settled}.
+   */
+  @Nullable Integer spare(WorkerState idle, boolean slow, boolean anyWillDo, Crossing crossing) {
+    long now = context.now();
+    List<Integer> longest = anyWillDo ? waiting(homeless) : new ArrayList<>();
+    longest.removeIf(range -> !bands.reads(idle, range));
+    if (longest.isEmpty()
+        && now != noneSpareAt.getOrDefault(idle.session.floor(), Long.MIN_VALUE)) {
+      for (var home : homes.entrySet()) {
+        WorkerState worker = home.getKey();
+        List<Integer> queue = waiting(home.getValue());
+        if (queue.size() <= longest.size()) {
+          continue;
+        }
+        long bytes = sizes.bytes(queue.getLast());
+        boolean behind =
+            ((slow && worker.load(now) >= worker.slots()) || queue.size() > worker.slots())
+                && !fetching(worker);
+        if ((worker.session.quiet(now) || bytes < TINY_BYTES || behind)
+            && (bands.reads(idle, queue.getLast())
+                || crossing.worthIt(bytes, (double) queue.size() / worker.slots()))) {
+          longest = queue;
+        }
+      }
+    }
+    if (longest.isEmpty()) {
+      noneSpareAt.put(idle.session.floor(), now);
+    }
+    return longest.isEmpty() ? null : longest.getLast();
+  }
+
+  /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
+  interface Crossing {
+    boolean worthIt(long bytes, double waves);
+  }
+
+  /** With fewer ranges than peers, floors take turns, and so do the machines of a floor. */
+  private static Map<WorkerState, Integer> turns(List<WorkerState> workers) {
+    Map<WorkerState, Integer> turns = new HashMap<>();
+    Map<String, Integer> onMachine = new HashMap<>();
+    Map<String, Integer> onFloor = new HashMap<>();
+    List<WorkerState> queue = new ArrayList<>(workers);
+    for (WorkerState worker : queue) {
+      turns.put(worker, onMachine.merge(worker.session.info().getMachine(), 1, Integer::sum));
+    }
+    queue.sort(Comparator.comparing(turns::get));
+    queue.forEach(
+        worker -> turns.put(worker, onFloor.merge(worker.session.floor(), 1, Integer::sum)));
+    return turns;
+  }
+
+  private boolean fetching(WorkerState worker) {
+    return worker.attempts.stream()
+        .anyMatch(attempt -> attempt.job == job.id() && attempt.stage == Stage.FETCHING);
+  }
+
+  private List<Integer> waiting(Collection<Integer> ranges) {
+    List<Integer> waiting = new ArrayList<>(ranges);
+    waiting.removeIf(
+        range ->
+            claims.getOrDefault(range, 0) > 0
+                || !job.winners.open(Tasks.reduce(range))
+                || !job.winners.mapsComplete(job.shuffle.bandOf(range).getNumber()));
+    return waiting;
+  }
+
+  private Collection<Integer> at(WorkerState worker) {
+    Collection<Integer> ranges = homes.get(worker);
+    return ranges == null ? List.of() : ranges;
+  }
+
+  private void tell(WorkerState worker) {
+    var gather =
+        Gather.newBuilder()
+            .setJob(job.id())
+            .addAllRanges(at(worker))
+            .addAllBands(job.shuffle.bands());
+    worker.order(JobOrder.newBuilder().setGather(gather));
+  }
+}

@@ -1,0 +1,120 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.ObjectLocations;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** What all jobs share under one leader: the peers that can work, the store, the log, the clock. */
+final class SchedulerContext {
+  /** Long enough for a restarted peer to be back. */
+  private static final long RETURN_MILLIS = 10_000;
+
+  /** Sets of floors are bit masks. Floors past this many share the last bit. */
+  static final int FLOOR_BITS = 14;
+
+  final Loop loop;
+  final SessionManager sessionManager;
+  final ObjectLocations store;
+  final AttemptTimeline attemptTimeline;
+  final Trunk trunk;
+
+  /** Tells this leader's leases from those of the leaders before it. */
+  final long mark;
+
+  /** How many more splits the jobs may look up in this review. */
+  int surveyBudget;
+
+  private final Replica.Log log;
+  private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
+  private final Set<WorkerState> working = new LinkedHashSet<>();
+  private final Map<String, Integer> floorBits = new HashMap<>();
+  private int slots;
+  private long changedAt;
+
+  SchedulerContext(
+      Loop loop, SessionManager sessionManager, ObjectLocations store, Replica.Log log) {
+    this.loop = loop;
+    this.sessionManager = sessionManager;
+    this.store = store;
+    this.log = log;
+    attemptTimeline = new AttemptTimeline(loop);
+    trunk = new Trunk(loop.now());
+    mark = loop.random().nextLong();
+    changedAt = loop.now();
+  }
+
+  long now() {
+    return loop.now();
+  }
+
+  int slots() {
+    return slots;
+  }
+
+  int floorBit(String floor) {
+    return floorBits.computeIfAbsent(floor, _ -> 1 << Math.min(floorBits.size(), FLOOR_BITS - 1));
+  }
+
+  /** Shares the trunk out afresh. */
+  void paceTrunk() {
+    trunk.tick(now());
+    store.trunkCarries(trunk.bytesPerSecond());
+    trunk.floors().forEach(floor -> sessionManager.allowTrunk(floor, trunk.allowance(floor)));
+  }
+
+  /** Those that may be given work. */
+  Collection<WorkerState> workers() {
+    return working;
+  }
+
+  /** With those that are spared, which may still have work from an earlier leader. */
+  Collection<WorkerState> everyWorker() {
+    return workers.values();
+  }
+
+  @Nullable WorkerState worker(Session session) {
+    return workers.get(session);
+  }
+
+  /** Whether only one peer can work, and no other has left lately. */
+  boolean hasOneWorker() {
+    return workers.size() == 1 && now() - changedAt >= RETURN_MILLIS;
+  }
+
+  void join(Session session) {
+    if (session.info().getSlots() > 0) {
+      var worker = new WorkerState(session);
+      workers.put(session, worker);
+      if (!store.spared(session)) {
+        working.add(worker);
+      }
+      slots += session.info().getSlots();
+    }
+  }
+
+  @Nullable WorkerState leave(Session session) {
+    WorkerState worker = workers.remove(session);
+    working.remove(worker);
+    changedAt = worker == null ? changedAt : now();
+    slots -= worker == null ? 0 : worker.slots();
+    return worker;
+  }
+
+  void append(JobRecord.Builder record, Consumer<Reply> applied) {
+    log.append(
+        LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setJob(record).build(), applied);
+  }
+}

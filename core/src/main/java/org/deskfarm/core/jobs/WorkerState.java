@@ -1,0 +1,50 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.JobOrder;
+
+/** A present peer and the attempts that it has been given. */
+final class WorkerState {
+  /** An attempt that has been fetching for longer than this is not about to need a slot. */
+  private static final long PROMPT_FETCH_MILLIS = 500;
+
+  final Session session;
+  final List<Attempt> attempts = new ArrayList<>();
+
+  WorkerState(Session session) {
+    this.session = session;
+  }
+
+  String name() {
+    return session.name();
+  }
+
+  int slots() {
+    return session.info().getSlots();
+  }
+
+  /** Attempts that hold a slot or soon will. Waiting reducers don't, so they can't starve maps. */
+  int load(long now) {
+    int load = 0;
+    for (Attempt attempt : attempts) {
+      boolean counts =
+          switch (attempt.stage) {
+            case FETCHING -> now - attempt.startedAt < PROMPT_FETCH_MILLIS;
+            case QUEUED, COMPUTING -> true;
+            case STORING, UNRECOGNIZED -> false;
+          };
+      load += counts ? 1 : 0;
+    }
+    return load;
+  }
+
+  void order(JobOrder.Builder order) {
+    session.order(order.build());
+  }
+
+  void retire(long attempt) {
+    order(JobOrder.newBuilder().setRetire(attempt));
+  }
+}

@@ -1,0 +1,248 @@
+package org.deskfarm.core.node;
+
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.roster.Timing;
+import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Dismissal;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Orders;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreEvent;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A peer's end of its session with the leader. Whatever is lost, the cure is the same: drop the
+ * session and open another, which starts from the whole truth. Silence alone ends no session, since
+ * a leader that is only slow would be sunk by everyone starting afresh.
+ */
+public final class SessionClient implements Network.Receiver {
+  private static final Logger log = LoggerFactory.getLogger(SessionClient.class);
+
+  private static final long WELCOME_MILLIS = 1_000;
+  private static final long REFUSED_MILLIS = 1_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Directory directory;
+  private final PeerInfo self;
+  private final Storage storage;
+  private final TaskSlots taskSlots;
+  private final long boot;
+
+  private @Nullable Link link;
+  private Report.Builder report = Report.newBuilder();
+  private long session;
+  private long nextReport;
+  private long nextOrders;
+  private long openedAt = Long.MIN_VALUE / 2;
+  private long heardAt;
+  private long sentAt;
+  private long trunkReportedAt;
+  private long refusedUntil = Long.MIN_VALUE;
+  private String refusal = "";
+  private long openAt = Long.MIN_VALUE;
+  private boolean overdue;
+  private boolean flushDue;
+  private boolean gone;
+
+  public SessionClient(
+      Loop loop, Network network, Directory directory, PeerInfo self, Storage storage, Work work) {
+    this.loop = loop;
+    this.network = network;
+    this.directory = directory;
+    this.self = self;
+    this.storage = storage;
+    taskSlots = new TaskSlots(self.getSlots(), work, this::flushSoon);
+    boot = loop.random().nextLong();
+  }
+
+  public void start() {
+    directory.onLeader(this::leaderIs);
+    tick();
+  }
+
+  /** Without a session the event is dropped: the next one reconciles the disk anyway. */
+  public void tell(StoreEvent event) {
+    if (link != null) {
+      report.addStore(event);
+      flushSoon();
+    }
+  }
+
+  /** Gives notice, and opens no more sessions. */
+  public void leave() {
+    gone = true;
+    report.setLeaving(true);
+    flush();
+    close();
+  }
+
+  @Override
+  public void receive(Link from, Message message) {
+    if (link == null || !from.remote().equals(link.remote())) {
+      return;
+    }
+    Orders orders = message.getOrders();
+    Dismissal dismissal = message.getDismissal();
+    if (message.hasOrders() && current(orders.getBoot(), orders.getSession())) {
+      obey(orders);
+    } else if (message.hasDismissal() && current(dismissal.getBoot(), dismissal.getSession())) {
+      dismissed(dismissal.getReason());
+    }
+  }
+
+  @Override
+  public void broken(Link broken) {
+    if (broken.equals(link)) {
+      close();
+    }
+  }
+
+  private boolean current(long ofBoot, long ofSession) {
+    return ofBoot == boot && ofSession == session;
+  }
+
+  private void obey(Orders orders) {
+    if (orders.getNumber() > nextOrders) {
+      open();
+    } else if (orders.getNumber() == nextOrders) {
+      nextOrders++;
+      heardAt = loop.now();
+      boolean wasBusy = taskSlots.busy();
+      storage.limitTrunk(orders.getTrunkAllowance());
+      orders.getSilentList().forEach(storage::avoid);
+      orders.getStoreList().forEach(storage::execute);
+      orders.getJobsList().forEach(taskSlots::obey);
+      if (taskSlots.busy() != wasBusy) {
+        flushSoon();
+      }
+    }
+  }
+
+  private void dismissed(String reason) {
+    close();
+    if (!reason.isEmpty()) {
+      refusedUntil = loop.now() + REFUSED_MILLIS;
+      if (!reason.equals(refusal)) {
+        log.warn("The leader refuses this peer: {}", reason);
+      }
+      refusal = reason;
+    } else if (loop.now() - openedAt >= Timing.BUSY_BEAT_MILLIS) {
+      open();
+    }
+  }
+
+  /**
+   * A session that the same leader has had time to see is kept: if it is over, the leader will say
+   * so.
+   */
+  private void leaderIs(Contact leader) {
+    boolean same = link != null && link.remote().name().equals(leader.getName());
+    if (same && network.to(leader).equals(link) && (nextOrders > 0 || overdue)) {
+      flushSoon();
+    } else {
+      openAt = loop.now() + Timing.turnMillis(directory.size(), loop.random());
+      open();
+    }
+  }
+
+  private void tick() {
+    long now = loop.now();
+    storage.officeHas(directory.size());
+    long beat = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
+    if (link == null) {
+      open();
+    } else if (now - heardAt > (nextOrders == 0 ? WELCOME_MILLIS : beat + Timing.PATIENCE_MILLIS)) {
+      heardAt = now;
+      overdue = true;
+      directory.suspect();
+      flush();
+    } else if (now - sentAt > beat - Timing.BUSY_BEAT_MILLIS) {
+      flush();
+    }
+    if (!gone) {
+      loop.after(Timing.BUSY_BEAT_MILLIS, this::tick);
+    }
+  }
+
+  private long busyBeatMillis() {
+    return Timing.busyBeatMillis(directory.size());
+  }
+
+  private void open() {
+    close();
+    Contact leader =
+        gone || loop.now() < Math.max(refusedUntil, openAt) ? null : directory.leader();
+    if (leader == null) {
+      return;
+    }
+    session++;
+    nextReport = 0;
+    nextOrders = 0;
+    overdue = false;
+    openedAt = loop.now();
+    heardAt = openedAt;
+    taskSlots.describeAll(report);
+    var hello =
+        Hello.newBuilder()
+            .setBoot(boot)
+            .setSession(session)
+            .setInfo(self)
+            .setSeen(directory.seen())
+            .setReport(takeReport());
+    link = network.to(leader);
+    link.send(Message.newBuilder().setHello(hello).build());
+  }
+
+  private void close() {
+    if (link != null) {
+      link = null;
+      report = Report.newBuilder();
+      storage.sessionEnded();
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.execute(
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
+  }
+
+  private void flush() {
+    if (link != null) {
+      taskSlots.describeChanges(report);
+      link.send(Message.newBuilder().setReport(takeReport()).build());
+    }
+  }
+
+  private Report takeReport() {
+    // Reports that follow each other closely would give rates over too short a time.
+    if (loop.now() - trunkReportedAt >= Timing.BUSY_BEAT_MILLIS / 2) {
+      trunkReportedAt = loop.now();
+      report.setTrunk(storage.takeTrunkUse());
+    }
+    Report taken =
+        report
+            .setBoot(boot)
+            .setSession(session)
+            .setNumber(nextReport++)
+            .setDisk(storage.state())
+            .setBusyBeatMillis(taskSlots.busy() ? (int) busyBeatMillis() : 0)
+            .build();
+    report = Report.newBuilder();
+    sentAt = loop.now();
+    return taken;
+  }
+}

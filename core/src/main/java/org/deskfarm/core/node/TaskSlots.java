@@ -1,0 +1,205 @@
+package org.deskfarm.core.node;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.StartAttempt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A peer's attempts: which of them have its slots, and what the leader has yet to hear. Attempts
+ * outlive sessions, and a result is kept until some leader retires it.
+ */
+public final class TaskSlots {
+  private final Work work;
+  private final Runnable news;
+  private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
+  private final Map<Long, Gather> jobs = new LinkedHashMap<>();
+  private final Set<Ticket> unreported = new LinkedHashSet<>();
+
+  /** By job. The leader sends them with the first map only. */
+  private final Map<Long, List<Boundary>> boundaries = new HashMap<>();
+
+  private int freeSlots;
+
+  /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
+  TaskSlots(int slots, Work work, Runnable news) {
+    this.work = work;
+    this.news = news;
+    freeSlots = slots;
+  }
+
+  boolean busy() {
+    return !jobs.isEmpty() || !tickets.isEmpty();
+  }
+
+  void obey(JobOrder order) {
+    switch (order.getKindCase()) {
+      case START -> start(order.getStart());
+      case RETIRE -> retire(order.getRetire());
+      case GATHER -> {
+        jobs.put(order.getGather().getJob(), order.getGather());
+        work.gather(order.getGather());
+      }
+      case FORGET -> {
+        boundaries.remove(order.getForget());
+        if (jobs.remove(order.getForget()) != null) {
+          work.forget(order.getForget());
+        }
+      }
+
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Adds everything, for a new session. */
+  void describeAll(Report.Builder report) {
+    report.addAllGathering(jobs.values());
+    unreported.addAll(tickets.values());
+    describeChanges(report);
+  }
+
+  void describeChanges(Report.Builder report) {
+    for (Ticket ticket : unreported) {
+      if (ticket.result == null) {
+        report.addProgress(ticket.progress.build());
+      } else {
+        report.addDone(ticket.result);
+      }
+    }
+    unreported.clear();
+  }
+
+  private void start(StartAttempt order) {
+    long job = order.getTask().getJob();
+    jobs.putIfAbsent(job, Gather.newBuilder().setJob(job).build());
+    if (order.getSameBoundaries()) {
+      StartAttempt.Builder whole = order.toBuilder();
+      whole.getTaskBuilder().getMapBuilder().addAllBoundaries(requireNonNull(boundaries.get(job)));
+      order = whole.build();
+    } else if (order.getTask().hasMap()) {
+      boundaries.put(job, order.getTask().getMap().getBoundariesList());
+    }
+    var ticket = new Ticket(order);
+    tickets.put(order.getTask().getAttempt(), ticket);
+    work.start(order, ticket);
+  }
+
+  private void retire(long attempt) {
+    Ticket ticket = tickets.remove(attempt);
+    if (ticket != null) {
+      unreported.remove(ticket);
+      work.stop(attempt);
+    }
+  }
+
+  private void grantSlots() {
+    while (freeSlots > 0) {
+      Ticket next =
+          tickets.values().stream()
+              .filter(ticket -> ticket.progress.getStage() == Stage.QUEUED && ticket.result == null)
+              .max(Comparator.comparingInt(ticket -> ticket.priority))
+              .orElse(null);
+      if (next == null) {
+        return;
+      }
+      freeSlots--;
+      next.hasSlot = true;
+      next.enter(Stage.COMPUTING);
+      next.compute.run();
+    }
+  }
+
+  /** How the doing side tells of one attempt. To be called on the loop. */
+  public final class Ticket {
+    private final int priority;
+    private final AttemptProgress.Builder progress;
+    private Runnable compute = () -> {};
+    private boolean hasSlot;
+    private @Nullable AttemptDone result;
+
+    private Ticket(StartAttempt order) {
+      priority = order.getPriority();
+      progress =
+          AttemptProgress.newBuilder()
+              .setAttempt(order.getTask().getAttempt())
+              .setJob(order.getTask().getJob())
+              .setTask(order.getName());
+    }
+
+    /** All the input that has arrived, and all the output that has been sent. */
+    public void moved(long bytes) {
+      progress.setMovedBytes(bytes);
+      changed();
+    }
+
+    /** The output that has yet to be sent to other floors. */
+    public void crossing(long bytes) {
+      progress.setCrossingBytes(bytes);
+      changed();
+    }
+
+    public void progress(double fraction, String status) {
+      progress.setFraction((float) fraction).setStatus(status);
+      changed();
+    }
+
+    /** The input is here; {@code compute} is run once the attempt has a slot. */
+    public void ready(Runnable compute) {
+      this.compute = compute;
+      enter(Stage.QUEUED);
+      grantSlots();
+    }
+
+    /** The slot is free again, and the output is being copied. */
+    public void computed() {
+      enter(Stage.STORING);
+      yieldSlot();
+      news.run();
+    }
+
+    /** The attempt is over, in whatever way. */
+    public void close(AttemptDone.Builder done) {
+      result =
+          done.setAttempt(progress.getAttempt())
+              .setJob(progress.getJob())
+              .setTask(progress.getTask())
+              .build();
+      changed();
+      yieldSlot();
+      news.run();
+    }
+
+    private void enter(Stage stage) {
+      progress.setStage(stage);
+      changed();
+    }
+
+    private void changed() {
+      if (equals(tickets.get(progress.getAttempt()))) {
+        unreported.add(this);
+      }
+    }
+
+    private void yieldSlot() {
+      if (hasSlot) {
+        hasSlot = false;
+        freeSlots++;
+        grantSlots();
+      }
+    }
+  }
+}

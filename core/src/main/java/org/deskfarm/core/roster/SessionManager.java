@@ -1,0 +1,301 @@
+package org.deskfarm.core.roster;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.Dismissal;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Report;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Who is present. It lives in the leader's memory, so heartbeats cost no log writes. */
+public final class SessionManager {
+  /**
+   * Hears of sessions. Each has one {@code joined}, then reports, then at most one {@code left}.
+   */
+  public interface Listener {
+    void joined(Session peer);
+
+    void reported(Session peer, Report report);
+
+    void left(Session peer);
+  }
+
+  /** Long enough for every running peer to find a new leader. */
+  private static final long SETTLING_MILLIS = 2_000;
+
+  /** A gap this long between ticks means that the leader itself was stopped. */
+  private static final long PAUSE_MILLIS = 1_000;
+
+  /** With fewer peers, a transfer has nowhere else to go and does better to wait. */
+  private static final int ENOUGH_TO_SPARE_ONE = 5;
+
+  /** Each name goes to every busy peer, so a lull in a whole crowd would swamp its leader. */
+  private static final int SILENT_CALLS_PER_TICK = 32;
+
+  /** A crowd is still arriving while a step's worth of peers joins before each lull is over. */
+  private static final int ARRIVAL_STEP = 10;
+
+  private static final long ARRIVAL_LULL_MILLIS = 2_000;
+  private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
+  private static final double ALMOST_ALL = 0.8;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SessionManager.class);
+
+  private final Loop loop;
+  private final Replica.Log log;
+  private final Listener listener;
+  private final Map<String, Session> present = new LinkedHashMap<>();
+  private final Map<Link, Session> byLink = new HashMap<>();
+  private final Set<Session> unflushed = new LinkedHashSet<>();
+  private final Lateness lateness = new Lateness();
+  private final long openedAt;
+  private long attentiveSince;
+  private long awakeAt;
+  private int arrived;
+  private long arrivingUntil = Long.MIN_VALUE;
+  private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
+  long leniency = 1;
+  final Map<String, Long> trunkAllowances = new HashMap<>();
+
+  public SessionManager(Loop loop, Replica.Log log, Listener listener) {
+    this.loop = loop;
+    this.log = log;
+    this.listener = listener;
+    openedAt = loop.now();
+    attentiveSince = openedAt;
+    awakeAt = openedAt;
+  }
+
+  public Collection<Session> present() {
+    return Collections.unmodifiableCollection(present.values());
+  }
+
+  public @Nullable Session session(String name) {
+    return present.get(name);
+  }
+
+  /** False while this leader is new, or was itself paused: a peer's absence then proves nothing. */
+  public boolean settled() {
+    long now = loop.now();
+    return now - awakeAt < PAUSE_MILLIS
+        && now - attentiveSince >= SETTLING_MILLIS
+        && now - openedAt >= SETTLING_MILLIS + arrivalMillis()
+        && !crowdArriving();
+  }
+
+  /**
+   * Whether the office is so large that what its peers all do at once has to be shared or spread.
+   */
+  public boolean crowded() {
+    return log.seating().getSize() >= Timing.CROWD;
+  }
+
+  /** Whether the peers of a large office are still taking their turns to call on this leader. */
+  public boolean crowdArriving() {
+    return loop.now() - openedAt < arrivalMillis() || loop.now() < arrivingUntil;
+  }
+
+  /** A leader on a busy PC takes far longer to let a crowd in than the crowd takes to call. */
+  private void countArrival() {
+    long now = loop.now();
+    boolean early =
+        now - openedAt < LONGEST_ARRIVAL_MILLIS
+            && (arrivingUntil == Long.MIN_VALUE || now < arrivingUntil);
+    if (crowded()
+        && early
+        && present.size() >= arrived + ARRIVAL_STEP
+        && present.size() < ALMOST_ALL * log.seating().getSize()) {
+      arrived = present.size();
+      arrivingUntil = now + ARRIVAL_LULL_MILLIS;
+    }
+  }
+
+  private long arrivalMillis() {
+    return 3 * Timing.arrivalMillis(log.seating().getSize()) / 2;
+  }
+
+  public void hello(Link link, Hello hello) {
+    String name = link.remote().name();
+    if (!name.equals(hello.getInfo().getContact().getName())) {
+      dismiss(link, hello.getBoot(), hello.getSession(), "its certificate names " + name);
+      return;
+    }
+    Session old = present.get(name);
+    if (old != null) {
+      if (old.boot != hello.getBoot()) {
+        dismiss(link, hello.getBoot(), hello.getSession(), "another process runs as " + name);
+        return;
+      }
+      if (hello.getSession() <= old.number) {
+        return;
+      }
+      end(old, "it has reconnected");
+    }
+    var session = new Session(this, link, hello);
+    present.put(name, session);
+    byLink.put(link, session);
+    countArrival();
+    flushSoon(session);
+    LOG.info(
+        "Peer {} is here, on floor {}, with {} slots",
+        name,
+        session.floor(),
+        session.info().getSlots());
+    listener.joined(session);
+    accept(session, hello.getReport());
+  }
+
+  public void report(Link link, Report report) {
+    Session session = present.get(link.remote().name());
+    if (session == null
+        || session.boot != report.getBoot()
+        || session.number != report.getSession()) {
+      dismiss(link, report.getBoot(), report.getSession(), "");
+    } else if (report.getNumber() > session.nextReport || report.getLeaving()) {
+      evict(session, report.getLeaving() ? "it gave notice" : "a report of its went missing");
+    } else if (report.getNumber() == session.nextReport) {
+      accept(session, report);
+    }
+  }
+
+  public void broken(Link link) {
+    Session session = byLink.get(link);
+    if (session != null) {
+      end(session, "its connection closed");
+    }
+  }
+
+  /** Sends heartbeats, and ends the sessions of silent peers. */
+  public void tick() {
+    long now = loop.now();
+    noteAwake(now);
+    leniency = Timing.leniency(log.seating().getSize());
+    busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
+    long patience = Math.max(leniency * Timing.PATIENCE_MILLIS, lateness.patienceMillis(now));
+    int silentCalls = 0;
+    for (Session session : List.copyOf(present.values())) {
+      long silence = now - Math.max(session.heardAt, attentiveSince);
+      if (silence > session.beatMillis + patience) {
+        evict(session, "it was silent for " + silence + " ms");
+        if (silentCalls++ < SILENT_CALLS_PER_TICK) {
+          callSilent(session);
+        }
+      } else if (now >= session.nextSilentCallAt
+          && session.quiet(now)
+          && settled()
+          && silentCalls++ < SILENT_CALLS_PER_TICK) {
+        callSilent(session);
+      } else if (now - session.sentAt >= session.beatMillis) {
+        flushSoon(session);
+      }
+    }
+  }
+
+  /** The floor's peers hear with their next orders how much each may send to other floors. */
+  public void allowTrunk(String floor, long bytesPerSecond) {
+    trunkAllowances.put(floor, bytesPerSecond);
+  }
+
+  /** Tells every peer to look for another leader. */
+  public void close() {
+    present.values().forEach(session -> dismiss(session.link, session.boot, session.number, ""));
+    present.clear();
+    unflushed.clear();
+  }
+
+  /** A peer that is given an attempt reports at once, however slow its idle beat was. */
+  void expectReport(Session session) {
+    session.dueAt = Math.min(session.dueAt, loop.now() + busyBeatMillis);
+  }
+
+  void flushSoon(Session session) {
+    if (unflushed.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    unflushed.add(session);
+  }
+
+  private void flush() {
+    for (Session session : unflushed) {
+      if (session.equals(present.get(session.name()))) {
+        session.flush(log.position(), log.seating(), loop.now());
+      }
+    }
+    unflushed.clear();
+  }
+
+  private void noteAwake(long now) {
+    if (now - awakeAt >= PAUSE_MILLIS) {
+      attentiveSince = now;
+    }
+    awakeAt = now;
+  }
+
+  private void accept(Session session, Report report) {
+    if (crowded()) {
+      // Ticks that wait behind a crowd's reports are no pause. Taken for one, they would stop all
+      // repair and keep sleepers present, for as long as the leader was busy.
+      noteAwake(loop.now());
+    }
+    if (session.nextReport > 0) {
+      lateness.note(loop.now() - Math.max(session.dueAt, attentiveSince), loop.now());
+    }
+    session.nextReport++;
+    session.nextSilentCallAt = Long.MIN_VALUE;
+    session.heardAt = loop.now();
+    session.disk = report.getDisk();
+    session.busy = report.getBusyBeatMillis() > 0;
+    session.beatMillis =
+        session.busy ? report.getBusyBeatMillis() : Timing.idleBeatMillis(log.seating().getSize());
+    session.dueAt = session.heardAt + session.beatMillis;
+    listener.reported(session, report);
+  }
+
+  /**
+   * Spares the peers that run tasks the several seconds that a transfer waits by itself. A crowd
+   * hears of it with its next beat. The call is repeated until the peer has left, since a reader
+   * with no other holder tries the same one again.
+   */
+  private void callSilent(Session silent) {
+    silent.nextSilentCallAt = loop.now() + leniency * busyBeatMillis;
+    for (Session other : present.values()) {
+      if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.equals(silent)) {
+        other.silentPeers.add(silent.name());
+        if (present.size() < Timing.CROWD) {
+          flushSoon(other);
+        }
+      }
+    }
+  }
+
+  /** Ends the session. The peer may open another. */
+  public void evict(Session session, String why) {
+    dismiss(session.link, session.boot, session.number, "");
+    end(session, why);
+  }
+
+  private void end(Session session, String why) {
+    LOG.info("Peer {} has left: {}", session.name(), why);
+    present.remove(session.name());
+    byLink.remove(session.link, session);
+    listener.left(session);
+  }
+
+  /** Tells a peer that it has no session, and why if another would be refused too. */
+  public static void dismiss(Link link, long boot, long session, String reason) {
+    var dismissal = Dismissal.newBuilder().setBoot(boot).setSession(session).setReason(reason);
+    link.send(Message.newBuilder().setDismissal(dismissal).build());
+  }
+}

@@ -1,0 +1,102 @@
+package org.deskfarm.core.seats;
+
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.Keep;
+import org.deskfarm.format.wire.Kept;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.RecoveryMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the sealed pieces that a leader sends, one at a time. It can't read them. */
+final class MetadataBackupReceiver {
+  private final MetadataBackupStore shelf;
+
+  private boolean loaded;
+  private boolean busy;
+  private Position copyEnd = Position.getDefaultInstance();
+
+  /** The last piece of the draft if there is one, or else of the copy. */
+  private @Nullable CopyLabel last;
+
+  private boolean drafting;
+  private Runnable answer = () -> {};
+
+  MetadataBackupReceiver(MetadataBackupStore shelf) {
+    this.shelf = shelf;
+  }
+
+  /** A piece that doesn't fit is dropped, and the answer tells the leader which one would. */
+  void receive(Link leader, Keep keep) {
+    answer = () -> tell(leader, keep.getSerial());
+    if (busy) {
+      return;
+    }
+    CopyLabel label = keep.getPiece().getLabel();
+    if (!loaded) {
+      load();
+    } else if (keep.hasPiece()
+        && (label.getNumber() == 0 || (last != null && SealedCopy.follows(label, last)))) {
+      write(keep.getPiece());
+    } else {
+      answer.run();
+    }
+  }
+
+  private void load() {
+    busy = true;
+    shelf.fetch(
+        copy -> {
+          busy = false;
+          loaded = true;
+          drafting = false;
+          copyEnd = copy.getHead().getPosition();
+          last =
+              copy.getHead().getInPieces()
+                  ? SealedCopy.labelOf(copy.getPartsList().getLast())
+                  : null;
+          answer.run();
+        });
+  }
+
+  private void write(CopyPiece piece) {
+    CopyLabel label = piece.getLabel();
+    busy = true;
+    drafting |= label.getNumber() == 0;
+    if (!drafting) {
+      shelf.extend(piece, synced -> written(label, synced, false));
+    } else if (SealedCopy.current(label) && !Positions.before(label.getPosition(), copyEnd)) {
+      // Only now, so that a change which this keeper has answered for is never off its disk.
+      shelf.draft(
+          piece,
+          synced -> {
+            if (synced) {
+              shelf.install(installed -> written(label, installed, false));
+            } else {
+              written(label, false, true);
+            }
+          });
+    } else {
+      shelf.draft(piece, synced -> written(label, synced, true));
+    }
+  }
+
+  private void written(CopyLabel label, boolean synced, boolean draft) {
+    busy = false;
+    last = synced ? label : null;
+    drafting = draft;
+    if (synced) {
+      copyEnd = draft ? copyEnd : label.getPosition();
+      answer.run();
+    }
+  }
+
+  private void tell(Link leader, long serial) {
+    var kept = Kept.newBuilder().setSerial(serial).setDraft(drafting);
+    if (last != null) {
+      kept.setLast(last);
+    }
+    CopyDownload.send(leader, RecoveryMessage.newBuilder().setKept(kept));
+  }
+}

@@ -1,0 +1,185 @@
+package org.deskfarm.core.seats;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Kept;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Seating;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's care of the sealed copies. It sends the log on to the keepers, and holds back what
+ * clients are told until enough of them have it, so that it outlives every seat.
+ */
+final class MetadataBackupSender {
+  /** As many as a file has copies. */
+  private static final int ENOUGH = 3;
+
+  /** Records that nobody waits for are gathered for this long. */
+  private static final long ROUND_MILLIS = 1_000;
+
+  private static final long SPREAD_MILLIS = 5_000;
+  private static final long SHUN_MILLIS = 30_000;
+
+  /** Snapshots that are not urgent are spaced out so as to take about 2 MB/s. */
+  private static final long BYTES_PER_MILLI = 2_000;
+
+  private record Waiter(Position position, long since, Runnable action) {}
+
+  private final Loop loop;
+  private final SeatPorts ports;
+  private final Machine machine;
+  private final AgreedClock clock;
+  private final MembershipManager membershipManager;
+  private final Map<String, KeeperFeed> feeds = new LinkedHashMap<>();
+  private final Map<String, Long> shunnedAt = new LinkedHashMap<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private Replica.@Nullable Leadership leadership;
+  private long roundAt;
+  private long spreadAt;
+  private long snapshotsPaidAt;
+
+  /** It begins with the last leader's keepers, whose copies it can continue. */
+  MetadataBackupSender(
+      SeatPorts ports, Machine machine, AgreedClock clock, MembershipManager membershipManager) {
+    this.ports = ports;
+    this.machine = machine;
+    this.clock = clock;
+    this.membershipManager = membershipManager;
+    loop = ports.loop();
+    spreadAt = loop.now() + SPREAD_MILLIS;
+    membershipManager
+        .seating()
+        .getKeepersList()
+        .forEach(keeper -> add(ports.directory().addresses().current(keeper)));
+  }
+
+  void open(Replica.Leadership opened) {
+    leadership = opened;
+  }
+
+  /** Runs the action once enough keepers have all that has been applied, or have had their time. */
+  void whenKept(Runnable action) {
+    if (feeds.size() < ENOUGH) {
+      choose();
+    }
+    waiters.add(new Waiter(machine.position(), loop.now(), action));
+    release();
+    if (!waiters.isEmpty()) {
+      feeds.values().forEach(KeeperFeed::advance);
+    }
+  }
+
+  void receive(Link from, Kept answer) {
+    KeeperFeed feed = feeds.get(from.remote().name());
+    if (feed != null) {
+      boolean lacking = feed.answered(answer);
+      sendSnapshots();
+      release();
+      if (lacking || !waiters.isEmpty()) {
+        feed.advance();
+      }
+    }
+  }
+
+  void broken(Link link) {
+    KeeperFeed feed = feeds.get(link.remote().name());
+    if (feed != null && feed.uses(link)) {
+      feeds.remove(link.remote().name());
+      if (!feed.everAnswered()) {
+        shunnedAt.put(link.remote().name(), loop.now());
+      }
+      release();
+    }
+  }
+
+  void tick() {
+    feeds.values().forEach(KeeperFeed::tick);
+    if (loop.now() >= roundAt) {
+      roundAt = loop.now() + ROUND_MILLIS;
+      choose();
+      sendSnapshots();
+      feeds.values().forEach(KeeperFeed::advance);
+    }
+    release();
+  }
+
+  private void release() {
+    while (!waiters.isEmpty() && mayGo(waiters.getFirst())) {
+      waiters.removeFirst().action().run();
+    }
+  }
+
+  /** Of a few keepers half are enough, so that one that has just fallen asleep delays nobody. */
+  private boolean mayGo(Waiter waiter) {
+    int having = 0;
+    int able = 0;
+    for (KeeperFeed feed : feeds.values()) {
+      boolean has = feed.has(waiter.position());
+      having += has ? 1 : 0;
+      able += has || feed.worthWaitingFor() ? 1 : 0;
+    }
+    return having >= Math.min(ENOUGH, (able + 1) / 2)
+        || loop.now() - waiter.since() > 2 * KeeperFeed.PATIENCE_MILLIS;
+  }
+
+  private void sendSnapshots() {
+    for (KeeperFeed feed : feeds.values()) {
+      boolean affordable = snapshotsPaidAt <= loop.now() + ROUND_MILLIS;
+      if (feed.following()
+          ? feed.outdated() && affordable && feeds.values().stream().noneMatch(KeeperFeed::drafting)
+          : affordable
+              || feeds.values().stream().filter(KeeperFeed::worthWaitingFor).count() < ENOUGH) {
+        snapshotsPaidAt =
+            Math.max(snapshotsPaidAt, loop.now()) + machine.recent.base().bytes() / BYTES_PER_MILLI;
+        feed.startAfresh();
+      }
+    }
+  }
+
+  private void choose() {
+    if (leadership == null) {
+      return;
+    }
+    Seating seating = membershipManager.seating();
+    Set<String> members = new LinkedHashSet<>();
+    seating.getSeatsList().forEach(seat -> members.add(seat.getName()));
+    seating.getStandbysList().forEach(standby -> members.add(standby.getName()));
+    feeds.values().stream()
+        .filter(KeeperFeed::gone)
+        .forEach(feed -> shunnedAt.put(feed.contact.getName(), loop.now()));
+    feeds.keySet().removeIf(name -> members.contains(name) || shunnedAt.containsKey(name));
+
+    var plan = new KeeperPlan(leadership.present(), members);
+    shunnedAt
+        .entrySet()
+        .removeIf(
+            shunned ->
+                loop.now() - shunned.getValue() > SHUN_MILLIS || !plan.isPresent(shunned.getKey()));
+    if (loop.now() >= Math.max(spreadAt, snapshotsPaidAt) && feeds.size() == KeeperPlan.KEEPERS) {
+      spreadAt = loop.now() + SPREAD_MILLIS;
+      plan.replaceable(feeds.keySet(), shunnedAt.keySet()).ifPresent(feeds::remove);
+    }
+    while (feeds.size() < KeeperPlan.KEEPERS) {
+      Optional<PeerInfo> newcomer = plan.newcomer(feeds.keySet(), shunnedAt.keySet());
+      if (newcomer.isEmpty()) {
+        break;
+      }
+      add(newcomer.get().getContact());
+    }
+    membershipManager.keepersAre(feeds.values().stream().map(feed -> feed.contact).toList());
+  }
+
+  private void add(Contact keeper) {
+    feeds.put(keeper.getName(), new KeeperFeed(ports, machine, clock, keeper));
+  }
+}

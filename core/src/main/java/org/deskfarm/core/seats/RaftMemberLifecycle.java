@@ -1,0 +1,326 @@
+package org.deskfarm.core.seats;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Electorate;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.SeatAcceptance;
+import org.deskfarm.format.wire.SeatCharter;
+import org.deskfarm.format.wire.SeatEcho;
+import org.deskfarm.format.wire.SeatInquiry;
+import org.deskfarm.format.wire.SeatMessage;
+import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.format.wire.SeatVerdict;
+import org.deskfarm.format.wire.SeatVote;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A peer's part in the Raft group over time: none, a log found on disk, or a running seat.
+ *
+ * <p>A log found on disk may be an old copy, and nothing in it can tell. So it lies dormant until a
+ * leader has made that harmless ({@link Readmissions}), or until no quorum answers.
+ */
+final class RaftMemberLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMemberLifecycle.class);
+
+  private static final long INQUIRY_MILLIS = 200;
+
+  /** How many inquiries must go unanswered before a dormant log votes. */
+  private static final int INQUIRIES_BEFORE_WAKING = 6;
+
+  private final Loop loop;
+  private final RaftTransport raftTransport;
+  private final Directory directory;
+  private final SeatDisk disk;
+  private final SeatPorts ports;
+  private final boolean willing;
+  private final StaleLogGuard doubt;
+
+  /** Null if the peer holds no log. Otherwise exactly one of the next two is set. */
+  private @Nullable SeatCharter charter;
+
+  private @Nullable StoredSeat dormant;
+  private @Nullable Seat seat;
+  private boolean untrustworthy;
+  private int unanswered;
+  private Member nextMember;
+  private @Nullable Runnable left;
+  private boolean inquiring;
+
+  /** Accepts the last invitation that came while the peer still held a log. */
+  private @Nullable Runnable deferredAcceptance;
+
+  RaftMemberLifecycle(SeatPorts ports, boolean willing) {
+    this.ports = ports;
+    loop = ports.loop();
+    raftTransport = ports.raftTransport();
+    directory = ports.directory();
+    disk = ports.disk();
+    this.willing = willing;
+    doubt = new StaleLogGuard(loop);
+    nextMember = drawMember();
+  }
+
+  void start() {
+    SeatDisk.Contents contents = disk.load();
+    dormant = StoredSeat.read(contents.records());
+    untrustworthy = contents.condition() == SeatDisk.Condition.DAMAGED;
+    if (untrustworthy) {
+      LOG.warn("This seat's log is damaged. It will not vote until it has joined again.");
+    }
+    if (dormant != null) {
+      charter = dormant.charter();
+      if (!untrustworthy) {
+        doubt.begin(dormant);
+      }
+      inquire();
+    } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
+      found(1, ports.replicas().get().snapshot());
+    }
+  }
+
+  @Nullable Seat seat() {
+    return seat;
+  }
+
+  /** Whether the peer has a log that votes, or will if it is needed. */
+  boolean seated() {
+    return charter != null && !untrustworthy;
+  }
+
+  /** Only while {@link #seated}. */
+  Electorate electorate() {
+    var electorate = Electorate.newBuilder().setEnd(end());
+    membership().getVotersList().forEach(voter -> electorate.addVoters(voter.getName()));
+    return electorate.build();
+  }
+
+  long epoch() {
+    return charter == null ? 0 : charter.getEpoch();
+  }
+
+  /** The log, whether it votes or not, unless it holds no state yet. */
+  @Nullable StoredSeat stored() {
+    StoredSeat stored = seat != null ? seat.stored() : dormant;
+    return stored == null || stored.parts().isEmpty() ? null : stored;
+  }
+
+  /** Begins a new history from this state, as its only member. */
+  void found(long epoch, List<ByteString> state) {
+    begin(StoredSeat.founding(epoch, nextMember, state));
+  }
+
+  void leave(Runnable done) {
+    left = done;
+    if (seat == null) {
+      done.run();
+    } else {
+      seat.leave();
+    }
+  }
+
+  void receive(Link link, SeatMessage message) {
+    Member from =
+        Member.newBuilder().setName(link.remote().name()).setId(message.getFrom()).build();
+    if (!raftTransport.admit(link, from, message)) {
+      if (message.hasInquiry()) {
+        // Its twin is running, so it had better stay dormant.
+        var verdict = SeatVerdict.newBuilder().setTwin(true);
+        raftTransport.answer(link, message, SeatMessage.newBuilder().setVerdict(verdict));
+      }
+      return;
+    }
+    if (message.hasBeat() && charter == null && message.getTo() == nextMember.getId()) {
+      begin(StoredSeat.joining(message.getEpoch(), nextMember, from));
+    }
+    boolean ours = charter != null && message.getTo() == charter.getMember().getId();
+    if (ours && message.hasBeat() && !untrustworthy && hasForgotten(message)) {
+      LOG.warn("This seat's log is an old copy. It will not vote until it has joined again.");
+      retire();
+    }
+    if (message.hasInvitation()) {
+      invited(link, message);
+    } else if (message.hasInquiry()) {
+      doubt.heard(message.getInquiry().getEnd());
+      if (seat != null) {
+        seat.judge(link, from, message);
+      }
+    } else if (ours && message.hasVerdict()) {
+      judged(from, message);
+    } else if (ours && seat != null) {
+      seat.receive(link, from, message);
+    } else if (message.hasBeat()) {
+      var standing = ours && readmissible() ? SeatEcho.Standing.DORMANT : SeatEcho.Standing.LAPSED;
+      var echo = SeatEcho.newBuilder().setStanding(standing);
+      raftTransport.answer(link, message, SeatMessage.newBuilder().setEcho(echo));
+    }
+  }
+
+  /** Whether a leader holds an acknowledgement of entries that this log doesn't have. */
+  private boolean hasForgotten(SeatMessage beat) {
+    int term = seat != null ? seat.term() : requireNonNull(dormant).vote().getTerm();
+    return beat.getTerm() >= term && beat.getBeat().getAcknowledged() > end().getIndex();
+  }
+
+  private Position end() {
+    return seat != null ? seat.end() : requireNonNull(dormant).end();
+  }
+
+  private Membership membership() {
+    return seat != null ? seat.membership() : requireNonNull(dormant).membership();
+  }
+
+  private boolean readmissible() {
+    return dormant != null
+        && !untrustworthy
+        && dormant.charter().getAddress().equals(raftTransport.contact());
+  }
+
+  private void judged(Member judge, SeatMessage message) {
+    SeatVerdict verdict = message.getVerdict();
+    unanswered = 0;
+    if (verdict.getRemoved()) {
+      erase();
+    } else if (verdict.getTwin() && seat != null && directory.leads(judge.getName())) {
+      LOG.warn("Another process runs on a copy of this seat's log, so this one stops voting");
+      retire();
+    } else if (verdict.getReadmittedBoot() == raftTransport.boot() && readmissible()) {
+      LOG.info("This peer takes up its old seat, with the leader's consent");
+      SeatVote own = requireNonNull(dormant).vote();
+      // It may have forgotten a vote in this term, so it must not cast one for a rival now.
+      var forLeader = SeatVote.newBuilder().setTerm(message.getTerm()).setCandidate(judge);
+      doubt.readmitted(Positions.of(message.getEpoch(), message.getTerm(), verdict.getFence()));
+      wake(own.getTerm() > message.getTerm() ? own : forLeader.build());
+    }
+  }
+
+  private void wake(SeatVote vote) {
+    disk.append(SeatRecord.newBuilder().setVote(vote).build());
+    run(requireNonNull(dormant).with(vote));
+  }
+
+  private void invited(Link link, SeatMessage invitation) {
+    if (charter != null) {
+      // The inviter may be a deposed leader. Only a verdict, which takes a quorum, erases a log.
+      raftTransport.send(link, inquiry(charter));
+      deferredAcceptance = () -> invited(link, invitation);
+    } else if (willing && left == null && invitation.getEpoch() >= directory.epoch()) {
+      var acceptance = SeatMessage.newBuilder().setAcceptance(SeatAcceptance.getDefaultInstance());
+      raftTransport.answer(link, invitation, acceptance.setFrom(nextMember.getId()));
+    }
+  }
+
+  private void begin(StoredSeat fresh) {
+    StoredSeat stored = fresh.at(raftTransport.contact());
+    if (seat != null) {
+      seat.stop();
+    }
+    nextMember = drawMember();
+    untrustworthy = false;
+    doubt.end();
+    disk.replace(stored.records());
+    run(stored);
+  }
+
+  private void run(StoredSeat stored) {
+    charter = stored.charter();
+    dormant = null;
+    seat = new Seat(ports, stored, doubt);
+    if (left != null) {
+      seat.leave();
+    }
+    inquireLater();
+  }
+
+  /** Stops voting for good, but keeps the log in case it is the best that is left. */
+  private void retire() {
+    untrustworthy = true;
+    doubt.end();
+    if (seat != null) {
+      dormant = seat.stored();
+      seat.stop();
+      seat = null;
+    }
+  }
+
+  private void erase() {
+    LOG.info("This peer no longer holds a seat, nor stands by for one");
+    if (seat != null) {
+      seat.stop();
+    }
+    seat = null;
+    dormant = null;
+    charter = null;
+    disk.replace(List.of());
+    if (left != null) {
+      disk.sync(left);
+    } else if (deferredAcceptance != null) {
+      deferredAcceptance.run();
+    }
+    deferredAcceptance = null;
+  }
+
+  private void inquireLater() {
+    if (!inquiring) {
+      inquiring = true;
+      loop.after(
+          INQUIRY_MILLIS,
+          () -> {
+            inquiring = false;
+            inquire();
+          });
+    }
+  }
+
+  private void inquire() {
+    SeatCharter own = charter;
+    if (own == null) {
+      return;
+    }
+    inquireLater();
+    if (own.getEpoch() < directory.epoch()) {
+      retire();
+    }
+    if (seat != null && seat.hasLeader()) {
+      doubt.end();
+      return;
+    }
+    Set<String> names = new LinkedHashSet<>();
+    RaftModels.everyone(membership()).forEach(member -> names.add(member.getName()));
+    directory.check();
+    Contact leader = directory.leader();
+    if (leader != null) {
+      names.add(leader.getName());
+    }
+    names.remove(own.getMember().getName());
+    names.forEach(
+        name -> raftTransport.send(Member.newBuilder().setName(name).build(), inquiry(own)));
+    if (dormant != null && !untrustworthy && ++unanswered > INQUIRIES_BEFORE_WAKING) {
+      LOG.info("No quorum answers, so this peer takes up its old seat");
+      wake(doubt.unusedTerm(dormant));
+    }
+  }
+
+  private SeatMessage.Builder inquiry(SeatCharter own) {
+    return SeatMessage.newBuilder()
+        .setEpoch(own.getEpoch())
+        .setFrom(own.getMember().getId())
+        .setInquiry(SeatInquiry.newBuilder().setSeen(directory.seen()).setEnd(doubt.offer()));
+  }
+
+  private Member drawMember() {
+    long id = loop.random().nextLong() | 1;
+    return Member.newBuilder().setName(raftTransport.contact().getName()).setId(id).build();
+  }
+}

@@ -1,0 +1,46 @@
+package org.deskfarm.core.store;
+
+import java.util.List;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Locations;
+
+/** What the leader's scheduler asks of, and tells, the leader's side of the store. */
+public interface ObjectLocations {
+  /** Holders that are present, and whose disks have been reconciled since they came. */
+  List<Session> presentHolders(long object);
+
+  /** The names of the other holders that aren't lost. */
+  List<String> awayHolders(long object);
+
+  /** Whether a holder is present, or parity can rebuild it from what is. */
+  boolean readable(long object);
+
+  /** Recipes are made of what is on the reader's floor, as far as they can be. */
+  Locations locate(List<Long> objects, String readerFloor);
+
+  /** The present holders of a run that are depots, or all of them if none is. */
+  List<Session> depotHolders(long run);
+
+  /** Whether parity can give the object from what is on this floor. */
+  boolean rebuildableOn(long object, String floor);
+
+  /** Recipes alone, for those of the objects that this floor lacks and can rebuild. */
+  Locations recipesOn(List<Long> objects, String floor);
+
+  /** Whether this peer's copies count yet. */
+  boolean reconciled(Session peer);
+
+  /** Why writes are being refused; empty if none has been lately. */
+  String writeRefusal();
+
+  /** Repair's share of the link between floors is a share of this, if it is less than is stated. */
+  void trunkCarries(double bytesPerSecond);
+
+  /** While a job is shuffling, repair keeps to a smaller share of each link. */
+  void shuffling(boolean shuffling);
+
+  /**
+   * Whether the peer is on the leader's machine, in an office that is better off if it only leads.
+   */
+  boolean spared(Session peer);
+}

@@ -1,0 +1,172 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreRecord;
+
+/** The leader's dealings with the peers as holders: admits them, hears their events, frees disk. */
+final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher {
+  private record Discarded(long id, List<Peer> holders) {}
+
+  private static final int DELETES_PER_TICK = 20_000;
+
+  private final Catalogue catalogue;
+  private final SessionManager sessionManager;
+  private final Recorder recorder;
+  private final Members members;
+  private final Runnable moreCopiesCount;
+  private final Map<Member, Reconciler> reconcilers = new HashMap<>();
+  private final Deque<Discarded> discarded = new ArrayDeque<>();
+  final Repairer repairer;
+
+  ReplicaReports(
+      Catalogue catalogue,
+      SessionManager sessionManager,
+      Recorder recorder,
+      Members members,
+      Locator locator,
+      Placer placer,
+      Runnable moreCopiesCount) {
+    this.catalogue = catalogue;
+    this.sessionManager = sessionManager;
+    this.recorder = recorder;
+    this.members = members;
+    this.moreCopiesCount = moreCopiesCount;
+    repairer = new Repairer(recorder.loop(), catalogue, members, locator, placer, this::reconciler);
+  }
+
+  @Override
+  public void joined(Session session) {
+    admitIfKnown(session);
+    logIfChanged(session.name());
+  }
+
+  @Override
+  public void reported(Session session, Report report) {
+    Member member = members.named(session.name());
+    if (member == null) {
+      // Whatever happens before it is admitted shows in its digest.
+      return;
+    }
+    member.reportsSinceEviction++;
+    Reconciler reconciler = reconciler(member);
+    for (StoreEvent event : report.getStoreList()) {
+      switch (event.getKindCase()) {
+        case INVENTORY -> reconciler.inventory(event.getInventory());
+        case ACQUIRED -> acquired(member, event.getAcquired());
+        case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
+        case DAMAGED -> reconciler.damaged(event.getDamaged());
+        case KIND_NOT_SET -> {}
+      }
+    }
+    reconciler.check();
+  }
+
+  @Override
+  public void left(Session session) {
+    Member member = members.named(session.name());
+    if (member != null) {
+      members.remove(member);
+      reconcilers.remove(member);
+      repairer.left(member.peer);
+    }
+  }
+
+  @Override
+  public void changed(long object) {
+    repairer.inspector.suspect(object);
+  }
+
+  @Override
+  public void discarded(long object, List<Peer> holders) {
+    repairer.discarded(object);
+    discarded.add(new Discarded(object, holders));
+  }
+
+  /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */
+  void deleteDiscarded() {
+    var deletes = new LinkedHashMap<Member, LongList>();
+    for (int i = 0; i < DELETES_PER_TICK && !discarded.isEmpty(); i++) {
+      Discarded object = discarded.remove();
+      if (catalogue.leases.isClosed(ObjectIds.lease(object.id))
+          && !catalogue.objects.contains(object.id)) {
+        for (Member holder : members.reconciled(object.holders)) {
+          deletes.computeIfAbsent(holder, _ -> new LongArrayList()).add(object.id);
+        }
+      }
+    }
+    deletes.forEach((holder, objects) -> reconciler(holder).delete(objects));
+  }
+
+  /** Makes the log say what the present peer of this name says of itself. */
+  void logIfChanged(String name) {
+    Session session = sessionManager.session(name);
+    Peer peer = catalogue.peers.named(name);
+    if (session == null || (peer != null && !peer.away && peer.info.equals(session.info()))) {
+      return;
+    }
+    recorder.append(
+        StoreRecord.newBuilder().setJoined(session.info()),
+        () -> {
+          Session current = sessionManager.session(name);
+          if (current != null && catalogue.peers.named(name) != null) {
+            admitIfKnown(current);
+            logIfChanged(name);
+          }
+        });
+  }
+
+  private void admitIfKnown(Session session) {
+    Peer peer =
+        catalogue.peers.holding(
+            Copy.newBuilder().setPeer(session.name()).setDisk(session.info().getDisk()).build());
+    if (peer != null && members.named(session.name()) == null) {
+      var member = new Member(session, peer);
+      var reconciler = new Reconciler(member, catalogue, recorder, () -> agreed(member));
+      members.add(member);
+      reconcilers.put(member, reconciler);
+      reconciler.check();
+    }
+  }
+
+  private void agreed(Member member) {
+    if (!member.reconciled && reconcilers.containsKey(member)) {
+      members.markReconciled(member);
+      repairer.inspector.suspect(member.peer);
+      moreCopiesCount.run();
+    }
+  }
+
+  private void acquired(Member member, ObjectRef object) {
+    long repairBytes = repairer.underway.isRepair(object.getId()) ? object.getSize() : 0;
+    reconciler(member)
+        .acquired(
+            object.getId(),
+            repairBytes,
+            () -> {
+              repairer.underway.acquired(member, object.getId());
+              if (member.acquiring == 0 && sessionManager.settled()) {
+                repairer.passEarly();
+              }
+            });
+  }
+
+  private Reconciler reconciler(Member member) {
+    return requireNonNull(reconcilers.get(member));
+  }
+}

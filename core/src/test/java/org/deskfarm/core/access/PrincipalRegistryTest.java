@@ -1,0 +1,93 @@
+package org.deskfarm.core.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.format.wire.AccessImage;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Enrol;
+import org.deskfarm.format.wire.Holder;
+import org.deskfarm.format.wire.Invite;
+import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.Revoke;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PrincipalRegistryTest {
+  private static final ByteString KEY = ByteString.copyFrom(new byte[91]);
+  private static final long NOW = 1_000_000;
+
+  private final Catalogue catalogue = new Catalogue();
+  private PrincipalRegistry register =
+      new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
+
+  @BeforeEach
+  void appoint() {
+    apply(AccessRequest.newBuilder().setAppoint(Issuer.newBuilder().setKey(KEY)), "admin", NOW);
+  }
+
+  @Test
+  void anInvitationEndsWithItsTimeOrItsUsesAcrossASnapshot() {
+    String guest = invite(2, true);
+    assertThatThrownBy(() -> enrol("late", guest, NOW + 101)).hasMessageContaining("expired");
+    enrol("one", guest, NOW);
+    var image = AccessImage.newBuilder();
+    register.save(image);
+    register = new PrincipalRegistry(catalogue, image.build());
+
+    assertThatThrownBy(() -> enrol("one", guest, NOW)).hasMessageContaining("already");
+    assertThatThrownBy(() -> enrol("a,OU=ADMIN", guest, NOW)).hasMessageContaining("a name is");
+    enrol("two", guest, NOW);
+    assertThatThrownBy(() -> enrol("three", guest, NOW)).hasMessageContaining("used up");
+  }
+
+  @Test
+  void anInvitationCanForbidSeats() {
+    assertThat(enrol("desktop", invite(1, true), NOW).getMayHoldSeat()).isTrue();
+    assertThat(enrol("laptop", invite(1, false), NOW).getMayHoldSeat()).isFalse();
+  }
+
+  @Test
+  void aNameIsFreeAfterItsRevocationEvenIfTheClockWentBack() {
+    String guest = invite(2, true);
+    Holder old = enrol("pc", guest, NOW);
+    var revoke = Revoke.newBuilder().setPeer(true).setName("pc");
+    apply(AccessRequest.newBuilder().setRevoke(revoke), "admin", NOW - 500);
+    assertThat(register.isRevoked(new Identity(Role.PEER, "pc"))).isTrue();
+
+    Holder again = enrol("pc", guest, NOW - 900);
+    assertThat(register.revocations().getFirst().getGeneration())
+        .isStrictlyBetween(old.getGeneration(), again.getGeneration());
+  }
+
+  @Test
+  void aReleaseWithAnotherProtocolIsRefusedByName() {
+    Releases.check(Releases.own().toBuilder().setVersion("9.9").build());
+    Release other = Release.newBuilder().setVersion("9.9").setProtocol(9).build();
+    assertThatThrownBy(() -> Releases.check(other)).hasMessageContaining("deskfarm 9.9");
+  }
+
+  private String invite(int uses, boolean seats) {
+    var invite =
+        Invite.newBuilder()
+            .setPublicKey(KEY)
+            .setLifetimeMillis(100)
+            .setUses(uses)
+            .setMayHoldSeat(seats);
+    return apply(AccessRequest.newBuilder().setInvite(invite), "admin", NOW).getName();
+  }
+
+  private Holder enrol(String name, String guest, long now) {
+    var enrol = Enrol.newBuilder().setName(name).setPublicKey(KEY).setMayHoldSeat(true);
+    return apply(AccessRequest.newBuilder().setEnrol(enrol), guest, now);
+  }
+
+  private Holder apply(AccessRequest.Builder change, String caller, long now) {
+    return register.apply(change.build(), caller, now).getAccess().getHolder();
+  }
+}

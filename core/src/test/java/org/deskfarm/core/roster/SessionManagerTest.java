@@ -1,0 +1,205 @@
+package org.deskfarm.core.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.FakeLoop;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.StartAttempt;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SessionManagerTest implements Replica.Log, SessionManager.Listener {
+  private static final long TICK_MILLIS = 50;
+
+  private final FakeLoop loop = new FakeLoop(1);
+  private final SessionManager sessionManager = new SessionManager(loop, this, this);
+  private final List<Pc> pcs = new ArrayList<>();
+  private long leftAt;
+  private int size;
+  private boolean ticking = true;
+
+  private final class Pc implements Link {
+    final String name = "pc" + pcs.size();
+    final List<Long> warnedAt = new ArrayList<>();
+    final boolean busy;
+    boolean asleep;
+    long reports;
+
+    Pc(boolean busy) {
+      this.busy = busy;
+      pcs.add(this);
+      var info = PeerInfo.newBuilder().setContact(Contact.newBuilder().setName(name));
+      sessionManager.hello(this, Hello.newBuilder().setInfo(info).setReport(report()).build());
+      loop.every(busy ? Timing.BUSY_BEAT_MILLIS : Timing.IDLE_BEAT_MILLIS, this::beat);
+    }
+
+    void beat() {
+      if (!asleep) {
+        sessionManager.report(this, report());
+      }
+    }
+
+    Report report() {
+      return Report.newBuilder()
+          .setNumber(reports++)
+          .setBusyBeatMillis(busy ? (int) Timing.BUSY_BEAT_MILLIS : 0)
+          .build();
+    }
+
+    @Override
+    public Identity remote() {
+      return new Identity(Identity.Role.PEER, name);
+    }
+
+    @Override
+    public void send(Message message) {
+      if (message.getOrders().getSilentCount() > 0) {
+        warnedAt.add(loop.now());
+      }
+    }
+  }
+
+  @BeforeEach
+  void fiveAreWorking() {
+    loop.every(
+        TICK_MILLIS,
+        () -> {
+          if (ticking) {
+            sessionManager.tick();
+          }
+        });
+    for (int i = 0; i < 5; i++) {
+      var _ = new Pc(true);
+    }
+  }
+
+  @Test
+  void noTransferWaitsLongOnASleeperFromItsFirstMissedBeatsUntilItHasLeft() {
+    var sleeper = new Pc(true);
+    loop.run(3_000);
+    sleeper.asleep = true;
+    loop.run(10_000);
+
+    List<Long> warnings = pcs.getFirst().warnedAt;
+    assertThat(warnings.getFirst()).isBetween(3_750L, 3_750 + TICK_MILLIS);
+    assertThat(warnings.getLast()).isEqualTo(leftAt);
+    for (int i = 1; i < warnings.size(); i++) {
+      assertThat(warnings.get(i) - warnings.get(i - 1))
+          .isLessThanOrEqualTo(Timing.BUSY_BEAT_MILLIS);
+    }
+  }
+
+  @Test
+  void oneLatePeerMakesTheLeaderMorePatientWithAllForAWhile() {
+    var late = new Pc(true);
+    var later = new Pc(true);
+    loop.run(3_000);
+    pause(late, 1_000);
+
+    pause(later, 3_000);
+    assertThat(sessionManager.session(later.name)).isNotNull();
+
+    loop.run(180_000);
+    pause(later, 3_000);
+    assertThat(sessionManager.session(later.name)).isNull();
+  }
+
+  private void pause(Pc pc, long millis) {
+    pc.asleep = true;
+    loop.run(millis);
+    pc.asleep = false;
+    loop.run(500);
+  }
+
+  @Test
+  void theWarningsEndWhenThePeerIsHeardAgain() {
+    var slow = new Pc(true);
+    loop.run(3_000);
+    slow.asleep = true;
+    loop.run(1_100);
+    slow.asleep = false;
+    loop.run(10_000);
+
+    assertThat(pcs.getFirst().warnedAt).isNotEmpty().allMatch(at -> at <= 4_250);
+    assertThat(sessionManager.session(slow.name)).isNotNull();
+  }
+
+  @Test
+  void anIdlePeerThatIsGivenAnAttemptIsMissedAsSoonAsABusyOne() {
+    var given = new Pc(false);
+    var idle = new Pc(false);
+    loop.run(3_000);
+    given.asleep = true;
+    idle.asleep = true;
+    Session session = sessionManager.session(given.name);
+    session.order(JobOrder.newBuilder().setStart(StartAttempt.getDefaultInstance()).build());
+
+    loop.run(750);
+    assertThat(session.quiet(loop.now())).isFalse();
+    loop.run(1);
+    assertThat(session.quiet(loop.now())).isTrue();
+    assertThat(sessionManager.session(idle.name).quiet(loop.now())).isFalse();
+  }
+
+  @Test
+  void aCrowdsLeaderIsPausedOnlyIfItHearsNoReportsEither() {
+    size = Timing.CROWD;
+    loop.run(5_000);
+
+    ticking = false;
+    loop.run(2_000);
+    assertThat(sessionManager.settled()).isTrue();
+
+    pcs.forEach(pc -> pc.asleep = true);
+    loop.run(2_000);
+    pcs.forEach(pc -> pc.asleep = false);
+    loop.run(500);
+    assertThat(sessionManager.settled()).isFalse();
+  }
+
+  @Override
+  public void left(Session peer) {
+    leftAt = loop.now();
+  }
+
+  @Override
+  public void joined(Session peer) {}
+
+  @Override
+  public void reported(Session peer, Report report) {}
+
+  @Override
+  public void append(LogRecord record, Consumer<Reply> applied) {
+    throw new AssertionError("the roster is not logged");
+  }
+
+  @Override
+  public void read(Runnable read) {
+    read.run();
+  }
+
+  @Override
+  public Position position() {
+    return Position.getDefaultInstance();
+  }
+
+  @Override
+  public Seating seating() {
+    return Seating.newBuilder().setSize(size).build();
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * What child processes need from the operating system: priority, confinement, pipes and clean-up.
+ */
+package org.deskfarm.engine.process;

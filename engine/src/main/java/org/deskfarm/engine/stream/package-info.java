@@ -1,0 +1,2 @@
+/** Runs Hadoop Streaming scripts. */
+package org.deskfarm.engine.stream;

@@ -1,0 +1,2 @@
+/** Bit-packed columns of numbers. */
+package org.deskfarm.format.column;

@@ -1,0 +1,2 @@
+/** The one stored object: framed, compressed, encrypted and checksummed. */
+package org.deskfarm.format.object;

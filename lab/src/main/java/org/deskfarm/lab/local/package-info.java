@@ -1,0 +1,2 @@
+/** A cluster of real processes on one computer, and its churn. */
+package org.deskfarm.lab.local;

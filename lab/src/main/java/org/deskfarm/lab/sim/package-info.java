@@ -1,0 +1,2 @@
+/** Virtual time, loops, networks and disks, for running {@code core} deterministically. */
+package org.deskfarm.lab.sim;

@@ -1,0 +1,2 @@
+/** A peer's stored objects: writing, scrubbing, and carrying out the leader's orders. */
+package org.deskfarm.peer.disk;

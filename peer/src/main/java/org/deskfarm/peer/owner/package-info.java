@@ -1,0 +1,2 @@
+/** Watches for the PC's owner, and runs the peer only while they are away. */
+package org.deskfarm.peer.owner;

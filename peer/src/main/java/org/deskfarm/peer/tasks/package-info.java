@@ -1,0 +1,5 @@
+/**
+ * Carries attempts out: fetching input, gathering the shuffle, running a worker and storing the
+ * output.
+ */
+package org.deskfarm.peer.tasks;
