@@ -321,7 +321,7 @@ They now have the 200 Mb/s of the other seeds, under the same limits.
 
 ### Its runs
 
-The machine had 32 cores, at a load of 50 to 110.
+The machine had 32 cores, at a load of 8 to 110.
 
 | Commit | What ran | Peers | Seed | Calls | Faults | Violations |
 |---|---|---|---|---|---|---|
@@ -332,11 +332,21 @@ The machine had 32 cores, at a load of 50 to 110.
 | 0480c20 | `spells`, `churn`, with a slow trunk | 9 | 9005 | 1,191 | 93 | 1, see below |
 | 0480c20 | `spells` again, with the corrected driver | 9 | 9005 | 932 | 15 | 0 |
 | 0480c20 | `deskfarm audit`, 100 s | 9 | 9008 | 4,257 | 101 | 0 |
+| 9730342 | `bands`, with 173 jobs | 12 | 9101 | 390 | 14 | 0 |
+| 9730342 | `spells`, with a slow trunk | 9 | 9102 | 779 | 17 | 0 |
+| 9730342 | `recovery`, four times | 14 | 9103 | 333 | 6 | 0 |
+| 9730342 | `reruns` | 14 | 9104 | 53 | 4 | 0 |
+| 9730342 | `deskfarm audit`, 80 s | 7 | 9105 | 4,760 | 81 | 0 |
 
-Seeds 2,000,060 to 2,000,559 passed at 0480c20.
+Seeds 2,000,060 to 2,000,559 passed at 0480c20, where `lies` also caught all 13. An `exodus` that followed it was stopped as it began, to free the machine.
+`reruns` first stopped with an error of its own after seed 9103's `recovery`, since it looked for runs with all of a job's ranges.
 
 The one alarm was of promise 4: four of a floor's five peers left, and a job ran 23 maps again with none seen stranded. The driver told jobs' outputs
 apart by their number of ranges, but a run now has only its band's. It had credited 56 stranded runs to the other job, of 30 maps, and the two jobs together ran 48 again.
 It now groups runs by lease and attempt. That run's sightings were not kept, so it could not be judged again, and the seed was repeated.
+The repeat had one rerun, and `spells` at 9730342 had 31 in one job. The corrected driver accounted for all of them.
+
+Two more were only read: a PC that kept disagreeing ended up trusted unchecked, which is fixed; and a leader whose whole process stalls for 2 s is now
+deposed, which a test used to forbid in a large office.
 
 **Not checked:** real clusters of over 14 peers, or of three floors; a link that is really slow, and so the pacing itself; separate machines; whatever takes days; Windows.

@@ -143,7 +143,7 @@ def play(office: Office, draw: random.Random, case: Case, records: list[bytes]) 
 
 
 def run(office: Office, draw: random.Random) -> None:
-    """Needs twelve peers or more."""
+    """Needs twelve peers or more, and a narrow --trunk, so that the job has one band."""
     numbers = {"numbers": b"".join(b"%d\n" % number for number in range(400_000))}
     office.must("put", write(office.folder / "local" / "numbers", numbers), "/held",
                 "--chunk-size", len(numbers["numbers"]) // (2 * len(office.peers)))

@@ -85,7 +85,7 @@ def reruns(office: Office, draw: random.Random) -> None:
                           "--output", "/shuffled", "--replace", "--detach").out.decode().strip()
         wait_until(120, lambda: office.call("job", "status", job, "--json").json()["reducers_done"] > 1)
         outputs = [peers for name, peers in sorted(holders(office).items()) if name not in earlier and len(peers) == 3
-                   and sections(office.copy(min(peers), name)) == 16 and 2 * len(peers & seats) < len(seats)]
+                   and sections(office.copy(min(peers), name)) > 2 and 2 * len(peers & seats) < len(seats)]
         victims = draw.sample(sorted(draw.choice(outputs)), gone)
         office.note(f"fault {gone} holders of a map's output killed", victims)
         for peer in victims:
