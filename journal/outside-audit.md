@@ -346,7 +346,10 @@ apart by their number of ranges, but a run now has only its band's. It had credi
 It now groups runs by lease and attempt. That run's sightings were not kept, so it could not be judged again, and the seed was repeated.
 The repeat had one rerun, and `spells` at 9730342 had 31 in one job. The corrected driver accounted for all of them.
 
-Two more were only read: a PC that kept disagreeing ended up trusted unchecked, which is fixed; and a leader whose whole process stalls for 2 s is now
-deposed, which a test used to forbid in a large office.
+A PC that kept disagreeing with the other floor used to end up trusted unchecked. It now loses its work in the job. Two weak spots were read, not
+reproduced, and remain at 9730342:
+
+- Pacing never falls below 60% of the most that the trunk has delivered under one leader, even if the link really becomes slower.
+- A leader whose whole process stalls for 2 s is deposed. A test used to forbid that in a large office.
 
 **Not checked:** real clusters of over 14 peers, or of three floors; a link that is really slow, and so the pacing itself; separate machines; whatever takes days; Windows.
