@@ -189,7 +189,12 @@ final class Winners {
 
   /** The splits on which a map disagrees with the winners of their other bands. */
   List<Integer> disputed(TaskName task, TaskOutput output) {
+    if (!open(task) && of(task) == null) {
+      // It has lost to another map, perhaps to one of all bands, which leaves no hashes.
+      return List.of();
+    }
     List<Integer> disputed = new ArrayList<>();
+
     for (int i = 0; i < Math.min(task.getSplitsCount(), output.getSplitHashesCount()); i++) {
       int split = task.getSplits(i);
       if ((won(split) & ~shuffle.bandsOf(task)) != 0

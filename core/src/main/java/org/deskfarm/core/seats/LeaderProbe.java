@@ -35,6 +35,10 @@ final class LeaderProbe {
     if (complainant.role() == Identity.Role.PEER) {
       cutOff.add(complainant.name());
     }
+    probe(leader, ofTerm);
+  }
+
+  void probe(Contact leader, long ofTerm) {
     long now = loop.now();
     if (ofTerm != term || now - probedAt >= GAP_MILLIS) {
       term = ofTerm;

@@ -277,6 +277,7 @@ final class MembershipManager {
           SeatBeat.newBuilder()
               .setNumber(beats)
               .setAgreedMillis(agreed)
+              .setProbe(reachability.wantsProbeBy(member))
               .setAcknowledged(consensus.acknowledged(member));
       send(member, SeatMessage.newBuilder().setBeat(beat));
     }

@@ -50,6 +50,12 @@ final class Reachability {
     }
   }
 
+  /** Whether to ask for this member's evidence: a complainant may have reached only another. */
+  boolean wantsProbeBy(Member member) {
+    Verdict own = probes.get(member);
+    return own != null && !own.failed() && probes.values().stream().anyMatch(Verdict::failed);
+  }
+
   /** Whether most members, and at least two, have failed to open a new connection. */
   boolean takesNoConnections() {
     probes.values().removeIf(verdict -> loop.now() - verdict.heardAt() > CURRENT_MILLIS);

@@ -216,6 +216,10 @@ final class Seat {
       } else {
         elections.heard(link, from);
         clock.told(message.getBeat().getAgreedMillis());
+        Contact leader = directory.addresses().find(from.getName());
+        if (message.getBeat().getProbe() && leader != null) {
+          probe.probe(leader, message.getTerm());
+        }
       }
     }
     var echo =

@@ -324,8 +324,13 @@ final class Repairer {
       // The room that map output leaves unused would be gone when its job ends.
       return false;
     }
+    // A copy that only evens out the floors makes another one surplus, so it borrows its room.
+    boolean evensFloors =
+        need.protection()
+            && table.copies(id) >= Math.max(COPIES + 1, catalogue.holdings.wantedCopies(id));
+    long growth = evensFloors ? 0 : table.size(id);
     return table.copies(id) < ObjectTable.MAX_HOLDERS
-        && table.storedBytes() + underway.bytes() + table.size(id) <= limit * table.dataBytes();
+        && table.storedBytes() + underway.bytes() + growth <= limit * table.dataBytes();
   }
 
   /** What this chunk's group would take on disk with another copy of it, over one copy of each. */

@@ -108,6 +108,16 @@ class WinnersTest {
   }
 
   @Test
+  void aMapThatWasBeatenByOneOfAllBandsDisputesNothing() {
+    Winner whole = map(1, 10, 0, 1);
+    banded.add(whole.toBuilder().setOutput(inBand(0, whole, 7).getOutput()).build());
+    Winner late = inBand(1, map(2, 20, 0, 1), 7);
+
+    assertThat(banded.admits(late, 0)).isFalse();
+    assertThat(banded.disputed(late.getTask(), late.getOutput())).isEmpty();
+  }
+
+  @Test
   void aMapLosesIfAnotherBandsMapGotSomethingElseFromOneOfItsSplits() {
     banded.add(inBand(0, map(1, 10, 0, 1), 7));
     Winner other = inBand(1, map(2, 20, 1, 2), 8);

@@ -151,6 +151,21 @@ class SeatsTest {
   }
 
   @Test
+  void aComplaintToOneSeatIsEnoughToReplaceALeaderThatTakesNoNewConnections() {
+    var office = new Office(1, 3);
+    office.timeline.runFor(5_000);
+    Pc leader = office.leader();
+    Pc unknown = office.pcs.stream().filter(pc -> pc != leader).toList().getLast();
+    Client client = office.client();
+    Set<VirtualNetwork.Port> apart = Set.of(client.port, unknown.port);
+    office.network.reachability(
+        (from, to) -> from.equals(to) || !apart.containsAll(List.of(from, to)));
+    leader.port.blockInbound(true);
+    client.await(true, 10_000);
+    assertThat(office.leader()).isNotSameAs(leader);
+  }
+
+  @Test
   void oneClientThatCannotReachTheLeaderFellsNobody() {
     var office = new Office(1, 12);
     Client client = office.client();
