@@ -89,7 +89,20 @@ final class Crossings {
 
   /** How much work the trunk should have in hand. */
   double horizonSeconds() {
-    return MAPS_AHEAD * leadSeconds + SECONDS_AHEAD + mapSeconds / 2;
+        return horizonSeconds(mapSeconds);
+  }
+
+  private double horizonSeconds(double secondsPerMap) {
+    return MAPS_AHEAD * leadSeconds + SECONDS_AHEAD + secondsPerMap / 2;
+  }
+
+  /**
+   * Whether to rebuild input rather than wait for output that needs the trunk for this long. The
+   * other floor must first free a slot, so running maps that are slower than usual add to the wait.
+   */
+  boolean slowerThanRebuilding(double trunkSeconds, double usualMapSeconds) {
+    double late = Math.max(0, mapSeconds - usualMapSeconds);
+    return trunkSeconds + late > horizonSeconds(mapSeconds - late);
   }
 
   boolean hasRoom(String floor) {

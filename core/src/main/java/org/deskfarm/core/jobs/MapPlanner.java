@@ -227,7 +227,7 @@ final class MapPlanner {
                     + NEGLIGIBLE_SECONDS,
         imports,
         mayRebuild,
-        mayRebuild && importSeconds(floor, backlog) > crossings.horizonSeconds(),
+        mayRebuild && crossings.slowerThanRebuilding(importSeconds(floor, backlog), mapSeconds),
         worst);
   }
 
