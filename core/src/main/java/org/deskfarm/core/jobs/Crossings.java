@@ -89,7 +89,7 @@ final class Crossings {
 
   /** How much work the trunk should have in hand. */
   double horizonSeconds() {
-        return horizonSeconds(mapSeconds);
+    return horizonSeconds(mapSeconds);
   }
 
   private double horizonSeconds(double secondsPerMap) {
