@@ -60,9 +60,22 @@ and writes added up to 100 MB/s for each PC throughout, so the cap is on their s
 
 They were timed together, and gained 22 s. Maps ended 4 s sooner, and the reduces took 24 s, not 42. The third column shows each one's own effect.
 
+## The last runs
+
+`d0213ab` has [a cheaper engine](engine-cycles.md), and the Evening took 110, 108 and 116 s, with the maps done at 89. Workers' CPU fell from 8.4 to 7.2 s/GB and peers' from 4.8 to 3.7.
+The store had been loaded again, and those changes were not timed one by one. The night's shape went from 153 to 134 s. In the first of those runs the trunk
+had idled for 50 s, since its long maps held every slot before any that crossed was started. The release's second Evening changed its leader, and had not finished its maps at 560 s.
+
+Two later changes to the scheduler have not run on this bed: fewer optional crossings while workers are cold, and the one below.
+
+**When to rebuild.** A floor rebuilt what it lacked only if the trunk needed longer for it than the trunk's horizon, and that horizon grows with the time of the running maps.
+So slow maps on the other floor made a floor less willing to stop waiting for them. The scenario for this failed for 5 of its first 36 seeds, and had passed by luck.
+Adding the whole time of a map to the wait was rejected untimed: with maps of 10 to 45 s nearly every idle slot would rebuild, at eight times the reads. Only the time by which
+running maps exceed the usual one is added, which changes nothing where the floors are alike. All 36 seeds then pass.
+
 ## What is left
 
-The roofline is 87 s. The maps take 103 s, and the disks are full for nearly all of it.
+The roofline is 86 s. The maps take 89 s, and the disks are full for nearly all of it.
 
 | Idea | Disk bytes saved, of 410 GB | Why not yet |
 |---|---|---|

@@ -101,3 +101,16 @@ sessions have ended. Planted again at c5c2a7d, the bug failed 24 of 300 seeds. N
 Seeds 1 to 300, under JaCoCo, ran 1,455 of 1,499 lines of `core.jobs`, 1,942 of 2,124 of `core.store`
 and 1,709 of 1,932 of `core.seats`. That showed that no seed lost a finished reduce's output, which is
 now a scenario.
+
+## 10,000 seeds after the bands
+
+The 300 seeds of the test suite passed, and so had 1,200 more. Of 10,000, three failed, each for its own reason. All pass at aa4c7e6.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 8344 | A map of one band lost to a map of all bands, which keeps no hashes, and was compared with them all the same. The leader threw, or would have seen a dispute where there was none | A map that has lost the race disputes nothing |
+| 3964 | The leader took no new connections, and it takes two seats' word to fell it. One seat had a new address, so the client most likely told only the other | After one seat's probe fails, the leader asks the others to probe |
+| 9205 | The store was at six times its data, and evening out a chunk's floors needs a fifth copy for a moment. So it never began | Such a copy borrows its room. The store exceeds the limit by one object at most |
+
+Seed 2,001,492 still fails. Repair is moving when its 120 s end, with 8 of 250 objects to go. The limit was left as it is.
+The search from 2,000,000 was stopped by its time limit, so there may be others like it.
