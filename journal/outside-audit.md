@@ -337,6 +337,9 @@ The machine had 32 cores, at a load of 8 to 110.
 | 9730342 | `recovery`, four times | 14 | 9103 | 333 | 6 | 0 |
 | 9730342 | `reruns` | 14 | 9104 | 53 | 4 | 0 |
 | 9730342 | `deskfarm audit`, 80 s | 7 | 9105 | 4,760 | 81 | 0 |
+| 015f5ef | `bands`, with 107 jobs | 12 | 9201 | 259 | 14 | 0 |
+| 015f5ef | `spells` | 9 | 9202 | 622 | 15 | 0 |
+| 015f5ef | `deskfarm audit`, 80 s | 7 | 9203 | 2,574 | 56 | 0 |
 
 Seeds 2,000,060 to 2,000,559 passed at 0480c20, where `lies` also caught all 13. An `exodus` that followed it was stopped as it began, to free the machine.
 `reruns` first stopped with an error of its own after seed 9103's `recovery`, since it looked for runs with all of a job's ranges.
