@@ -119,7 +119,7 @@ public final class Authorizer {
           read(call, reply -> reply.setReliance(departures.reliance(request.getRelianceOn())));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case QUARANTINE, KIND_NOT_SET ->
+      case QUARANTINE, GRANT_PRIORITY, RAISE_FEATURE_LEVEL, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");
     }
   }

@@ -77,7 +77,8 @@ public final class JobLeader implements SessionManager.Listener {
       case LOGS -> call.read(() -> reply(logs(request.getLogs(), call)));
       case TIMELINE -> call.answer(reply(timeline(request.getTimeline())));
       case MAP_OUTPUTS -> mapOutputs(request.getMapOutputs(), call);
-      case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
+      case RETRY, SET_PRIORITY, KIND_NOT_SET ->
+          throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
   }
 

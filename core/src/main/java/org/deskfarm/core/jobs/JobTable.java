@@ -131,7 +131,7 @@ public final class JobTable {
       case REVOKE -> job.revoke(record.getRevoke());
       case RESTART -> job.restart();
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
-      case SUBMIT, KIND_NOT_SET -> {}
+      case SUBMIT, START, RESUME, PRIORITY, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
     if (job.history.state() == JobState.RUNNING && job.ready()) {
       job.commit(time);
@@ -143,7 +143,7 @@ public final class JobTable {
 
   private long submit(Submission submission, Identity user, long time) {
     return switch (submission.getOutcomeCase()) {
-      case ADMITTED -> admitted(submission, user, time);
+      case ADMITTED, DEFERRED -> admitted(submission, user, time);
       case JOINS -> submission.getJoins();
       case REFUSAL ->
           throw new Refused(
