@@ -37,8 +37,6 @@ final class Depots {
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
 
-  /** Runs this large fill the uplinks, and change pairs too often for their connections to last. */
-  private static final long LARGE_RUN_BYTES = FULL_BYTES / OUTPUTS_OF_LEEWAY;
 
   private static final int OUTPUTS_OF_VETERAN = 24;
 
@@ -120,11 +118,7 @@ final class Depots {
     byWriter.put(writer.name(), pair);
     pair.bytes += size;
     pair.members.forEach(member -> given.addTo(member.name(), size));
-    List<Member> chain = new ArrayList<>(pair.members);
-    if (size >= LARGE_RUN_BYTES && holders.size() == 1) {
-      chain.sort(Comparator.comparingInt(each -> -taken.onSwitch(each.peer)));
-    }
-    return chain.subList(0, holders.size() == 1 ? 2 : 1);
+    return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
   }
 
   /** A few of the floor's depots, so that an output which is copied again is sure to find one. */
@@ -172,14 +166,9 @@ final class Depots {
   private @Nullable Pair choose(
       String floor, List<Pair> pairs, Predicate<Pair> usable, List<Peer> holders, long size) {
     var taken = new Spread(holders);
-    // With one on the writer's switch, a run is still on two switches, and takes an uplink once.
-    int near = size >= LARGE_RUN_BYTES ? 1 : 0;
     Comparator<Pair> exposure =
         Comparator.comparingInt(
-            pair ->
-                Math.abs(
-                    near
-                        - pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum()));
+            pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
     long now = loop.now();
     Comparator<Pair> order =
         exposure

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.List;
 import java.util.EnumMap;
 import java.util.Map;
 import org.deskfarm.core.roster.Session;
@@ -32,6 +33,9 @@ final class Member {
 
   /** Whether the catalogue has been checked against its disk, so that its copies count. */
   boolean reconciled;
+
+  /** Its floor and switch, as of then. */
+  List<String> switchName = List.of();
 
   /** How much it has been given to store, in objects weighted by how little room it has. */
   final Map<Load, Double> loads = new EnumMap<>(Load.class);

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -27,6 +28,8 @@ final class Members {
   private final SessionManager sessionManager;
   private final Map<String, Member> byName = new HashMap<>();
   private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
+
+  private final Map<List<String>, List<Member>> reconciledBySwitch = new HashMap<>();
 
   /** By peer's number, since every look at an object asks these of each of its holders. */
   private final List<@Nullable Member> byNumber = new ArrayList<>();
@@ -111,16 +114,13 @@ final class Members {
   /** Every reconciled peer of a small floor, and a random few of a large one. */
   List<Member> sample() {
     var sample = new ArrayList<Member>();
-    for (List<Member> floor : reconciledByFloor.values()) {
-      if (floor.size() <= SMALL_FLOOR) {
-        sample.addAll(floor);
-      } else {
-        for (int i = 0; i < SAMPLE; i++) {
-          sample.add(any(floor));
-        }
-      }
-    }
+    reconciledByFloor.values().forEach(floor -> sample.addAll(sample(floor)));
     return sample;
+  }
+
+  /** The same for the switch of this peer. */
+  List<Member> sampleBeside(Peer peer) {
+    return sample(reconciledBySwitch.getOrDefault(Spread.switchOf(peer), List.of()));
   }
 
   /** For when a sample has failed. */
@@ -145,6 +145,8 @@ final class Members {
       member.loads.putAll(any(floor).loads);
     }
     floor.add(member);
+    member.switchName = Spread.switchOf(member.peer);
+    reconciledBySwitch.computeIfAbsent(member.switchName, _ -> new ArrayList<>()).add(member);
     member.reconciled = true;
     counting.set(member.peer.number);
     reconciledCount++;
@@ -158,9 +160,14 @@ final class Members {
     graceUntil.set(member.peer.number, loop.now() + GRACE_MILLIS);
     if (member.reconciled) {
       requireNonNull(reconciledByFloor.get(member.floor())).remove(member);
+      requireNonNull(reconciledBySwitch.get(member.switchName)).remove(member);
       member.reconciled = false;
       reconciledCount--;
     }
+  }
+
+  private List<Member> sample(List<Member> all) {
+    return all.size() <= SMALL_FLOOR ? all : Stream.generate(() -> any(all)).limit(SAMPLE).toList();
   }
 
   private Member any(List<Member> floor) {

@@ -30,6 +30,12 @@ final class Placer {
   /** A writer that is refused asks again well within this time. */
   private static final long REFUSING_MILLIS = 3_000;
 
+  /**
+   * A reader's piece of so large a run repays a connection of its own, so it needs no depots. Such
+   * runs fill the uplinks, so two of the three copies lie on one switch.
+   */
+  private static final long LARGE_RUN_BYTES = 60_000_000;
+
   private final Loop loop;
   private final Peers peers;
   private final Members members;
@@ -112,7 +118,8 @@ final class Placer {
     Set<String> avoid = Set.copyOf(request.getAvoidList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
-    boolean depotsTried = load != Member.Load.MAP_OUTPUT;
+    boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
+    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun;
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.
       if (!depotsTried && holders.size() + targets.size() > 0) {
@@ -130,14 +137,19 @@ final class Placer {
               : member -> (spread.onFloor(member.peer) == 0) == wantsNewFloor;
       Predicate<Member> eligible =
           member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
+      boolean beside = largeRun && holders.size() + targets.size() == 1;
       ToLongFunction<Member> rank =
           member ->
               Spread.rank(
                   spread.onMachine(member.peer),
                   rightFloor.test(member) ? 0 : 1,
-                  spread.onSwitch(member.peer),
+                  Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
-      Member target = choose(request.getSize(), eligible, rank, load);
+      List<Member> nominees =
+          beside
+              ? members.sampleBeside(holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
+              : List.of();
+      Member target = choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {
         Refused refusal = refusal(request, avoid);
         lastRefusal = refusal.toMessage().getMessage();

@@ -51,7 +51,7 @@ final class Spread {
     return rank;
   }
 
-  private static List<String> switchOf(Peer peer) {
+  static List<String> switchOf(Peer peer) {
     return List.of(peer.floor(), peer.info.getSwitchName());
   }
 }
