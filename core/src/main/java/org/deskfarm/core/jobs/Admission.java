@@ -85,7 +85,7 @@ final class Admission {
         new Sizing(
             job.getInputsCount() > 0, input.files().bytes(), job.getMaps(), Math.max(1, slots));
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
-    boolean even = job.getEvenPartitions() && reducers >= sizing.ranges();
+    boolean even = job.getEvenPartitions() && sizing.evenEnough(reducers);
     boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
     return submission.setAdmitted(
         admitted

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +26,7 @@ final class LostOutputs {
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
 
-  private static final int MAPS_SURVEYED_PER_MILLI = 10;
+  private static final int MAPS_PER_REVIEW = 3_000;
 
   private static final class Loss {
     final Winner winner;
@@ -48,7 +50,7 @@ final class LostOutputs {
 
   private long allNeededUntil = Long.MIN_VALUE;
   private boolean surveyDue = true;
-  private long nextSurveyAt = Long.MIN_VALUE;
+  private final Deque<Winner> unsurveyed = new ArrayDeque<>();
 
   LostOutputs(Job job, ObjectLocations store) {
     this.job = job;
@@ -99,12 +101,15 @@ final class LostOutputs {
   }
 
   void review(long now) {
-    if (surveyDue && now >= nextSurveyAt) {
+    if (surveyDue && unsurveyed.isEmpty()) {
       surveyDue = false;
-      nextSurveyAt = now + job.winners.maps().size() / MAPS_SURVEYED_PER_MILLI;
-      job.winners.maps().stream()
-          .filter(map -> map.getOutput().getRunsCount() > 0 && !readable(map))
-          .forEach(map -> lose(map, now));
+      unsurveyed.addAll(job.winners.maps());
+    }
+    for (int i = 0; i < MAPS_PER_REVIEW && !unsurveyed.isEmpty(); i++) {
+      Winner map = unsurveyed.remove();
+      if (map.getOutput().getRunsCount() > 0 && !readable(map)) {
+        lose(map, now);
+      }
     }
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
   }

@@ -3,14 +3,9 @@ package org.deskfarm.core.jobs;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalDouble;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.TaskName;
@@ -25,7 +20,7 @@ final class Sampler {
   private static final int MOST_TASKS = 256;
   private static final int MOST_SPLITS_PER_TASK = 16;
 
-  /** A range's size is then known to about a tenth. */
+  /** A range's size is then known to about a tenth, even without pooling. */
   private static final int KEYS_PER_RANGE = 100;
 
   private static final int MOST_KEYS = 300_000;
@@ -40,8 +35,7 @@ final class Sampler {
   private final SplitIndex index;
   private final IntSet drawn = new IntOpenHashSet();
 
-  /** The bytes of shuffle that each sampled key stands for. */
-  private final NavigableMap<Boundary, Double> weights = new TreeMap<>(KeyRanges.ORDER);
+  private SampledKeys keys;
 
   private double inputBytes;
   private double emittedBytes;
@@ -54,6 +48,7 @@ final class Sampler {
     this.job = job;
     this.context = context;
     this.index = index;
+    keys = noKeys();
   }
 
   boolean hasWork() {
@@ -116,7 +111,7 @@ final class Sampler {
       emittedBytes += emitted;
       sample.getKeysList().stream()
           .filter(key -> key.getPartition() >= 0 && key.getPartition() < job.spec.getReducers())
-          .forEach(key -> weights.merge(key, emitted / sample.getKeysCount(), Double::sum));
+          .forEach(key -> keys.add(key, emitted / sample.getKeysCount()));
     }
   }
 
@@ -125,37 +120,17 @@ final class Sampler {
     return inputBytes == 0 ? OptionalDouble.empty() : OptionalDouble.of(emittedBytes / inputBytes);
   }
 
+  /** To be asked once, since the sample is then dropped. */
   List<Boundary> boundaries() {
     double least = LEAST_RANGE_BYTES * inputBytes / Math.max(1, job.history.inputBytes());
     double share = Math.max(emittedBytes / Math.max(1, job.shuffle.wantedRanges()), least);
-    return quantiles(weights, job.spec.getReducers(), share);
+    List<Boundary> boundaries = share > 0 ? keys.boundaries(share) : List.of();
+    keys = noKeys();
+    return boundaries;
   }
 
-  /** Cuts each partition, between keys, into equal ranges of about {@code share}. */
-  static List<Boundary> quantiles(
-      NavigableMap<Boundary, Double> weights, int partitions, double share) {
-    double[] sizes = new double[partitions];
-    weights.forEach((key, weight) -> sizes[key.getPartition()] += weight);
-    List<Boundary> chosen = new ArrayList<>();
-    int partition = -1;
-    double below = 0;
-    long passed = 0;
-    for (Map.Entry<Boundary, Double> key : weights.entrySet()) {
-      if (key.getKey().getPartition() != partition) {
-        partition = key.getKey().getPartition();
-        below = 0;
-        passed = 0;
-      }
-      long ranges = Math.round(sizes[partition] / share);
-      double middle = (below + key.getValue() / 2) / sizes[partition];
-      long reached = Math.min(ranges - 1, (long) (ranges * middle));
-      if (reached > passed && below > 0) {
-        chosen.add(key.getKey());
-      }
-      passed = Math.max(passed, reached);
-      below += key.getValue();
-    }
-    return chosen;
+  private SampledKeys noKeys() {
+    return new SampledKeys(job.spec.getReducers(), job.spec.getEvenPartitions());
   }
 
   private int tasks() {

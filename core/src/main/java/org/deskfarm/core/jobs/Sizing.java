@@ -19,6 +19,8 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
 
   private static final long USUAL_INPUT_PER_REDUCE = 500_000_000;
 
+  private static final long LONG_REDUCE_INPUT = 2_000_000_000;
+
   /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
   private static final long LEAST_INPUT_PER_PIECE = 64_000;
 
@@ -38,6 +40,14 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   /** The key ranges that are wanted, if the job's partitions may be split. */
   public int ranges() {
     return hasInput ? (int) Math.min(reduces(), inputBytes / LEAST_INPUT_PER_RANGE) : reduces();
+  }
+
+  /**
+   * Whether so many hashed partitions need no sample. Long reduces repay one anyway, since it parts
+   * the busiest keys from each other and from the rest.
+   */
+  boolean evenEnough(int partitions) {
+    return partitions >= ranges() && inputBytes <= partitions * LONG_REDUCE_INPUT;
   }
 
   int reducers() {

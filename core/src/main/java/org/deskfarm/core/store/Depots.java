@@ -37,7 +37,6 @@ final class Depots {
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
 
-
   private static final int OUTPUTS_OF_VETERAN = 24;
 
   private static final int NOMINEES = 12;

@@ -1,7 +1,7 @@
 package org.deskfarm.core.store;
 
-import java.util.List;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.Contact;

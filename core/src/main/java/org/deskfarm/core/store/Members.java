@@ -1,6 +1,5 @@
 package org.deskfarm.core.store;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.SessionManager;
 import org.jspecify.annotations.Nullable;

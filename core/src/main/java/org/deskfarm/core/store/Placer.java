@@ -147,7 +147,8 @@ final class Placer {
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
       List<Member> nominees =
           beside
-              ? members.sampleBeside(holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
+              ? members.sampleBeside(
+                  holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
               : List.of();
       Member target = choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {

@@ -6,8 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Random;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Boundary;
@@ -48,12 +47,32 @@ class ShuffleTest {
 
   @Test
   void aSampleGivesEvenRangesAndAHotKeyOneOfItsOwn() {
-    NavigableMap<Boundary, Double> weights = new TreeMap<>(KeyRanges.ORDER);
-    inSecond("a", "b", "c", "d", "e", "f", "g", "h", "i").forEach(key -> weights.put(key, 1.0));
-    weights.put(inSecond("e").getFirst(), 4.0);
-    weights.put(Boundary.newBuilder().setKey(ByteString.copyFromUtf8("z")).build(), 4.0);
+    var keys = new SampledKeys(2, false);
+    inSecond("a", "b", "c", "d", "e", "f", "g", "h", "i").forEach(key -> keys.add(key, 1));
+    keys.add(inSecond("e").getFirst(), 3);
+    keys.add(Boundary.newBuilder().setKey(ByteString.copyFromUtf8("z")).build(), 4);
 
-    assertThat(Sampler.quantiles(weights, 2, 4)).isEqualTo(inSecond("e", "f"));
+    assertThat(keys.boundaries(4)).isEqualTo(inSecond("e", "f"));
+  }
+
+  @Test
+  void tenKeysForEachRangeAreEnoughWherePartitionsAreHashed() {
+    int partitions = 200;
+    var keys = new SampledKeys(partitions, true);
+    var random = new Random(1);
+    for (int i = 0; i < 10 * 5 * partitions; i++) {
+      String key = "%09d".formatted(random.nextInt(1_000_000_000));
+      keys.add(inSecond(key).getFirst().toBuilder().setPartition(i % partitions).build(), 1);
+    }
+    Collections.nCopies(30, inSecond("500000000").getFirst()).forEach(key -> keys.add(key, 1));
+
+    var ranges = new KeyRanges(partitions, keys.boundaries(10));
+    for (int range = 0; range < ranges.count(); range++) {
+      String from = ranges.start(range).getKey().toStringUtf8();
+      String to = ranges.end(range).getKey().toStringUtf8();
+      long width = Long.parseLong(to.isEmpty() ? "1000000000" : to) - Long.parseLong("0" + from);
+      assertThat(width).isLessThan(from.equals("500000000") ? 20_000_000 : 240_000_000);
+    }
   }
 
   @Test

@@ -79,7 +79,7 @@ class PlacementTest {
   }
 
   @Test
-  void aLargeRunOftenGoesFirstToItsWritersSwitchAndAlwaysToAnother() {
+  void aLargeRunGoesFirstToItsWritersSwitchAndAlwaysToAnother() {
     var office = new FakeOffice(200, 4);
     var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(300_000_000);
     int near = 0;
@@ -90,7 +90,7 @@ class PlacementTest {
       assertThat(chain.getLast().info.getSwitchName()).isNotEqualTo(own);
       near += chain.getFirst().info.getSwitchName().equals(own) ? 1 : 0;
     }
-    assertThat(near).isGreaterThan(80);
+    assertThat(near).isEqualTo(200);
   }
 
   @Test
