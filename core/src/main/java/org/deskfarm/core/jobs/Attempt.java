@@ -7,6 +7,9 @@ import org.deskfarm.format.wire.TaskName;
 
 /** One try at a task, in the leader's memory. */
 final class Attempt {
+  /** An attempt that has been fetching for longer than this is not about to need a slot. */
+  private static final long PROMPT_FETCH_MILLIS = 500;
+
   final long id;
   final long job;
   final TaskName task;
@@ -65,6 +68,15 @@ final class Attempt {
     fraction = progress.getFraction();
     movedBytes = progress.getMovedBytes();
     crossingBytes = stage == Stage.STORING ? progress.getCrossingBytes() : crossingBytes;
+  }
+
+  /** Whether it holds a slot or soon will. Waiting reducers don't, so they can't starve maps. */
+  boolean needsSlot(long now) {
+    return switch (stage) {
+      case FETCHING -> now - startedAt < PROMPT_FETCH_MILLIS;
+      case QUEUED, COMPUTING -> true;
+      case STORING, UNRECOGNIZED -> false;
+    };
   }
 
   /** How much of its computing is done, from 0 to 1. */

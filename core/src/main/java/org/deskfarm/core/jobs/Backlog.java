@@ -38,6 +38,11 @@ final class Backlog {
     return anyPending.isEmpty();
   }
 
+  /** The splits that are pending in the band that has most. */
+  int size() {
+    return Arrays.stream(pendingCount).max().orElse(0);
+  }
+
   /** Whether the split has become pending since this was last asked of it. */
   boolean takeReturned(int split) {
     boolean was = returned.get(split);

@@ -31,6 +31,11 @@ final class Crossings {
 
   private static final double WARMING_MILLIS = 15_000;
 
+  /** Jobs that yield to a higher priority keep one part in this many of the slots and the trunk. */
+  static final int YIELDED_PART = 16;
+
+  boolean yielding;
+
   private final SchedulerContext context;
   private final Map<String, Long> waiting = new HashMap<>();
   private final long startedAt;
@@ -79,7 +84,11 @@ final class Crossings {
   }
 
   double seconds(double bytes) {
-    return bytes / context.trunk.bytesPerSecond();
+    return bytes / bytesPerSecond();
+  }
+
+  private double bytesPerSecond() {
+    return context.trunk.bytesPerSecond() / (yielding ? YIELDED_PART : 1);
   }
 
   /** How long the trunk needs for what this floor's attempts will send. */
@@ -120,7 +129,6 @@ final class Crossings {
   /** The most that one map should send across. */
   double largestBytes() {
     double seconds = (context.now() - startedAt) / GROWTH_MILLIS;
-    return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS)
-        * context.trunk.bytesPerSecond();
+    return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS) * bytesPerSecond();
   }
 }

@@ -158,6 +158,10 @@ final class JobExecution implements Winners.Listener {
     return attempts.size() - pastComputing.size();
   }
 
+  int priority() {
+    return job.spec.getPriority();
+  }
+
   /** When the job was last given a slot. */
   long servedAt() {
     return servedAt;
@@ -489,6 +493,11 @@ final class JobExecution implements Winners.Listener {
                   .toList()
                   .forEach(this::discard));
     }
+  }
+
+  /** Its slot goes to another job. That is nobody's failure. */
+  void preempt(Attempt attempt) {
+    discard(attempt);
   }
 
   private void discard(Attempt attempt) {

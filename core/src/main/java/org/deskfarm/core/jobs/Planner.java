@@ -163,6 +163,37 @@ final class Planner {
         : sampler.hasWork();
   }
 
+  /** About how many more slots the job could use at once. */
+  int waitingTasks() {
+    if (!job.shuffle.laidOut()) {
+      return sampler.hasWork() ? job.splits.count() : 0;
+    }
+    return backlog.size()
+        + retries.size()
+        + reruns.size()
+        + stragglers.size()
+        + (reducing() ? homes.unclaimed() : 0);
+  }
+
+  /** About how many tasks have yet to start. */
+  int tasksLeft() {
+    return backlog.size() + homes.unclaimed();
+  }
+
+  /** Until an attempt has computed, as far as that can be told. */
+  double millisLeft(Attempt attempt) {
+    return speculator.millisLeft(attempt, context.now());
+  }
+
+  /** Whether a job of higher priority has work for the whole office. */
+  boolean yielding() {
+    return crossings.yielding;
+  }
+
+  void yielding(boolean yielding) {
+    crossings.yielding = yielding;
+  }
+
   /** A band's reduces may start before the other bands' last maps have ended. */
   private boolean reducing() {
     return backlog.isEmpty()

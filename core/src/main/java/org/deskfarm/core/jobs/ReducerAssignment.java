@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ReducerAssignment {
   private static final long TINY_BYTES = 500_000;
 
+  /** Fetched in about a second, which beats waiting for another job's task. */
+  private static final long QUICK_BYTES = 50_000_000;
+
   private static final double GATHERED_BYTES_PER_MILLI = 50_000;
 
   private record Absence(List<Integer> ranges, long until) {}
@@ -189,7 +192,12 @@ final class ReducerAssignment {
   }
 
   void release(int range) {
-    claims.merge(range, -1, Integer::sum);
+    claims.compute(range, (_, count) -> count == null || count == 1 ? null : count - 1);
+  }
+
+  /** About how many ranges have neither a winner nor an attempt. */
+  int unclaimed() {
+    return Math.max(0, job.shuffle.ranges().count() - job.winners.reduces().size() - claims.size());
   }
 
   boolean contested(int range) {
@@ -223,7 +231,9 @@ final class ReducerAssignment {
         }
         long bytes = sizes.bytes(queue.getLast());
         boolean behind =
-            ((slow && worker.load(now) >= worker.slots()) || queue.size() > worker.slots())
+            ((worker.load(now) >= worker.slots()
+                        && (slow || (bytes < QUICK_BYTES && !working(worker))))
+                    || queue.size() > worker.slots())
                 && !fetching(worker);
         if ((worker.session.quiet(now) || bytes < TINY_BYTES || behind)
             && (bands.reads(idle, queue.getLast())
@@ -256,6 +266,11 @@ final class ReducerAssignment {
     queue.forEach(
         worker -> turns.put(worker, onFloor.merge(worker.session.floor(), 1, Integer::sum)));
     return turns;
+  }
+
+  private boolean working(WorkerState worker) {
+    return worker.attempts.stream()
+        .anyMatch(attempt -> attempt.job == job.id() && attempt.stage != Stage.STORING);
   }
 
   private boolean fetching(WorkerState worker) {

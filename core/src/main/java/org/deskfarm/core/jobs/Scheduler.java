@@ -22,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the office's slots between the running jobs: a free slot goes to the highest priority, and
- * there to the job with the fewest attempts; equals take turns. Running attempts are never
- * pre-empted.
+ * there to the job with the fewest attempts; equals take turns. A job that has less than its share
+ * then {@linkplain Preemption takes slots back}.
+ *
+ * <p>While a job has work for the whole office, those of lower priority yield: they keep a small
+ * part of the slots and of the trunk, and get no more even where slots are idle, since disks and
+ * links are the limit there.
  */
 final class Scheduler {
   /** A new leader waits this long for peers to say what they are running and have gathered. */
@@ -48,8 +52,10 @@ final class Scheduler {
 
   private static final double LARGE_JOB_SHARE = 0.25;
 
+  private static final List<Search> FAR_AND_NEAR = List.of(Search.LOCAL, Search.ANYWHERE);
+
   private static final Comparator<JobExecution> FAIR =
-      Comparator.<JobExecution>comparingLong(run -> -(long) run.job.spec.getPriority())
+      Comparator.<JobExecution>comparingLong(run -> -(long) run.priority())
           .thenComparingInt(JobExecution::demand)
           .thenComparingLong(JobExecution::servedAt);
 
@@ -61,6 +67,7 @@ final class Scheduler {
   /** Peers that may have room since the last pass. */
   private final Set<WorkerState> stirred = new LinkedHashSet<>();
 
+  private final Preemption preemption = new Preemption();
   private final long startedAt;
   private long reviewedAt = Long.MIN_VALUE / 2;
   private boolean passDue;
@@ -160,8 +167,22 @@ final class Scheduler {
     long gap =
         Math.min(context.workers().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
     if (!runs.isEmpty() && adopted() && context.now() - reviewedAt >= gap) {
+      long since = Math.min(context.now() - reviewedAt, LONGEST_REVIEW_GAP_MILLIS);
       reviewedAt = context.now();
-      runs.values().stream().sorted(FAIR).forEach(JobExecution::tick);
+      List<JobExecution> ranked = runs.values().stream().sorted(FAIR).toList();
+      ranked.forEach(JobExecution::tick);
+      long leading =
+          ranked.stream()
+              .filter(this::fillsOffice)
+              .mapToLong(JobExecution::priority)
+              .max()
+              .orElse(Long.MIN_VALUE);
+      ranked.forEach(run -> run.planner.yielding(run.priority() < leading));
+      preemption.review(
+          ranked,
+          context.now(),
+          since,
+          (run, worker) -> run.hasWork() && deal(worker, run, FAR_AND_NEAR));
       stirAll();
     }
     runs.values().forEach(JobExecution::publish);
@@ -185,6 +206,10 @@ final class Scheduler {
   private boolean large(JobExecution run) {
     return LARGE_JOB_SHARE * context.slots()
         <= Math.max(run.job.splits.count(), run.job.winners.reduceTasks());
+  }
+
+  private boolean fillsOffice(JobExecution run) {
+    return !run.attempts().isEmpty() && run.demand() + run.planner.tasksLeft() >= context.slots();
   }
 
   private boolean crowded() {
@@ -240,7 +265,7 @@ final class Scheduler {
     if (!shared) {
       fill(workers, hungry, List.of(Search.LOCAL), 1, now);
     }
-    fill(workers, hungry, List.of(Search.LOCAL, Search.ANYWHERE), 1, now);
+    fill(workers, hungry, FAR_AND_NEAR, 1, now);
     if (!shared) {
       fill(workers, hungry, List.of(Search.AHEAD), 2, now);
     }
@@ -265,20 +290,36 @@ final class Scheduler {
       stir(worker);
       return false;
     }
-    for (JobExecution run : hungry) {
-      for (Search search : searches) {
-        boolean rationed = search == Search.ANYWHERE && crowded();
-        if (rationed && vainSearches >= VAIN_SEARCHES) {
-          continue;
-        }
-        TaskName task = run.leased() ? run.planner.next(worker, search) : null;
-        vainSearches += rationed && task == null ? 1 : 0;
-        if (task != null) {
-          run.start(task, worker);
-          dealtSplits += task.getSplitsCount();
-          hungry.sort(FAIR);
-          return true;
-        }
+    long yielded =
+        runs.values().stream()
+            .filter(run -> run.planner.yielding())
+            .mapToLong(JobExecution::demand)
+            .sum();
+    Stream<JobExecution> owed =
+        hungry.stream()
+            .filter(
+                run ->
+                    run.planner.yielding() && yielded < context.slots() / Crossings.YIELDED_PART);
+    Stream<JobExecution> others = hungry.stream().filter(run -> !run.planner.yielding());
+    if (Stream.concat(owed, others).noneMatch(run -> deal(worker, run, searches))) {
+      return false;
+    }
+    hungry.sort(FAIR);
+    return true;
+  }
+
+  private boolean deal(WorkerState worker, JobExecution run, List<Search> searches) {
+    for (Search search : searches) {
+      boolean rationed = search == Search.ANYWHERE && crowded();
+      if (rationed && vainSearches >= VAIN_SEARCHES) {
+        continue;
+      }
+      TaskName task = run.leased() ? run.planner.next(worker, search) : null;
+      vainSearches += rationed && task == null ? 1 : 0;
+      if (task != null) {
+        run.start(task, worker);
+        dealtSplits += task.getSplitsCount();
+        return true;
       }
     }
     return false;

@@ -37,6 +37,15 @@ final class Speculator {
     pace(attempt.task).finished(bytes.applyAsLong(attempt), times);
   }
 
+  /** Until an attempt has computed, going by its progress or else by the job's other tasks. */
+  double millisLeft(Attempt attempt, long now) {
+    long spent = now - attempt.stageSince;
+    long usual = pace(attempt.task).meanMillis();
+    return attempt.fraction > 0
+        ? spent * (1.0 - attempt.fraction) / attempt.fraction
+        : spent < 2 * usual ? usual - spent : Double.POSITIVE_INFINITY;
+  }
+
   boolean mapsAreShort() {
     return maps.known() && maps.meanMillis() < SHORT_TASK_MILLIS;
   }

@@ -7,8 +7,6 @@ import org.deskfarm.format.wire.JobOrder;
 
 /** A present peer and the attempts that it has been given. */
 final class WorkerState {
-  /** An attempt that has been fetching for longer than this is not about to need a slot. */
-  private static final long PROMPT_FETCH_MILLIS = 500;
 
   final Session session;
   final List<Attempt> attempts = new ArrayList<>();
@@ -25,17 +23,11 @@ final class WorkerState {
     return session.info().getSlots();
   }
 
-  /** Attempts that hold a slot or soon will. Waiting reducers don't, so they can't starve maps. */
+  /** Attempts that hold a slot or soon will. */
   int load(long now) {
     int load = 0;
     for (Attempt attempt : attempts) {
-      boolean counts =
-          switch (attempt.stage) {
-            case FETCHING -> now - attempt.startedAt < PROMPT_FETCH_MILLIS;
-            case QUEUED, COMPUTING -> true;
-            case STORING, UNRECOGNIZED -> false;
-          };
-      load += counts ? 1 : 0;
+      load += attempt.needsSlot(now) ? 1 : 0;
     }
     return load;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Stall;
@@ -80,6 +81,50 @@ class SchedulingTest {
         .allMatch(attempt -> attempt.task.getJob() == urgent);
     scene.awaitCommit(urgent);
     scene.awaitCommit(routine);
+  }
+
+  @EverySeed
+  void aSmallJobDoesNotWaitForABigOnesLongTasks(long seed) {
+    var scene = new Scene(seed, 8);
+    long small =
+        scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 300, 2))).getElapsedMillis();
+    long big = scene.submit(scene.generator(60_000, 16));
+    scene.office.runFor(10_000);
+
+    List<ModelAttempt> before = scene.running().toList();
+
+    JobStatus beside = scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 300, 2)));
+
+    assertThat(beside.getElapsedMillis()).isLessThan(2 * small + 1_000);
+    assertThat(before)
+        .filteredOn(ModelAttempt::running)
+        .as("the big job keeps its half")
+        .hasSizeGreaterThanOrEqualTo(4);
+    assertThat(scene.awaitCommit(big).getFailedAttempts()).isZero();
+  }
+
+  @EverySeed
+  void tenMinutesOfWorkAreThrownAwayOnlyAfterAWait(long seed) {
+    var scene = new Scene(seed, 8);
+    scene.submit(scene.generator(6_000_000, 8));
+    scene.office.runFor(600_000);
+
+    long small = scene.submit(scene.generator(300, 1));
+
+    assertThat(scene.awaitEnd(small).getElapsedMillis()).isBetween(25_000L, 40_000L);
+  }
+
+  @EverySeed
+  void aHigherPriorityTakesSlotsFromLongTasksAndALowerOneDoesNot(long seed) {
+    var scene = new Scene(seed, 8);
+    scene.submit(scene.generator(60_000, 16));
+    scene.office.runFor(10_000);
+    long low = scene.submit(scene.generator(1_000, 8).setPriority(-1));
+
+    long urgent = scene.submit(scene.generator(1_000, 40).setPriority(1));
+
+    assertThat(scene.awaitEnd(urgent).getElapsedMillis()).isLessThan(8_000);
+    assertThat(scene.winners(low, false)).isEmpty();
   }
 
   @EverySeed
