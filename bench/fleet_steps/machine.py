@@ -7,14 +7,13 @@ import time
 from argparse import Namespace
 from pathlib import Path
 
-from harness.storm import Storm
+from harness.storm import NOTICE_SECONDS, Storm
 from harness.tools import output_of
 
 from . import layout
 from .process import Process
 
 FIRST_PORT = 7421
-NOTICE_SECONDS = 2
 SIGNALS = {"leave": signal.SIGTERM, "crash": signal.SIGKILL, "sleep": signal.SIGSTOP, "wake": signal.SIGCONT}
 
 
@@ -72,10 +71,9 @@ def storm(options: Namespace) -> None:
     if os.getpgrp() != os.getpid():
         os.setsid()
     process(options, "storm").adopt(os.getpid())
-    everyone = Storm(layout.peer_count(options), options.span, options.seed).events
+    everyone = Storm(layout.peer_count(options), options.span, options.seed).with_deadlines()
     own = layout.own_peers(options)
     events = [(at, peer, event) for at, peer, event in everyone if peer in own]
-    events += [(at + NOTICE_SECONDS, peer, "crash") for at, peer, event in events if event == "leave"]
     if time.time() > options.at:
         raise SystemExit("the storm's start has passed")
     for at, peer, event in sorted(events):

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from . import rivals
 from .bed import MAPS_PER_GB, Bed, farm_in, install
+from .beside import Beside
 from .office import TRUNK_BITS_PER_SECOND, Office, isolate
 from .ours import Ours
 from .storm import SHORTEST_SPAN, Storm
@@ -32,6 +33,7 @@ def parse(description: str | None, peers: int, gb: float, systems: str) -> argpa
     parser.add_argument("--parquet", action="store_true", help="also time DuckDB and Spark, calm, on Parquet")
     parser.add_argument("--untold", action="store_true", help="let deskfarm find out the trunk's speed")
     parser.add_argument("--crossings", action="store_true", help="also count what crosses the trunk after commits")
+    parser.add_argument("--small-jobs", type=int, default=0, help="also time so many of 200 MB beside big ones")
     parser.add_argument("--keep", type=Path, help="a folder that keeps deskfarm's store, for runs of the same size")
     options = parser.parse_args()
     options.systems = options.systems.split(",")
@@ -64,6 +66,8 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
                 # Told only now, since repair keeps to its share of the trunk, and would load slowly.
                 farm.restart(trunk_bits_per_second=TRUNK_BITS_PER_SECOND)
             ours.calm(options.crossings)
+            if options.small_jobs:
+                Beside(bed, farm, options.small_jobs).measure()
             if options.seeds:
                 jobs, span = ours.storms(options.seeds)
             ours.restarted()
@@ -71,9 +75,6 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
         return
     storms = [Storm(options.peers, span, seed) for seed in options.spark_seeds if sparks]
     with rivals.loaded_hdfs(bed) as hdfs:
-        if options.seeds:
-            every_storm = [Storm(options.peers, span, seed) for seed in options.seeds]
-            print("HDFS blocks that each storm takes home:", *rivals.stranded_blocks(hdfs, every_storm))
         if "hadoop" in options.systems:
             rivals.hadoop(bed, hdfs)
         for name in sparks:

@@ -49,11 +49,12 @@ class Daemons:
         self._started: list[subprocess.Popen[bytes]] = []
         folder.mkdir()
 
-    def start(self, name: str, pc: int | None, *command: object) -> None:
+    def start(self, name: str, pc: int | None, *command: object) -> subprocess.Popen[bytes]:
         where = pinned(self.office.spare_cores) if pc is None else self.office.on(pc)
         with (self.folder / f"{name}.log").open("ab") as log:
             words = [*where, *map(str, command)]
             self._started.append(subprocess.Popen(words, stdout=log, stderr=log, start_new_session=True))
+        return self._started[-1]
 
     def wait_for(self, name: str, text: str, times: int) -> None:
         log = self.folder / f"{name}.log"

@@ -17,6 +17,9 @@ from .spark import Spark
 from .storm import Storm
 from .tools import cpu_seconds
 
+PARQUET = "/claims.parquet"
+COPIES_IN_STORMS = 6
+
 
 def duckdb(bed: Bed) -> None:
     _duckdb(bed, "duckdb", oracle.risk_sql(bed.claims))
@@ -46,10 +49,9 @@ def loaded_hdfs(bed: Bed) -> Iterator[Hdfs]:
         yield hdfs
 
 
-def stranded_blocks(hdfs: Hdfs, storms: list[Storm]) -> list[int]:
-    """For each storm, the input's blocks whose holders all go home. HDFS takes 40 s to start copying any."""
-    blocks = hdfs.holders("/claims")
-    return [sum(holders <= storm.exodus().keys() for holders in blocks) for storm in storms]
+def stranded_blocks(hdfs: Hdfs, storm: Storm) -> int:
+    """The input's blocks whose holders all go home. HDFS takes 40 s to start copying any."""
+    return sum(holders <= storm.exodus().keys() for holders in hdfs.holders(PARQUET))
 
 
 def checked(bed: Bed, hdfs: Hdfs, name: str, jobs: int) -> None:
@@ -87,18 +89,23 @@ def spark(bed: Bed, hdfs: Hdfs, name: str, storm: Storm | None, storm_jobs: int)
         cold, *warm = timed(bed, cluster, 1 + bed.warm_runs)
         print_row(f"{name} cold", [*colds, cold], bed.gb)
         print_row(f"{name} warm", warm, bed.gb)
+        if not storm and not bed.parquet:
+            return
+        print_row("converting", [measure(bed.office, partial(cluster.risk, PARQUET))], bed.gb)
+        if storm:
+            hdfs.shell("-setrep", "-w", COPIES_IN_STORMS, PARQUET)
+        bed.office.settle()
+        warm = timed(bed, cluster, 1 + bed.warm_runs)[1:]
+        print_row(f"{name} warm on parquet", warm, bed.gb)
         if storm:
             weather(bed, cluster, storm, storm_jobs, warm[-1].seconds)
-        elif bed.parquet:
-            print_row("converting", [measure(bed.office, partial(cluster.risk, "/claims.parquet"))], bed.gb)
-            bed.office.settle()
-            print_row(f"{name} warm on parquet", timed(bed, cluster, 1 + bed.warm_runs)[1:], bed.gb)
-            hdfs.shell("-rm", "-r", "/claims.parquet")
+        else:
+            hdfs.shell("-rm", "-r", PARQUET)
 
 
 def weather(bed: Bed, cluster: Spark, storm: Storm, jobs: int, calm_job: float) -> None:
     exodus_over = max(storm.exodus().values())
-    [stranded] = stranded_blocks(cluster.hdfs, [storm])
+    stranded = stranded_blocks(cluster.hdfs, storm)
     over = threading.Event()
     player = threading.Thread(target=cluster.play, args=(storm, over))
     ends: list[float] = []

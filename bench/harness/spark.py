@@ -22,6 +22,7 @@ class Spark(Daemons):
         super().__init__(hdfs.office, hdfs.office.scratch / "spark")
         self.hdfs = hdfs
         self.pcs = pcs
+        self.workers: dict[int, subprocess.Popen[bytes]] = {}
         self.driver: subprocess.Popen[str] | None = None
         self.conf = self.folder / "conf"
         self.conf.mkdir()
@@ -47,7 +48,7 @@ class Spark(Daemons):
     def start_on(self, pc: int) -> None:
         worker = ["-Xmx256m", "-XX:+UseSerialGC", "org.apache.spark.deploy.worker.Worker", "-p", 7078]
         options = ["-c", self.office.slots, "-m", "8g", "-d", self.folder / f"pc{pc}", "spark://master:7077"]
-        self.start(f"worker{pc}", pc, *self.java(*worker, *options))
+        self.workers[pc] = self.start(f"worker{pc}", pc, *self.java(*worker, *options))
 
     def risk(self, output: str, patience: float = 900) -> float:
         """Returns the seconds from submit to commit. The first job starts the application; later ones reuse it."""
@@ -73,15 +74,18 @@ class Spark(Daemons):
             self.driver = None
 
     def play(self, storm: Storm, over: threading.Event) -> None:
-        """Plays the storm on workers and data nodes. Spark makes no use of notice, so gets none."""
+        """Plays the storm on workers and data nodes. A worker that gets notice is decommissioned."""
         start = time.monotonic()
-        for at, pc, event in storm.events:
+        for at, pc, event in storm.with_deadlines():
             if over.wait(start + at - time.monotonic()):
                 return
             if event == "join":
                 self.hdfs.start_on(pc)
                 if pc in self.pcs:
                     self.start_on(pc)
+            elif event == "leave":
+                if pc in self.workers:
+                    self.workers[pc].send_signal(signal.SIGPWR)
             else:
                 self.office.signal(pc, {"sleep": signal.SIGSTOP, "wake": signal.SIGCONT}.get(event, signal.SIGKILL))
 

@@ -7,6 +7,7 @@ from .tools import ROOT
 
 SHORTEST_SPAN = 20
 SPANS_UNTIL_MORNING = 10
+NOTICE_SECONDS = 2
 RETURNS = ("join", "wake")
 
 
@@ -39,6 +40,11 @@ class Storm:
         """What came before `since` happens at once."""
         rows = (f"{max(0, at - since):.1f},{peer},{what}\n" for at, peer, what in self.events)
         return "at_s,peer,event\n" + "".join(rows)
+
+    def with_deadlines(self) -> list[Event]:
+        """The events, and a crash for each peer whose notice runs out."""
+        ends = [Event(at + NOTICE_SECONDS, peer, "crash") for at, peer, what in self.events if what == "leave"]
+        return sorted(self.events + ends)
 
     def exodus(self) -> dict[int, float]:
         """When each peer that stays away until morning goes."""
