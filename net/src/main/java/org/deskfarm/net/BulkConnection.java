@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -59,6 +60,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private final @Nullable Consumer<BulkStream> server;
   private final Consumer<BulkConnection> onFailure;
   private final AtomicLong reads = new AtomicLong();
+  private final Runnable flush = this::flush;
   private volatile boolean doubted;
 
   // Guarded by this.
@@ -67,6 +69,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Channel channel;
   private @Nullable String failure;
   private int nextStream;
+  private boolean flushDue;
   private boolean used;
   private boolean pinging;
   private boolean crossesFloors;
@@ -122,6 +125,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     return failure == null;
   }
 
+  /** The other end hears of the stream with its first bytes, or else with the next ping. */
   BulkStream open(Duration patience, boolean far) throws IOException {
     BulkStream stream;
     synchronized (this) {
@@ -161,20 +165,36 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       frame.release();
       return;
     }
-    if (unsent.isEmpty()) {
-      to.eventLoop().execute(() -> flush(to));
+    queue(frame);
+    if (!flushDue) {
+      flushDue = true;
+      to.eventLoop().execute(flush);
     }
-    unsent.add(frame);
+  }
+
+  /** Small frames that have piled up share a TLS record. */
+  private void queue(ByteBuf frame) {
+    if (!unsent.isEmpty() && frame.readableBytes() <= unsent.getLast().writableBytes()) {
+      unsent.getLast().writeBytes(frame);
+      frame.release();
+    } else {
+      unsent.add(frame);
+    }
   }
 
   /** Frames that have piled up share a packet. */
-  private void flush(Channel to) {
+  private void flush() {
     List<ByteBuf> frames;
+    Channel to;
     synchronized (this) {
+      to = requireNonNull(channel);
       frames = List.copyOf(unsent);
       unsent.clear();
+      flushDue = false;
     }
-    frames.forEach(frame -> to.write(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+    for (ByteBuf frame : frames) {
+      to.write(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
     to.flush();
   }
 
@@ -197,6 +217,10 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       failure = reason;
       streams.values().forEach(stream -> stream.end(reason));
       streams.clear();
+      if (!flushDue) {
+        unsent.forEach(ByteBuf::release);
+        unsent.clear();
+      }
       if (channel != null) {
         var _ = channel.close();
       }
@@ -312,7 +336,9 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       // Ahead of any data, so that the link's delay without a queue is known.
       signal(PING, 0, clock());
     }
-    signal(OPEN, stream.id(), stream.crossesFloors() ? 1 : 0);
+    if (failure == null) {
+      queue(frame(OPEN, stream.id(), stream.crossesFloors() ? 1 : 0));
+    }
     stream.connected();
   }
 

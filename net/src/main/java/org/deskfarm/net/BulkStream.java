@@ -16,15 +16,13 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.deskfarm.core.env.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A two-way pipe of bytes to another process, with blocking calls meant for virtual threads. One
- * thread may send while another receives, and any may close. Where sends and receives are cut
- * doesn't matter, except that a message must be received as a message.
+ * A two-way pipe of bytes to another process, with blocking calls. One thread may send while
+ * another receives, and any may close. Where sends and receives are cut doesn't matter, except that
+ * a message must be received as a message.
  *
  * <p>A send returns once its bytes are queued, and waits while the reader is {@link #WINDOW_BYTES}
  * behind. Once the other end has closed, sends fail, but what it sent first can still be received.
@@ -40,20 +38,27 @@ public final class BulkStream implements Closeable {
     }
   }
 
+  private enum Need {
+    CONNECTION,
+    CREDIT,
+    DATA
+  }
+
   public static final int MAX_MESSAGE_BYTES = 16_000_000;
 
   /** This much silence ends a connection, with all its streams. */
   static final Duration PATIENCE = Duration.ofSeconds(4);
 
-  static final int WINDOW_BYTES = 1024 * 1024;
-
-  /** With its header, a frame fills eight TLS records. */
-  public static final int BODY_BYTES = 128 * 1024 - BulkConnection.HEADER_BYTES;
+  static final int WINDOW_BYTES = 2 << 20;
 
   /**
-   * Waking a reader costs more than a TLS record does. The writer always has credit for this much.
+   * Each frame wakes several threads at both ends, which costs more than the bytes of a small one.
+   * With its header, it fills a whole number of TLS records.
    */
-  private static final int WAKING_BYTES = WINDOW_BYTES / 4;
+  public static final int BODY_BYTES = (512 << 10) - BulkConnection.HEADER_BYTES;
+
+  /** A reader gives credit for this much at once. What is left still holds a frame. */
+  private static final int CREDIT_BYTES = WINDOW_BYTES / 2;
 
   private static final int TICK_MILLIS = 250;
   private static final int STUCK_TICKS = 300_000 / TICK_MILLIS;
@@ -80,6 +85,8 @@ public final class BulkStream implements Closeable {
    * What must still arrive before a waiting reader is woken. At each tick it takes what it finds.
    */
   private long awaitedBytes;
+
+  private boolean awaitsCredit;
 
   // The receiving thread alone uses this.
   private int uncredited;
@@ -148,7 +155,16 @@ public final class BulkStream implements Closeable {
 
   /** Fills all that remains in {@code target}. */
   public void receive(ByteBuffer target) throws IOException {
-    receive(target.remaining(), target::put);
+    while (target.hasRemaining()) {
+      ByteBuf piece = take(target.remaining());
+      int size = piece.readableBytes();
+      try {
+        target.put(piece.nioBuffer());
+      } finally {
+        piece.release();
+      }
+      consumed(size);
+    }
   }
 
   /** Writes the next {@code length} bytes to a blocking channel. */
@@ -208,7 +224,12 @@ public final class BulkStream implements Closeable {
   }
 
   void awaitConnection() throws IOException {
-    await(() -> connected, () -> true);
+    lock.lock();
+    try {
+      await(Need.CONNECTION, 0);
+    } finally {
+      lock.unlock();
+    }
   }
 
   void arrived(ByteBuf piece) {
@@ -234,7 +255,15 @@ public final class BulkStream implements Closeable {
   }
 
   void credit(int bytes) {
-    change(() -> maySend += bytes);
+    lock.lock();
+    try {
+      maySend += bytes;
+      if (awaitsCredit) {
+        changed.signalAll();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   void end(String reason) {
@@ -244,10 +273,21 @@ public final class BulkStream implements Closeable {
   /** Waits for leave to send some of {@code wanted} bytes, and returns how many. */
   private int reserve(long wanted) throws IOException {
     int most = (int) Math.min(wanted, BODY_BYTES);
-    await(() -> ended == null && maySend >= most, () -> true);
+    lock.lock();
     try {
-      int size = pacer == null ? most : pacer.admit(most);
-      change(() -> maySend -= size);
+      awaitsCredit = true;
+      await(Need.CREDIT, most);
+      maySend -= most;
+    } finally {
+      awaitsCredit = false;
+      lock.unlock();
+    }
+    if (pacer == null) {
+      return most;
+    }
+    try {
+      int size = pacer.admit(most);
+      credit(most - size);
       return size;
     } catch (InterruptedException _) {
       throw interrupted();
@@ -255,23 +295,27 @@ public final class BulkStream implements Closeable {
   }
 
   private ByteBuf take(long most) throws IOException {
-    return await(
-        () -> {
-          awaitedBytes = Math.min(most, WAKING_BYTES);
-          return !inbox.isEmpty();
-        },
-        () ->
-            inbox.element().readableBytes() <= most
-                ? inbox.remove()
-                : inbox.element().readRetainedSlice((int) most));
+    lock.lock();
+    try {
+      await(Need.DATA, Math.min(most, BODY_BYTES));
+      ByteBuf first = inbox.element();
+      return first.readableBytes() <= most ? inbox.remove() : first.readRetainedSlice((int) most);
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void consumed(int bytes) {
     uncredited += bytes;
-    if (uncredited >= WINDOW_BYTES / 4) {
+    if (uncredited >= CREDIT_BYTES) {
       int credit = uncredited;
       uncredited = 0;
-      change(() -> mayArrive += credit);
+      lock.lock();
+      try {
+        mayArrive += credit;
+      } finally {
+        lock.unlock();
+      }
       connection.signal(BulkConnection.CREDIT, id, credit);
     }
   }
@@ -291,34 +335,53 @@ public final class BulkStream implements Closeable {
     }
   }
 
-  /** Counts ticks, not time, so that a process that was itself asleep blames nobody. */
-  private <T> T await(BooleanSupplier ready, Supplier<T> then) throws IOException {
-    long reads = connection.reads();
-    int silent = 0;
-    try {
-      lock.lockInterruptibly();
-      try {
-        for (int ticks = 0; silent < patience.toMillis() / TICK_MILLIS; ) {
-          if (ready.getAsBoolean()) {
-            return then.get();
-          }
-          if (ended != null || ticks >= STUCK_TICKS) {
-            throw new Broken(remote(), ended != null ? ended : "the stream is stuck");
-          }
-          if (!changed.await(TICK_MILLIS, MILLISECONDS)) {
-            ticks++;
-            silent = reads == connection.reads() ? silent + 1 : 0;
-            reads = connection.reads();
-          }
-        }
-      } finally {
-        lock.unlock();
+  private boolean has(Need need, long bytes) {
+    return switch (need) {
+      case CONNECTION -> connected;
+      case CREDIT -> ended == null && maySend >= bytes;
+      case DATA -> {
+        awaitedBytes = bytes;
+        yield !inbox.isEmpty();
       }
-    } catch (InterruptedException _) {
+    };
+  }
+
+  /**
+   * To be called with the lock held once. It counts ticks, not time, so that a process that was
+   * itself asleep blames nobody.
+   */
+  private void await(Need need, long bytes) throws IOException {
+    if (Thread.currentThread().isInterrupted()) {
       throw interrupted();
     }
+    long reads = connection.reads();
+    for (int ticks = 0, silent = 0; !has(need, bytes); ) {
+      if (ended != null || ticks >= STUCK_TICKS) {
+        throw new Broken(remote(), ended != null ? ended : "the stream is stuck");
+      }
+      if (silent >= patience.toMillis() / TICK_MILLIS) {
+        throw giveUpOnSilence();
+      }
+      try {
+        if (!changed.await(TICK_MILLIS, MILLISECONDS)) {
+          ticks++;
+          silent = reads == connection.reads() ? silent + 1 : 0;
+          reads = connection.reads();
+        }
+      } catch (InterruptedException _) {
+        throw interrupted();
+      }
+    }
+  }
+
+  private Broken giveUpOnSilence() {
     end("it is silent");
-    connection.wasSilent(patience);
-    throw new Broken(remote(), "it is silent");
+    lock.unlock();
+    try {
+      connection.wasSilent(patience);
+    } finally {
+      lock.lock();
+    }
+    return new Broken(remote(), "it is silent");
   }
 }

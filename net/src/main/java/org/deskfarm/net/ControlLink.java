@@ -192,10 +192,16 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       from.config().setAutoRead(false);
       loop.execute(() -> from.config().setAutoRead(true));
     }
-    loop.execute(() -> undelivered.addAndGet(-weight));
     Optional<Message> believed =
         from.hasAttr(Seatless.MARK) ? Seatless.credible(message) : Optional.of(message);
-    believed.ifPresent(said -> tell(listener -> listener.receive(this, said)));
+    loop.execute(
+        () -> {
+          undelivered.addAndGet(-weight);
+          Receiver listener = receiver.get();
+          if (listener != null && believed.isPresent()) {
+            listener.receive(this, believed.get());
+          }
+        });
   }
 
   private void tell(Consumer<Receiver> event) {

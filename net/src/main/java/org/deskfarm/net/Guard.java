@@ -50,7 +50,7 @@ final class Guard extends ChannelInboundHandlerAdapter {
     channel
         .config()
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(256, 2048, 256 * 1024).maxMessagesPerRead(2));
+            new AdaptiveRecvByteBufAllocator(256, 2048, 512 * 1024).maxMessagesPerRead(2));
     SslHandler handler =
         tls.isServer()
             ? tls.newHandler(context.alloc(), IoThreads.HANDSHAKES)

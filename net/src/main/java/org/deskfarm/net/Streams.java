@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * for some minutes, so a stream costs neither a handshake nor a round trip.
  */
 public final class Streams {
-  /** Serves one stream, on a virtual thread of its own. The stream is closed when it returns. */
+  /** Serves one stream, on a thread of its own. The stream is closed when it returns. */
   public interface Handler {
     void serve(BulkStream stream) throws IOException, InterruptedException;
   }
@@ -127,7 +127,7 @@ public final class Streams {
   }
 
   private void serve(BulkStream stream) {
-    Thread.startVirtualThread(
+    PooledThread.execute(
         () -> {
           try (stream) {
             Handler current = handler;

@@ -18,15 +18,16 @@ public interface Bytes {
   /** The sink may move each buffer's position, but must not keep the buffer. */
   void writeTo(BulkStream.Sink sink) throws IOException;
 
-  /** The next bytes of a stream, gathered from TLS records into blocks. */
+  /** The next bytes of a stream, gathered from TLS records into blocks that fill a frame. */
   static Bytes of(BulkStream stream, long length) {
-    return inBlocks(length, stream::receive);
+    return inBlocks(length, BulkStream.BODY_BYTES, stream::receive);
   }
 
   /** All of a file that has just been opened. */
   static Bytes of(FileChannel file) throws IOException {
     return inBlocks(
         file.size(),
+        BLOCK_BYTES,
         block -> {
           while (block.hasRemaining()) {
             if (file.read(block) < 0) {
@@ -36,9 +37,9 @@ public interface Bytes {
         });
   }
 
-  private static Bytes inBlocks(long length, BulkStream.Sink filler) {
+  private static Bytes inBlocks(long length, int blockBytes, BulkStream.Sink filler) {
     return sink -> {
-      int size = (int) Math.min(length, BLOCK_BYTES);
+      int size = (int) Math.min(length, blockBytes);
       ByteBuf memory = Buffers.SHARED.directBuffer(size);
       try {
         ByteBuffer block = memory.nioBuffer(0, size).slice();

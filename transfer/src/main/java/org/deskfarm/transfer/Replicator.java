@@ -35,7 +35,7 @@ final class Replicator {
   private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** A whole number of a stream's frames. */
-  private static final long PROGRESS_BYTES = 4L * BulkStream.BODY_BYTES;
+  private static final long PROGRESS_BYTES = BulkStream.BODY_BYTES;
 
   /** More than a client or a peer writes at once. */
   private static final int MOST_REFUSED = 1_024;

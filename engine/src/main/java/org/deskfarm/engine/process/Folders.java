@@ -4,13 +4,14 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Clears up after programs. */
 public final class Folders {
@@ -43,6 +44,17 @@ public final class Folders {
     }
     if (failure != null) {
       throw failure;
+    }
+  }
+
+  /** Deletes all that is in a folder but one folder, which it empties. */
+  public static void emptyExcept(Path folder, String kept) throws IOException {
+    for (Path entry : unlockAndList(folder)) {
+      if (entry.endsWith(kept) && isRealFolder(entry)) {
+        empty(entry);
+      } else {
+        remove(entry);
+      }
     }
   }
 
@@ -82,12 +94,16 @@ public final class Folders {
 
   private static List<Path> unlockAndList(Path folder) throws IOException {
     File permissions = folder.toFile();
-    permissions.setReadable(true);
-    permissions.setWritable(true);
-    permissions.setExecutable(true);
-    try (Stream<Path> entries = Files.list(folder)) {
-      return entries.toList();
-    } catch (UncheckedIOException e) {
+    if (!permissions.canRead() || !permissions.canWrite() || !permissions.canExecute()) {
+      permissions.setReadable(true);
+      permissions.setWritable(true);
+      permissions.setExecutable(true);
+    }
+    List<Path> entries = new ArrayList<>();
+    try (DirectoryStream<Path> listing = Files.newDirectoryStream(folder)) {
+      listing.forEach(entries::add);
+      return entries;
+    } catch (DirectoryIteratorException e) {
       throw e.getCause();
     }
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.deskfarm.format.ObjectIds;
@@ -18,6 +19,10 @@ import org.deskfarm.format.wire.StoreEvent;
  * sent under its lock, so the coordinator hears of changes in the order in which they happened.
  */
 final class Holdings {
+  // No disk fills the margin while a measure of its free space is fresh.
+  private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SAFE_MARGIN_BYTES = 1L << 30;
+
   private final Map<Long, Long> sizes = new HashMap<>();
   private final Volume volume;
   private final long allowance;
@@ -25,6 +30,8 @@ final class Holdings {
   private final Consumer<StoreEvent> events;
   private long digest;
   private long used;
+  private long estimatedFree;
+  private long measuredAt;
 
   /** The sizes of the objects on their way here. */
   private long promised;
@@ -122,14 +129,14 @@ final class Holdings {
   }
 
   synchronized void requireRoom(long bytes) throws IOException {
-    if (bytes > aboveReserve()) {
+    if (bytes > freeBytes(bytes) - ownersReserve - unwritten) {
       throw full();
     }
   }
 
   /** Called before each write, since the owner may have filled the disk in the meantime. */
   synchronized void willWrite(long bytes) throws IOException {
-    if (volume.freeBytes() - bytes < ownersReserve) {
+    if (freeBytes(bytes) - bytes < ownersReserve) {
       throw full();
     }
     unwritten -= bytes;
@@ -142,6 +149,21 @@ final class Holdings {
 
   private long aboveReserve() throws IOException {
     return volume.freeBytes() - ownersReserve - unwritten;
+  }
+
+  /**
+   * The free space before {@code taking} more bytes are written. The system is asked each time only
+   * when the reserve is near, since that costs as much as writing a small piece.
+   */
+  private long freeBytes(long taking) throws IOException {
+    long now = System.nanoTime();
+    if (now - measuredAt > FRESH_NANOS
+        || estimatedFree - taking - unwritten - ownersReserve < SAFE_MARGIN_BYTES) {
+      estimatedFree = volume.freeBytes();
+      measuredAt = now;
+    }
+    estimatedFree -= taking;
+    return estimatedFree + taking;
   }
 
   private IOException full() {

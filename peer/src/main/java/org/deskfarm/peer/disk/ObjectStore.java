@@ -109,7 +109,7 @@ final class ObjectStore implements LocalStore {
       try {
         verify(object.getId(), temporary);
         volume.syncFile(channel);
-        install(object, temporary, () -> true);
+        var _ = install(object, temporary, () -> true);
       } finally {
         holdings.release(object.getSize(), 0);
       }
@@ -153,7 +153,8 @@ final class ObjectStore implements LocalStore {
     }
   }
 
-  private void install(ObjectRef object, Path synced, BooleanSupplier wanted)
+  /** Returns false if a good copy was here already, and the file has been left where it was. */
+  private boolean install(ObjectRef object, Path synced, BooleanSupplier wanted)
       throws IOException, InterruptedException {
     long id = object.getId();
     uses.incrementAndGet();
@@ -161,7 +162,7 @@ final class ObjectStore implements LocalStore {
     try {
       // Objects are immutable: a good copy is never replaced, so no writer can overwrite another's.
       if (holdings.contains(id) && !quarantineIfDamaged(id) && holdings.contains(id)) {
-        return;
+        return false;
       }
       boolean added = false;
       try {
@@ -175,6 +176,7 @@ final class ObjectStore implements LocalStore {
       if (!added) {
         throw new IOException("the object was deleted as it arrived");
       }
+      return true;
     } finally {
       locks.unlock(id);
     }
@@ -222,6 +224,7 @@ final class ObjectStore implements LocalStore {
     private final Path temporary = folder.newTemporary();
     private final FileChannel file;
     private long left;
+    private boolean installed;
 
     Arrival(ObjectRef object, BooleanSupplier wanted) throws IOException {
       this.object = object;
@@ -257,7 +260,7 @@ final class ObjectStore implements LocalStore {
       }
       volume.syncFile(file);
       file.close();
-      install(object, temporary, wanted);
+      installed = install(object, temporary, wanted);
     }
 
     @Override
@@ -266,7 +269,9 @@ final class ObjectStore implements LocalStore {
       try {
         file.close();
       } finally {
-        folder.discard(temporary);
+        if (!installed) {
+          folder.discard(temporary);
+        }
       }
     }
   }

@@ -34,7 +34,8 @@ public final class PeerStorage implements Storage, Closeable {
   private final ObjectStore store;
   private final Holders holders;
   private final OrderExecutor orders;
-  private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService background =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
   /**
    * Opens or creates the store in {@code root}, a folder of its own, and serves {@code streams}.

@@ -1,5 +1,6 @@
 package org.deskfarm.peer.tasks;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
@@ -46,8 +46,8 @@ final class AttemptRun implements Runnable {
 
   private static final long STORE_RETRY_MILLIS = 300;
 
-  /** Bytes moved between two pieces of news for the leader. */
-  private static final long PROGRESS_STEP = 256_000;
+  /** Bytes moved are told this seldom, since the leader hears of them only with a heartbeat. */
+  private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(100);
 
   private static final int MOST_STORED_AT_ONCE = 4;
 
@@ -61,6 +61,7 @@ final class AttemptRun implements Runnable {
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
   private final AtomicLong movedBytes = new AtomicLong();
   private final AtomicLong crossingBytes = new AtomicLong();
+  private volatile long toldAt = System.nanoTime();
   private long lapStart = System.nanoTime();
 
   AttemptRun(StartAttempt order, TaskSlots.Ticket ticket, JobSpace space, Tools tools) {
@@ -70,7 +71,7 @@ final class AttemptRun implements Runnable {
     this.ticket = ticket;
     this.space = space;
     this.tools = tools;
-    scratch = tools.newFolder("attempt");
+    scratch = space.takeFolder();
   }
 
   @Override
@@ -96,13 +97,20 @@ final class AttemptRun implements Runnable {
       if (task.hasReduce()) {
         space.gathering(order.getBand()).release(task.getAttempt());
       }
-      Folders.delete(scratch);
+      if (done.getResult().hasOutput()) {
+        space.giveBack(scratch);
+      } else {
+        Folders.delete(scratch);
+      }
     }
   }
 
   private Workload fetch() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     tools.workers().warm(task);
-    Path work = Files.createDirectories(scratch.resolve("work"));
+    Path work = scratch.resolve(JobSpace.WORK);
+    if (!Files.isDirectory(work)) {
+      Files.createDirectories(work);
+    }
     var workload = Workload.newBuilder().setTask(task).setScratch(work.toString());
     workload.addAllShipped(space.code(task)).addAllExtents(input());
     done.getTimesBuilder().setFetchMillis(lap());
@@ -121,7 +129,9 @@ final class AttemptRun implements Runnable {
 
   private void count(long bytes) {
     long total = movedBytes.addAndGet(bytes);
-    if (total / PROGRESS_STEP != (total - bytes) / PROGRESS_STEP) {
+    long now = System.nanoTime();
+    if (now - toldAt >= PROGRESS_NANOS) {
+      toldAt = now;
       tellMoved(total);
     }
   }
@@ -144,7 +154,7 @@ final class AttemptRun implements Runnable {
     TaskResult result = tools.workers().run(workload, this::tell);
     done.getTimesBuilder().setRunMillis(lap());
     if (task.hasMap()) {
-      Thread.startVirtualThread(() -> space.mapped(workload.getExtentsList()));
+      space.mapped(workload.getExtentsList());
     }
     return result;
   }
@@ -157,17 +167,7 @@ final class AttemptRun implements Runnable {
     tellMoved(movedBytes.get());
     tools.loop().execute(ticket::computed);
     Map<OutputPlace, StoredObject> stored = new ConcurrentHashMap<>();
-    var turns = new Semaphore(MOST_STORED_AT_ONCE, true);
-    Parallel.forEach(
-        objects,
-        each -> {
-          turns.acquire();
-          try {
-            stored.put(each, store(each));
-          } finally {
-            turns.release();
-          }
-        });
+    Parallel.forEach(objects, MOST_STORED_AT_ONCE, each -> stored.put(each, store(each)));
     objects.forEach(each -> done.addStored(stored.get(each)));
     done.getTimesBuilder().setStoreMillis(lap());
   }
@@ -180,7 +180,7 @@ final class AttemptRun implements Runnable {
           crossingBytes.addAndGet(output.crosses() ? -bytes : 0);
           count(bytes);
         };
-    Path file = scratch.resolve("work").resolve(ObjectIds.name(object.getId()));
+    Path file = scratch.resolve(JobSpace.WORK).resolve(ObjectIds.name(object.getId()));
     while (true) {
       try {
         return tools.transfers().store(object, file, output.place(), progress);

@@ -16,9 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,6 +33,7 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.net.BulkStream;
+import org.deskfarm.net.PooledThread;
 import org.deskfarm.transfer.Piece;
 import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
@@ -43,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers this peer's ranges of one band while the job's maps still run, without taking a slot. One
- * thread follows the leader's feed, and another starts the reads that the {@link FetchPlanner}
- * decides on.
+ * thread follows the leader's feed, and another watches over the reads that the {@link
+ * FetchPlanner} decides on.
  */
 final class Gathering implements AutoCloseable {
   private static final long PAUSE_MILLIS = 200;
@@ -60,7 +58,7 @@ final class Gathering implements AutoCloseable {
   private final Path folder;
   private final RunReader reader;
   private final AtomicLong fetchedBytes = new AtomicLong();
-  private final List<Thread> threads;
+  private final List<PooledThread> threads;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition toPlan = lock.newCondition();
@@ -74,6 +72,8 @@ final class Gathering implements AutoCloseable {
   private final Map<Long, Integer> inUse = new HashMap<>();
 
   private List<Integer> ordered = List.of();
+  private final Map<FetchPlanner.Read, PooledThread> reads = new HashMap<>();
+  private boolean closed;
   private int waiting;
   private @Nullable IOException failure;
 
@@ -84,8 +84,7 @@ final class Gathering implements AutoCloseable {
     this.folder = folder;
     planner = new FetchPlanner<>(job, band.getNumber(), self, new SplittableRandom());
     reader = transfers.runReader(piece -> fileOf(band.getFirstRange() + piece.first()));
-    threads =
-        List.of(Thread.startVirtualThread(this::follow), Thread.startVirtualThread(this::dispatch));
+    threads = List.of(PooledThread.start(this::follow), PooledThread.start(this::supervise));
   }
 
   /** Names the ranges to fetch ahead of their reduces. */
@@ -148,7 +147,7 @@ final class Gathering implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
+    threads.forEach(PooledThread::interrupt);
   }
 
   private void regather() {
@@ -164,7 +163,7 @@ final class Gathering implements AutoCloseable {
           var request = JobRequest.newBuilder().setMapOutputs(locked(planner::question));
           MapOutputs news =
               requests.ask(Request.newBuilder().setJob(request)).getJob().getMapOutputs();
-          change(() -> planner.learn(news));
+          progress(() -> planner.learn(news));
         } catch (Requests.Unreachable | Refused noNews) {
           // The job goes on under the next leader, or this gathering is about to be closed.
           Thread.sleep(PAUSE_MILLIS);
@@ -178,28 +177,34 @@ final class Gathering implements AutoCloseable {
     }
   }
 
-  private void dispatch() {
-    ExecutorService reads = Executors.newVirtualThreadPerTaskExecutor();
-    try (reader;
-        reads) {
-      lock.lock();
-      try {
-        while (true) {
-          dispatch(reads);
-          var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
-        }
-      } catch (InterruptedException closed) {
-        reads.shutdownNow();
-      } finally {
-        lock.unlock();
+  private void supervise() {
+    List<PooledThread> running;
+    lock.lock();
+    try {
+      while (true) {
+        dispatch();
+        var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
       }
+    } catch (InterruptedException over) {
+      closed = true;
+      running = List.copyOf(reads.values());
+    } finally {
+      lock.unlock();
+    }
+    running.forEach(PooledThread::interrupt);
+    running.forEach(PooledThread::interruptAndJoin);
+    try {
+      reader.close();
     } catch (IOException e) {
       // What is left of the files goes with their folder.
     }
     Folders.delete(folder);
   }
 
-  private void dispatch(Executor reads) {
+  private void dispatch() {
+    if (closed) {
+      return;
+    }
     try {
       Set<Path> needed =
           planner.rangesInUse().stream().map(this::fileOf).collect(Collectors.toSet());
@@ -210,7 +215,9 @@ final class Gathering implements AutoCloseable {
       if (files.addAll(needed)) {
         Files.createDirectories(folder);
       }
-      planner.plan(now(), waiting > 0).forEach(read -> reads.execute(() -> read(read)));
+      for (FetchPlanner.Read read : planner.plan(now(), waiting > 0)) {
+        reads.put(read, PooledThread.start(() -> read(read)));
+      }
     } catch (IOException | RuntimeException e) {
       files.clear();
       fail(e);
@@ -253,7 +260,11 @@ final class Gathering implements AutoCloseable {
       fail(e);
     }
     boolean holderFailed = broken;
-    change(() -> planner.ended(read, holderFailed, now()));
+    progress(
+        () -> {
+          reads.remove(read);
+          planner.ended(read, holderFailed, now());
+        });
   }
 
   private void arrived(
@@ -292,13 +303,25 @@ final class Gathering implements AutoCloseable {
         });
   }
 
+  /** The same for a thread that may wait for the disk, which then starts the next reads itself. */
+  private void progress(Runnable change) {
+    quietly(
+        () -> {
+          change.run();
+          dispatch();
+          if (inUse.values().stream().anyMatch(planner::whole)) {
+            gathered.signalAll();
+          }
+        });
+  }
+
   private void quietly(Runnable change) {
-    var _ =
-        locked(
-            () -> {
-              change.run();
-              return true;
-            });
+    lock.lock();
+    try {
+      change.run();
+    } finally {
+      lock.unlock();
+    }
   }
 
   private <T> T locked(Supplier<T> action) {

@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +22,14 @@ import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.net.PooledThread;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. */
 final class JobSpace {
+  /** The part of an attempt's folder that its task works in. */
+  static final String WORK = "work";
+
   /** A job that reads more than this part of the PC's memory won't find it there the next time. */
   private static final int MEMORY_PER_CACHED_INPUT = 16;
 
@@ -36,6 +43,7 @@ final class JobSpace {
   private volatile @Nullable List<Extent> code;
   private final Map<Band, Gathering> gatherings = new HashMap<>();
   private final AtomicLong mappedBytes = new AtomicLong();
+  private final List<Path> spareFolders = new ArrayList<>();
   private boolean closed;
 
   JobSpace(long job, Tools tools) {
@@ -67,15 +75,43 @@ final class JobSpace {
     }
   }
 
+  /** A folder for one attempt, with nothing but an empty {@link #WORK} in it, if that. */
+  synchronized Path takeFolder() {
+    return spareFolders.isEmpty() ? tools.newFolder("attempt") : spareFolders.removeLast();
+  }
+
+  /**
+   * Keeps the folder of an attempt that succeeded for the job's next, since making and removing
+   * folders costs a small map more than its files do.
+   */
+  void giveBack(Path folder) {
+    try {
+      // Tells a restarted peer that a job was running.
+      Files.setLastModifiedTime(tools.scratch(), FileTime.from(Instant.now()));
+      Folders.emptyExcept(folder, WORK);
+      synchronized (this) {
+        if (!closed) {
+          spareFolders.add(folder);
+          return;
+        }
+      }
+    } catch (IOException e) {
+      // The next attempt gets a new one.
+    }
+    Folders.delete(folder);
+  }
+
   /** A map has read these. A large input makes way for the shuffle, which is about to be read. */
   void mapped(List<Extent> input) {
     long total = mappedBytes.addAndGet(input.stream().mapToLong(Extent::getLength).sum());
     if (total > MEMORY_BYTES / MEMORY_PER_CACHED_INPUT) {
-      input.stream()
-          .map(Extent::getFile)
-          .distinct()
-          .map(Path::of)
-          .forEach(Platform.CURRENT::uncache);
+      PooledThread.execute(
+          () ->
+              input.stream()
+                  .map(Extent::getFile)
+                  .distinct()
+                  .map(Path::of)
+                  .forEach(Platform.CURRENT::uncache));
     }
   }
 
@@ -117,6 +153,9 @@ final class JobSpace {
   synchronized void close() {
     closed = true;
     gatherings.values().forEach(Gathering::close);
-    Thread.startVirtualThread(() -> Folders.delete(codeFolder));
+    List<Path> folders = new ArrayList<>(spareFolders);
+    spareFolders.clear();
+    folders.add(codeFolder);
+    PooledThread.execute(() -> folders.forEach(Folders::delete));
   }
 }

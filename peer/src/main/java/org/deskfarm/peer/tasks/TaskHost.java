@@ -9,13 +9,14 @@ import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.net.PooledThread;
 
-/** Carries out the leader's orders about jobs, each attempt on a virtual thread. */
+/** Carries out the leader's orders about jobs, each attempt on a thread of its own. */
 public final class TaskHost implements Work {
   private static final Duration RECENT = Duration.ofMinutes(2);
 
   private final Tools tools;
-  private final Map<Long, Thread> attempts = new HashMap<>();
+  private final Map<Long, PooledThread> attempts = new HashMap<>();
   private final Map<Long, JobSpace> jobs = new HashMap<>();
 
   /** Deletes whatever an earlier process left in the scratch space. */
@@ -34,12 +35,12 @@ public final class TaskHost implements Work {
   public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     Task task = order.getTask();
     var attempt = new AttemptRun(order, ticket, space(task.getJob()), tools);
-    attempts.put(task.getAttempt(), Thread.startVirtualThread(attempt));
+    attempts.put(task.getAttempt(), PooledThread.start(attempt));
   }
 
   @Override
   public void stop(long attempt) {
-    Thread thread = attempts.remove(attempt);
+    PooledThread thread = attempts.remove(attempt);
     if (thread != null) {
       thread.interrupt();
     }
