@@ -18,6 +18,13 @@ public final class JavaTasks {
    */
   public static TaskOutput run(Workload workload, ClassLoader loader, TaskContext context) {
     var threads = new JobThreads(workload);
+    TaskOutput output = runJob(workload, loader, context, threads);
+    threads.requireNoLateWriter();
+    return output;
+  }
+
+  private static TaskOutput runJob(
+      Workload workload, ClassLoader loader, TaskContext context, JobThreads threads) {
     LoadedJob job = load(workload, loader, context);
     TaskOutput.Builder output =
         workload.getTask().hasMap()

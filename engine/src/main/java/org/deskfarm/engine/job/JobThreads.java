@@ -1,11 +1,17 @@
 package org.deskfarm.engine.job;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.Workload;
@@ -19,34 +25,87 @@ final class JobThreads {
   /** Null if the job's code can start no thread. */
   private final @Nullable Set<Thread> earlier;
 
+  private final List<WeakReference<Object>> outputs = new ArrayList<>();
+
   JobThreads(Workload workload) {
     earlier = PartOutput.mayHaveThreads(workload) ? Thread.getAllStackTraces().keySet() : null;
   }
 
+  /** Notes an emitter or an output that the job is given. */
+  <T> T watch(T output) {
+    outputs.add(new WeakReference<>(output));
+    return output;
+  }
+
   /** Waits for those that are not daemons, as the end of a JVM does, but not for idle pools. */
   void awaitIdle() {
-    if (earlier == null) {
-      return;
-    }
+    awaitNo(
+        () -> find((thread, frames) -> isNew(thread) && !thread.isDaemon() && !isIdle(frames)),
+        "The job's thread \"%s\" was still at work when the task ended, so its records might be"
+            + " lost. Wait for it, or make it a daemon if it writes nothing.");
+  }
+
+  /**
+   * Fails if a record might still come: from a daemon, a virtual thread or a timer. Libraries leave
+   * such threads running for good, so the garbage collector is asked whether the task's outputs can
+   * still be reached. The engine must have let go of them, and of the job.
+   */
+  void requireNoLateWriter() {
+    awaitNo(
+        () -> find(this::mayRunAgain).filter(_ -> outputsAreReachable()),
+        "The task ended while a daemon, a virtual thread or a timer (such as \"%s\") could still"
+            + " write to its output, so records might be lost. Wait for the work that you start. If"
+            + " it writes nothing, keep the Emitter or Output out of its reach and out of static"
+            + " fields.");
+  }
+
+  private void awaitNo(Supplier<Optional<Thread>> suspect, String message) {
     long start = System.nanoTime();
-    for (Optional<Thread> busy = busyBut(earlier); busy.isPresent(); busy = busyBut(earlier)) {
+    long pause = BETWEEN_LOOKS.toNanos();
+    for (Optional<Thread> found = suspect.get(); found.isPresent(); found = suspect.get()) {
       if (System.nanoTime() - start > PATIENCE.toNanos()) {
-        throw new TaskException(
-            Blame.PROGRAM,
-            ("The job's thread \"%s\" was still at work when the task ended, so its records might"
-                    + " be lost. Wait for it, or make it a daemon if it writes nothing.")
-                .formatted(busy.get().getName()));
+        throw new TaskException(Blame.PROGRAM, message.formatted(found.get().getName()));
       }
-      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      LockSupport.parkNanos(pause);
+      pause += pause / 4;
     }
   }
 
-  private static Optional<Thread> busyBut(Set<Thread> earlier) {
-    return Thread.getAllStackTraces().entrySet().stream()
-        .filter(each -> !earlier.contains(each.getKey()) && !each.getKey().isDaemon())
-        .filter(each -> !isIdle(each.getValue()))
-        .map(Map.Entry::getKey)
-        .findAny();
+  private Optional<Thread> find(BiPredicate<Thread, StackTraceElement[]> wanted) {
+    return earlier == null
+        ? Optional.empty()
+        : Thread.getAllStackTraces().entrySet().stream()
+            .filter(each -> wanted.test(each.getKey(), each.getValue()))
+            .map(Map.Entry::getKey)
+            .findAny();
+  }
+
+  private boolean isNew(Thread thread) {
+    return earlier != null && !earlier.contains(thread);
+  }
+
+  private boolean outputsAreReachable() {
+    System.gc();
+    return outputs.stream().anyMatch(output -> !output.refersTo(null));
+  }
+
+  /** False for a thread that only another can wake, and for an idle pool's. */
+  private boolean mayRunAgain(Thread thread, StackTraceElement[] frames) {
+    // Virtual threads can't be listed, but this one lives from the start of the first.
+    if (thread.getName().equals("VirtualThread-unblocker")) {
+      return true;
+    }
+    boolean timer = runs(frames, "DelayScheduler") || runs(frames, "DelayedWorkQueue");
+    if (!isNew(thread) && !timer && !(thread instanceof ForkJoinWorkerThread)) {
+      return false;
+    }
+    boolean pooled = runs(frames, "ThreadPoolExecutor") || runs(frames, "ForkJoinPool");
+    boolean untimed = thread.getState() == Thread.State.WAITING;
+    return !isIdle(frames) || !(untimed || (pooled && !timer));
+  }
+
+  private static boolean runs(StackTraceElement[] frames, String className) {
+    return Arrays.stream(frames).anyMatch(frame -> frame.getClassName().endsWith(className));
   }
 
   /** It is blocked in a native method, and all of its frames are the JDK's, which has modules. */

@@ -63,7 +63,7 @@ final class MapRun {
   }
 
   private TaskOutput.Builder toOutput() {
-    PartOutput out = PartOutput.of(workload, context);
+    PartOutput out = started.watch(PartOutput.of(workload, context));
     mapAll(new LineEmitter(loaded.schema, out, context, threads));
     return out.finish();
   }
@@ -90,6 +90,7 @@ final class MapRun {
 
   private void mapAll(RecordEmitter out) {
     MapTask task = workload.getTask().getMap();
+    started.watch(out);
     context.start();
     switch (loaded.job) {
       case LineJob job -> forEachSource(share -> mapLines(job, share, out));

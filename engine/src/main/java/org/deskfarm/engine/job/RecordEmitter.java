@@ -87,7 +87,9 @@ abstract class RecordEmitter extends Emitter {
 
   /** The job has emitted all. A thread that it left running never gets another turn. */
   final void close() {
-    takeTurn();
+    if (turn != null) {
+      turn.takeForGood();
+    }
     if (failure != null) {
       throw Thrown.failure("The job", "emit", failure);
     }

@@ -11,7 +11,7 @@ final class ReduceRun {
 
   static TaskOutput.Builder run(
       LoadedJob loaded, JobThreads threads, Workload workload, TaskContext context) {
-    PartOutput out = PartOutput.of(workload, context);
+    PartOutput out = threads.watch(PartOutput.of(workload, context));
     try (ShuffleReader shuffle = new ShuffleReader(loaded.layout(), workload, context)) {
       CursorGroup group = new CursorGroup(loaded, shuffle.open(), context);
       context.start();

@@ -24,7 +24,7 @@ final class SharedOutput extends PartOutput {
 
   @Override
   TaskOutput.Builder finish() {
-    turn.take();
+    turn.takeForGood();
     return super.finish();
   }
 }

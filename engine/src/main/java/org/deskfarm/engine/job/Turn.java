@@ -15,6 +15,8 @@ final class Turn {
   /** Kept, because a pool hides what its threads throw. */
   private volatile @Nullable TaskException failure;
 
+  private volatile boolean over;
+
   void take() {
     if (!lock.isHeldByCurrentThread() && failure == null && !acquire()) {
       failure =
@@ -29,6 +31,12 @@ final class Turn {
     }
   }
 
+  /** A thread that comes later waits without end, which is how {@link JobThreads} finds it. */
+  void takeForGood() {
+    take();
+    over = true;
+  }
+
   void giveBack() {
     lock.unlock();
   }
@@ -39,7 +47,10 @@ final class Turn {
     try {
       while (true) {
         try {
-          return lock.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS);
+          boolean acquired = lock.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS);
+          if (acquired || !over) {
+            return acquired;
+          }
         } catch (InterruptedException e) {
           interrupted = true;
         }

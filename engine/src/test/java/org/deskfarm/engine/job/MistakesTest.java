@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Counter;
@@ -21,6 +25,7 @@ import org.deskfarm.api.Output;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
+import org.deskfarm.engine.TaskException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +100,54 @@ class MistakesTest {
         .containsExactly("7");
     assertThatThrownBy(() -> LocalJob.of(Unawaited.class).parameter("millis", "600000").run())
         .hasMessageContaining("\"straggler\" was still at work");
+  }
+
+  public static final class Late extends GeneratorJob {
+    private final LongField key = groupBy().longField();
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void generate(int task, int tasks, Emitter out) throws InterruptedException {
+      Runnable write = () -> out.set(key, 7).emit();
+      Runnable doze = () -> LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(30));
+      Runnable late =
+          () -> {
+            doze.run();
+            write.run();
+          };
+      switch (parameter("how", "")) {
+        case "daemon" -> Thread.ofPlatform().daemon().start(late);
+        case "virtual" -> Thread.startVirtualThread(late);
+        case "common pool" -> ForkJoinPool.commonPool().execute(late);
+        case "delayed" -> CompletableFuture.delayedExecutor(30, TimeUnit.SECONDS).execute(write);
+        case "scheduled" ->
+            Executors.newScheduledThreadPool(1).schedule(write, 30, TimeUnit.SECONDS);
+        case "just too late" ->
+            CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS).execute(write);
+        default -> {
+          Thread.ofPlatform().daemon().start(doze);
+          Thread.startVirtualThread(doze);
+          Thread.startVirtualThread(write).join();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"daemon", "virtual", "common pool", "delayed", "scheduled", "just too late"})
+  void aRecordThatComesLateIsNeverLostInSilence(String how) throws Exception {
+    LocalJob job = LocalJob.of(Late.class).parameter("how", how).reducers(how.length() % 2);
+    try {
+      assertThat(job.run().lines()).containsExactly("7");
+    } catch (TaskException e) {
+      assertThat(e).hasMessageContaining("might be lost");
+    }
+  }
+
+  @Test
+  void threadsThatCannotWriteMayStay() throws Exception {
+    assertThat(LocalJob.of(Late.class).run().lines()).containsExactly("7");
   }
 
   public static final class Skips extends CsvJob {
