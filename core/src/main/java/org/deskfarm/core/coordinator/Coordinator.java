@@ -82,6 +82,11 @@ public final class Coordinator implements Replica {
   }
 
   @Override
+  public long summary() {
+    return catalogue.summary();
+  }
+
+  @Override
   public void restore(List<ByteString> snapshot) {
     try {
       var head = SnapshotHead.parseFrom(snapshot.getFirst());

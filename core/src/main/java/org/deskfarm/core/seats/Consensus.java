@@ -134,6 +134,10 @@ final class Consensus {
     return state.commitIndex();
   }
 
+  long snapshotIndex() {
+    return state.log().snapshotIndex();
+  }
+
   long diskLagMillis() {
     return journal.lagMillis();
   }

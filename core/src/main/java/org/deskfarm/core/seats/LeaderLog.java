@@ -79,6 +79,11 @@ final class LeaderLog implements Replica.Log {
   }
 
   @Override
+  public void whenAgreed(Runnable action) {
+    membershipManager.audit.whenAgreed(() -> runUnlessOver(action));
+  }
+
+  @Override
   public long agreedTime(long own) {
     return clock.now();
   }

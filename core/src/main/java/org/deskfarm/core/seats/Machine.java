@@ -25,6 +25,7 @@ final class Machine implements StateMachine {
 
   final Fuse fuse = new Fuse();
   final RecentLog recent = new RecentLog();
+  final StateDigests digests;
 
   private final Loop loop;
   private final Replica replica;
@@ -40,6 +41,7 @@ final class Machine implements StateMachine {
     this.loop = loop;
     this.replica = replica;
     this.epoch = epoch;
+    digests = new StateDigests(replica);
     position = Positions.of(epoch, 0, 0);
   }
 
@@ -110,6 +112,7 @@ final class Machine implements StateMachine {
 
   private void run(long index, RaftModels.Held held) {
     RaftOperation entry = held.checked();
+    digests.reached(index - 1);
     if (entry.hasReign()) {
       position = entry.getReign().toBuilder().setEpoch(epoch).setIndex(index).build();
       reigns.add(position);
@@ -122,6 +125,7 @@ final class Machine implements StateMachine {
     }
     recent.applied(position, held);
     entry.getBatch().getRecordsList().forEach(this::apply);
+    digests.applied(index);
   }
 
   private void apply(ByteString record) {
@@ -176,6 +180,7 @@ final class Machine implements StateMachine {
             ? Positions.of(epoch, 0, 0)
             : reigns.getLast().toBuilder().setIndex(index).build();
     replica.restore(stateIn(parts));
+    digests.installed(index);
   }
 
   @Override

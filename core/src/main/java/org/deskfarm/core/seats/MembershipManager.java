@@ -38,6 +38,7 @@ final class MembershipManager {
   private static final int PEERS_NAMED = 64;
 
   final Reachability reachability;
+  final StateAudit audit;
 
   private final Loop loop;
   private final AgreedClock clock;
@@ -68,7 +69,12 @@ final class MembershipManager {
   private boolean yielding;
   private boolean closed;
 
-  MembershipManager(SeatPorts ports, Consensus consensus, AgreedClock clock, SeatCharter charter) {
+  MembershipManager(
+      SeatPorts ports,
+      Consensus consensus,
+      AgreedClock clock,
+      SeatCharter charter,
+      StateDigests digests) {
     this.consensus = consensus;
     this.clock = clock;
     loop = ports.loop();
@@ -77,6 +83,7 @@ final class MembershipManager {
     reachability = new Reachability(loop);
     self = charter.getMember();
     term = consensus.term();
+    audit = new StateAudit(loop, consensus, digests, self);
     turnout = new FollowerProgress(loop, consensus, directory);
     readmissions = new Readmissions(consensus, raftTransport);
     seating =
@@ -177,6 +184,7 @@ final class MembershipManager {
       readmissions.asked(link, member, message);
     }
     reachability.echoed(member, message.getEcho());
+    audit.echoed(member, message.getEcho());
     if (turnout.echoed(link, member, message.getEcho())) {
       consensus.resend(member);
       planSoon();
@@ -271,6 +279,7 @@ final class MembershipManager {
   private void beat() {
     beatAt = loop.now() + BEAT_MILLIS;
     beats++;
+    audit.beginIfDue();
     long agreed = clock.now();
     for (Member member : others()) {
       var beat =
@@ -279,6 +288,7 @@ final class MembershipManager {
               .setAgreedMillis(agreed)
               .setProbe(reachability.wantsProbeBy(member))
               .setAcknowledged(consensus.acknowledged(member));
+      audit.describe(member, beat);
       send(member, SeatMessage.newBuilder().setBeat(beat));
     }
   }

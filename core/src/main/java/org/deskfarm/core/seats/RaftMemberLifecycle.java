@@ -160,10 +160,21 @@ final class RaftMemberLifecycle {
       judged(from, message);
     } else if (ours && seat != null) {
       seat.receive(link, from, message);
+      retireIfOutvoted();
     } else if (message.hasBeat()) {
       var standing = ours && readmissible() ? SeatEcho.Standing.DORMANT : SeatEcho.Standing.LAPSED;
       var echo = SeatEcho.newBuilder().setStanding(standing);
       raftTransport.answer(link, message, SeatMessage.newBuilder().setEcho(echo));
+    }
+  }
+
+  /** Its snapshot on disk may have the damage too, so a restart would not cure it. */
+  private void retireIfOutvoted() {
+    if (seat != null && seat.outvoted()) {
+      LOG.warn(
+          "This seat's copy of the catalogue differs from the others', so this PC's memory may be"
+              + " faulty. It will not vote until it has joined again.");
+      retire();
     }
   }
 

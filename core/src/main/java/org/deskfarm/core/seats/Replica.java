@@ -3,6 +3,7 @@ package org.deskfarm.core.seats;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
@@ -18,6 +19,21 @@ public interface Replica {
 
   /** The whole state, in parts of about a megabyte at most. */
   List<ByteString> snapshot();
+
+  /** A hash of the whole state, and how many bytes went into it. */
+  record Digest(long value, long bytes) {}
+
+  /** Equal on all seats that have applied the same records. */
+  default Digest digest() {
+    List<ByteString> parts = snapshot();
+    return new Digest(
+        Checksummed.checksum(parts), parts.stream().mapToLong(ByteString::size).sum());
+  }
+
+  /** A hash of running totals, which any deletion changes. It is taken after each entry. */
+  default long summary() {
+    return 0;
+  }
 
   /** Replaces the whole state. */
   void restore(List<ByteString> snapshot);
@@ -41,6 +57,14 @@ public interface Replica {
 
     /** Runs the action once all that has been applied would outlive the loss of every member. */
     default void whenKept(Runnable action) {
+      action.run();
+    }
+
+    /**
+     * Runs the action once another seat has applied as much, with the same {@link Replica#summary}.
+     * What can't be undone waits for this, so that a flipped bit in the leader can't cause it.
+     */
+    default void whenAgreed(Runnable action) {
       action.run();
     }
 

@@ -55,6 +55,7 @@ final class Seat {
   private @Nullable Lead lead;
   private long tickedAt;
   private boolean contradicted;
+  private boolean outvoted;
   private boolean leaving;
   private boolean stopped;
 
@@ -111,6 +112,11 @@ final class Seat {
     return contradicted;
   }
 
+  /** Whether most voters have agreed on a state that is not this member's. */
+  boolean outvoted() {
+    return outvoted;
+  }
+
   StoredSeat stored() {
     return consensus.stored();
   }
@@ -153,7 +159,9 @@ final class Seat {
         if (membershipManager != null && message.getTerm() > consensus.term()) {
           consensus.stepDown(message.getTerm());
         } else if (membershipManager != null) {
+          StateAudit audit = membershipManager.audit;
           membershipManager.echoed(link, from, message);
+          outvoted |= audit.isOutvoted(self);
         }
       }
       case ACCEPTANCE -> {
@@ -216,6 +224,8 @@ final class Seat {
       } else {
         elections.heard(link, from);
         clock.told(message.getBeat().getAgreedMillis());
+        machine.digests.want(message.getBeat().getAuditIndex());
+        outvoted |= message.getBeat().getOutvoted();
         Contact leader = directory.addresses().find(from.getName());
         if (message.getBeat().getProbe() && leader != null) {
           probe.probe(leader, message.getTerm());
@@ -227,6 +237,7 @@ final class Seat {
             .setBeat(message.getBeat().getNumber())
             .setStanding(retiring() ? SeatEcho.Standing.RETIRING : SeatEcho.Standing.SERVING);
     probe.describe(echo, message.getTerm());
+    machine.digests.describe(echo);
     raftTransport.answer(
         link, message, SeatMessage.newBuilder().setTerm(consensus.term()).setEcho(echo));
   }
@@ -273,7 +284,7 @@ final class Seat {
       elections.giveUp();
     }
     if (membershipManager == null && consensus.leading()) {
-      membershipManager = new MembershipManager(ports, consensus, clock, charter);
+      membershipManager = new MembershipManager(ports, consensus, clock, charter, machine.digests);
     }
     if (membershipManager != null) {
       if (lead == null && machine.reigning()) {
@@ -315,6 +326,7 @@ final class Seat {
       }
     }
     tickedAt = loop.now();
+    machine.digests.reached(consensus.commitIndex());
     if (membershipManager == null) {
       elections.tick(directory.allowanceMillis());
       return;

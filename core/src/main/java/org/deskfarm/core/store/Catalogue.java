@@ -92,6 +92,11 @@ public final class Catalogue implements JobStorage {
     return objects.dataBytes();
   }
 
+  /** Changes whenever an object or a copy comes or goes. */
+  public long summary() {
+    return ObjectIds.hash(objects.dataBytes()) + 31 * objects.storedBytes() + objects.count();
+  }
+
   /** About how much memory a seat needs for all this. */
   long footprint() {
     return Footprint.RESERVE

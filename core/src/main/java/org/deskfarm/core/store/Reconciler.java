@@ -159,17 +159,22 @@ final class Reconciler {
     trimmed.add(id);
     return () -> {
       if (!table.heldBy(id, member.peer) && table.contains(id)) {
-        delete(LongList.of(id));
+        order(LongList.of(id));
       }
       applied.run();
     };
   }
 
-  void delete(LongList objects) {
-    if (!objects.isEmpty()) {
-      var delete = DeleteObjects.newBuilder().addAllObjects(objects);
-      member.session.order(StoreOrder.newBuilder().setDelete(delete).build());
+  /** Garbage may be an object's last copies, so another seat must first agree on the catalogue. */
+  void delete(LongList garbage) {
+    if (!garbage.isEmpty()) {
+      recorder.log().whenAgreed(() -> order(garbage));
     }
+  }
+
+  private void order(LongList objects) {
+    var delete = DeleteObjects.newBuilder().addAllObjects(objects);
+    member.session.order(StoreOrder.newBuilder().setDelete(delete).build());
   }
 
   private void askForInventory() {

@@ -20,6 +20,7 @@ final class Pc {
   VirtualSeatDisk disk;
   VirtualLoop loop;
   VirtualNetwork.Port port;
+  Tally tally;
   private Seats seats;
 
   Pc(Office office, PeerInfo info, VirtualSeatDisk disk) {
@@ -46,7 +47,9 @@ final class Pc {
     var directory = new Directory(own, network, mount.memory(), office.seeds);
     loop = own;
     port = network;
-    seats = new Seats(own, network, info, mount, mount, () -> new Tally(office, own), directory);
+    seats =
+        new Seats(
+            own, network, info, mount, mount, () -> tally = new Tally(office, own), directory);
     network.receiveWith(directory, seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));

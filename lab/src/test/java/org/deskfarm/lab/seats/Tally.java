@@ -34,6 +34,14 @@ final class Tally implements Replica {
   private long count;
   private long digest;
 
+  /** Bits that have flipped in this seat's memory: in its totals, and elsewhere in its state. */
+  long damagedTotals;
+
+  long damagedRest;
+
+  /** Set while this seat leads. */
+  Log log;
+
   Tally(Office office, Loop loop) {
     this.office = office;
     this.loop = loop;
@@ -66,6 +74,16 @@ final class Tally implements Replica {
   }
 
   @Override
+  public Digest digest() {
+    return new Digest(digest ^ damagedRest, 24);
+  }
+
+  @Override
+  public long summary() {
+    return count ^ damagedTotals;
+  }
+
+  @Override
   public void restore(List<ByteString> snapshot) {
     ByteBuffer totals = snapshot.get(0).asReadOnlyByteBuffer();
     recoveries = totals.getLong();
@@ -85,6 +103,7 @@ final class Tally implements Replica {
   @Override
   public Leadership lead(Log log) {
     office.leads(log);
+    this.log = log;
     return new Leadership() {
       // Those who have said hello, in place of a roster.
       private final Map<Link, PeerInfo> present = new LinkedHashMap<>();

@@ -42,6 +42,11 @@ final class Witness implements Replica {
   }
 
   @Override
+  public long summary() {
+    return replica.summary();
+  }
+
+  @Override
   public void restore(List<ByteString> snapshot) {
     applied = Integer.parseInt(snapshot.getLast().toStringUtf8());
     replica.restore(snapshot.subList(0, snapshot.size() - 1));
