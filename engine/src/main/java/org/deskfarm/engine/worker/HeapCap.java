@@ -2,6 +2,7 @@ package org.deskfarm.engine.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.deskfarm.engine.process.Platform;
 
 /**
@@ -29,7 +30,7 @@ final class HeapCap {
   /**
    * Only a collection tells garbage from what is held, so checks take a tenth of the time at most.
    */
-  void check() {
+  synchronized void check() {
     long start = System.nanoTime();
     if (start - nextCheckNanos >= 0 && usedBytes() > allowedBytes) {
       System.gc();
@@ -38,6 +39,11 @@ final class HeapCap {
       }
       nextCheckNanos = start + 10 * (System.nanoTime() - start);
     }
+  }
+
+  /** Runs work whose memory is not held against the tasks. */
+  synchronized <T> T excuse(Supplier<T> work) {
+    return work.get();
   }
 
   /** A task's programs may hold its cap besides, as a script may. So may its native memory. */
@@ -62,7 +68,7 @@ final class HeapCap {
     }
   }
 
-  private static long usedBytes() {
+  static long usedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.worker;
 
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ final class MemoryTest {
     STUCK
   }
 
-  private static final int BLOCK_BYTES = 128 << 10;
+  static final int BLOCK_BYTES = 128 << 10;
 
   /** Eden is eight tenths of the nursery, and a little of it is left to the worker's threads. */
   private static final double TESTED_SHARE = 0.75;
@@ -32,13 +33,13 @@ final class MemoryTest {
   private static final int HOLDS_PER_CONFIRMATION = 50;
 
   /** Held weakly, so that a collection never copies them or counts them against a task. */
-  private final List<WeakReference<byte[]>> blocks = new ArrayList<>();
+  private final List<Reference<byte[]>> blocks = new ArrayList<>();
 
   private final Runnable hold;
 
   /** Fills the nursery with zeros. */
   MemoryTest(long nurseryBytes) {
-    hold = () -> LockSupport.parkNanos(HOLD_NANOS);
+    this(List.of());
     long wanted = (long) (TESTED_SHARE * nurseryBytes / BLOCK_BYTES);
     for (long made = 0; blocks.size() < wanted && made < 3 * wanted; made++) {
       blocks.add(new WeakReference<>(new byte[BLOCK_BYTES]));
@@ -46,6 +47,12 @@ final class MemoryTest {
         blocks.removeIf(block -> block.refersTo(null));
       }
     }
+  }
+
+  /** Takes blocks of zeros that lie elsewhere. */
+  MemoryTest(List<Reference<byte[]>> zeros) {
+    hold = () -> LockSupport.parkNanos(HOLD_NANOS);
+    blocks.addAll(zeros);
   }
 
   /** For a test, which brings its own block, and spoils it while it is held. */
@@ -67,7 +74,7 @@ final class MemoryTest {
     byte right = next.length > 0 ? 0 : (byte) -1;
     Finding finding = Finding.SOUND;
     hold.run();
-    for (WeakReference<byte[]> held : blocks) {
+    for (Reference<byte[]> held : blocks) {
       byte[] block = held.get();
       if (block != null) {
         int at = Arrays.mismatch(block, 0, block.length, expected, 0, block.length);

@@ -19,17 +19,22 @@ final class SelfCheck {
   private static final long FIRST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Supplier<Finding> test;
+  private final Supplier<Finding> heapTest;
   private Finding finding = Finding.SOUND;
   private long testedJob;
   private long dueNanos = System.nanoTime() + FIRST_REST_NANOS;
 
-  SelfCheck(Supplier<Finding> test) {
+  private long heapDueNanos = System.nanoTime() + 2 * FIRST_REST_NANOS;
+
+  SelfCheck(Supplier<Finding> test, Supplier<Finding> heapTest) {
+    this.heapTest = heapTest;
     this.test = test;
   }
 
   /**
    * The result, unless this worker's memory is bad. It is tested once for each job, at intervals,
-   * and after a failure that bad memory might explain.
+   * and after a failure that bad memory might explain. The dearer {@link HeapTest} runs only at
+   * intervals, and after a failed check.
    */
   synchronized TaskResult vouchFor(TaskResult result, long job, long taskNanos) {
     long start = System.nanoTime();
@@ -41,6 +46,12 @@ final class SelfCheck {
       finding = test.get();
       testedJob = job;
       dueNanos = start + REST * (System.nanoTime() - start);
+    }
+    boolean corrupted = result.getFailure().getBlame() == Blame.CORRUPTION;
+    if (finding == Finding.SOUND && (corrupted || start - heapDueNanos >= 0)) {
+      long begun = System.nanoTime();
+      finding = heapTest.get();
+      heapDueNanos = begun + REST * (System.nanoTime() - begun);
     }
     if (finding == Finding.SOUND) {
       return result;

@@ -38,7 +38,10 @@ public final class WorkerMain {
 
   private WorkerMain(Link link, long nurseryBytes) {
     this.link = link;
-    selfCheck = new SelfCheck(() -> new MemoryTest(nurseryBytes).run());
+    selfCheck =
+        new SelfCheck(
+            () -> new MemoryTest(nurseryBytes).run(),
+            () -> heapCap.excuse(() -> HeapTest.run(nurseryBytes)));
   }
 
   /** The one argument is the size of the nursery, in bytes. */

@@ -41,9 +41,18 @@ class SelfCheckTest {
   }
 
   @Test
+  void aFailedCheckHasTheRestOfTheHeapTested() {
+    var check = new SelfCheck(() -> Finding.SOUND, () -> Finding.STUCK);
+    var corrupted = TaskResult.newBuilder();
+    corrupted.getFailureBuilder().setBlame(Blame.CORRUPTION);
+
+    assertThat(check.vouchFor(corrupted.build(), 1, 0).getFailure().getStuckBit()).isTrue();
+  }
+
+  @Test
   void noResultLeavesAWorkerOnceItsMemoryHasFailed() {
     Queue<Finding> findings = new ArrayDeque<>(List.of(Finding.SOUND, Finding.STUCK));
-    var check = new SelfCheck(findings::remove);
+    var check = new SelfCheck(findings::remove, () -> Finding.SOUND);
     var output = TaskResult.newBuilder().setOutput(TaskOutput.getDefaultInstance()).build();
 
     assertThat(check.vouchFor(output, 1, SECOND)).isEqualTo(output);
