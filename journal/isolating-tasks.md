@@ -77,6 +77,7 @@ about 100 bytes, so it lies in the system's temporary folder, and a secret on st
 |---|---|---|
 | Emitting from threads | They take turns, from a record's first field to `emit` | Only jobs that can start a thread pay for the lock |
 | Not waiting for a thread | The task waits 2 s for threads that are neither daemons nor idle in a pool, and then fails | Their records were lost in silence. Waiting without end, as a JVM does, would hang on a forgotten loop |
+| A daemon, virtual thread or timer that writes late | A failure, if a collection shows that the task's output can still be reached | Failing on any such thread would refuse every library with a cleaner. Stacks don't show a timer's pending work, or any virtual thread |
 | A kept `Text` | It is a copy | A check for staleness needs an object for each text too, and then fails the job. The copy is 3% of a grep |
 | A skipped row's fields | A failure, if a later record would take one | Clearing them would silently break a job that builds a record over two lines |
 | A second pass over a group | A failure | Rewinding would silently break a job that reads three records and then the rest. That job now has to ask `ended()` |

@@ -84,4 +84,45 @@ and the scheduler needed no new rule.
 ## A leader that finds damage
 
 It refuses the request, says why, and stops. Failing over in silence would be smoother, but nobody would learn that the PC needs looking at. The
-next command goes to another seat. Names and the table of objects still have no checksums, and seats don't compare their states.
+next command goes to another seat.
+
+## Comparing the seats
+
+Names, the table of objects, puts, leases and the store's clock had no checksums. One bit in a count of holds deletes a live chunk
+everywhere, and one in the clock empties the trash.
+
+| Option | Why or why not |
+|---|---|
+| A checksum on each structure | A rule for each symptom, and the next structure would be forgotten |
+| Each seat replays its snapshot and log into a spare state | Twice the memory, and 0.5 s to restore 2 million objects |
+| A running hash of the records | They are checked already. It never sees damage that lies still |
+| An entry in the log that asks for a digest | A restart would repeat every digest since the last snapshot |
+| **The leader's beat names an index, and each member digests its snapshot there** | Covers all state, since seats already give equal bytes. No stored format changes |
+
+Only the last was built. A digest costs what [a snapshot](catalogue-snapshots.md) does, 140 ms at 2 million objects, so audits are spaced
+by the state's size: 106 s there, or about 0.13% of the loop. That is too slow for a deletion to wait for. But a wrong deletion changes the count and the bytes
+of the objects, which are running totals. Each echo carries their hash, an order to delete garbage waits about one beat for another seat's to
+match, and a mismatch brings the audit forward.
+
+The odd seat gives up its log, since its own snapshot may have the damage. That takes a majority that agrees with itself, so seats that all
+differ, as they would by a bug, lose no log. On three real peers, a name that was flipped in the leader read right again after 7 s, and the PC took a seat again.
+
+Not covered: a leader that has lost an object's id may call one copy garbage when that peer sends an inventory, before the next audit. And a
+keeper may be sent a damaged snapshot in the moment before the audit that follows it.
+
+## Two stuck bits
+
+They went unnoticed beside the risk job, and its answers were right. Could they be wrong? CRC32C finds any two bits, and the shuffle's
+hashes aren't linear. A column's sum and parity's fold can be fooled, but only by two bits at the same place in two words of one small buffer.
+
+The real gap needs only one bit: a job's own table, which lives in the old generation, where nothing was checked or tested. A job with a table of
+24 MB ran 80 tasks of a second on four peers, with two bits held at 1 where one worker had its table.
+
+| | Trials | Wrong answers, with exit 0 | PC caught |
+|---|---|---|---|
+| Eden is tested | 3, of up to two jobs | 4 jobs of 5 | Once, with a bit in eden |
+| Survivor spaces and old generation too | 4 | 0 of 4 | In the first job, each time |
+
+Java can't allocate there, so the collector is made to move the test's blocks in. That takes 60 to 150 ms, too much for every job, so it has
+its own 0.5% of the time. A job shorter than the gap can still commit first. Live objects could be tested only by stopping the worker and
+writing to it from outside, which was not built.
