@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.time.LocalDate;
+import java.util.Arrays;
 
 /**
  * Builds the lines of a task's output, as UTF-8. Whole numbers and {@link Text} cost no allocation.
@@ -20,6 +21,14 @@ public abstract class Output {
   /** Small, since what waits here has no checksum yet. */
   private static final int BUFFER_BYTES = 8 << 10;
 
+  private static final int MOST_HELD = 512;
+
+  /** Held numbers are delivered at the end of a line, if the next might not fit. */
+  private static final int ENOUGH_HELD = MOST_HELD - MOST_HELD / 8;
+
+  /** A number's place is a position in the text, above so many bits of its least digits. */
+  protected static final int DIGITS_BITS = 5;
+
   private static final int MAX_DIGITS = 20;
   private static final long WORD_LIMIT = 100_000_000;
   private static final long EACH_BYTE = 0x0101010101010101L;
@@ -31,10 +40,32 @@ public abstract class Output {
   private int size;
   private long lines;
 
+  // While numbers are held, the buffer has only the text around them.
+  private final long[] held = new long[MOST_HELD];
+  private final int[] places = new int[MOST_HELD];
+  private int heldCount;
+  private boolean holdsNumbers;
+
   protected Output() {}
 
   /** Takes bytes that have been built. */
   protected abstract void deliver(byte[] bytes, int offset, int length);
+
+  /** Whether whole numbers are to be held back, and offered to {@link #deliverUnspelled}. */
+  protected final void holdNumbers(boolean hold) {
+    holdsNumbers = hold;
+  }
+
+  /**
+   * May take text that has its whole numbers left out, since they can be stored without being
+   * spelled. If it returns false, they are spelled, and go to {@link #deliver} with the text.
+   *
+   * @param places for each number, where it belongs and how it is padded: see {@link #DIGITS_BITS}
+   */
+  protected boolean deliverUnspelled(
+      byte[] text, int length, long[] numbers, int[] places, int count) {
+    return false;
+  }
 
   /** Called before anything is added. */
   protected void beforeWriting() {}
@@ -47,7 +78,12 @@ public abstract class Output {
 
   /** Delivers everything that has been built so far. */
   protected final void flush() {
-    deliver(buffer, 0, size);
+    int count = heldCount;
+    heldCount = 0;
+    if (count == 0 || !deliverUnspelled(buffer, size, held, places, count)) {
+      spellHeld(count);
+      deliver(buffer, 0, size);
+    }
     size = 0;
   }
 
@@ -112,16 +148,12 @@ public abstract class Output {
     if (digits < 1 || digits > MAX_DIGITS) {
       throw new IllegalArgumentException("A number can be padded to between 1 and 20 digits.");
     }
-    if (number < 0) {
-      put('-');
-    }
-    // The smallest long is its own negation, and is right when read as unsigned.
-    return digits(number < 0 ? -number : number, digits);
+    return holdsNumbers ? hold(number, digits) : spell(number, digits);
   }
 
   /** The number's 64 bits read as an unsigned number. */
   public final Output appendUnsigned(long number) {
-    return digits(number, 1);
+    return number >= 0 ? append(number) : digits(number, 1);
   }
 
   /** As a CSV field: in quotes if it holds a comma, a quote or a line break. */
@@ -155,6 +187,9 @@ public abstract class Output {
   public final void endLine() {
     put('\n');
     lines++;
+    if (heldCount >= ENOUGH_HELD || (heldCount > 0 && size > BUFFER_BYTES / 2)) {
+      flush();
+    }
     afterLine();
   }
 
@@ -187,6 +222,40 @@ public abstract class Output {
     }
     buffer[size++] = (byte) character;
     return this;
+  }
+
+  private Output hold(long number, int digits) {
+    beforeWriting();
+    if (heldCount == MOST_HELD) {
+      flush();
+      return appendPadded(number, digits);
+    }
+    held[heldCount] = number;
+    places[heldCount++] = size << DIGITS_BITS | digits;
+    return this;
+  }
+
+  private void spellHeld(int count) {
+    if (count > 0) {
+      byte[] around = Arrays.copyOf(buffer, size);
+      int done = 0;
+      size = 0;
+      for (int i = 0; i < count; i++) {
+        int position = places[i] >>> DIGITS_BITS;
+        copy(around, done, position - done);
+        spell(held[i], places[i] & ((1 << DIGITS_BITS) - 1));
+        done = position;
+      }
+      copy(around, done, around.length - done);
+    }
+  }
+
+  private Output spell(long number, int digits) {
+    if (number < 0) {
+      put('-');
+    }
+    // The smallest long is its own negation, and is right when read as unsigned.
+    return digits(number < 0 ? -number : number, digits);
   }
 
   /** Eight digits at a time, with no branch on how many of them there are. */

@@ -10,6 +10,7 @@ import java.util.zip.CheckedOutputStream;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.scan.LineDigest;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.transfer.Piece;
@@ -33,10 +34,14 @@ final class SealedChunks {
    */
   void unseal(Batch.Part part, OutputStream out) throws IOException {
     // This stream takes its checksum after each write, so it vouches for what was written.
-    var checked = new CheckedOutputStream(out, new CRC32C());
-    decode(part, checked);
     Chunk chunk = part.chunk();
-    if (chunk.hasChecksum() && chunk.getChecksum() != (int) checked.getChecksum().getValue()) {
+    var checked =
+        new CheckedOutputStream(out, chunk.hasLinesDigest() ? new LineDigest() : new CRC32C());
+    decode(part, checked);
+    long found = checked.getChecksum().getValue();
+    if (chunk.hasLinesDigest()
+        ? chunk.getLinesDigest() != found
+        : chunk.hasChecksum() && chunk.getChecksum() != (int) found) {
       throw new CorruptionException(
           "the chunk at byte " + chunk.getOffset() + " of " + part.file().getPath());
     }

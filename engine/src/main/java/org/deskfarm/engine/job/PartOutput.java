@@ -6,6 +6,7 @@ import org.deskfarm.api.Output;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.PartWriter;
+import org.deskfarm.format.table.UnspelledText;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -22,6 +23,7 @@ sealed class PartOutput extends Output permits SharedOutput {
   PartOutput(Workload workload, TaskContext context) {
     part = new PartWriter(workload);
     this.context = context;
+    holdNumbers(true);
   }
 
   static PartOutput of(Workload workload, TaskContext context) {
@@ -45,11 +47,26 @@ sealed class PartOutput extends Output permits SharedOutput {
     try {
       if (failure == null) {
         part.write(bytes, offset, length);
+        holdNumbers(part.takesUnspelled());
         context.alive();
         return;
       }
     } catch (IOException e) {
       failure = TaskException.of(e);
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+    throw failure;
+  }
+
+  @Override
+  protected boolean deliverUnspelled(
+      byte[] text, int length, long[] numbers, int[] places, int count) {
+    try {
+      if (failure == null) {
+        context.alive();
+        return part.write(new UnspelledText(text, length, numbers, places, count, DIGITS_BITS));
+      }
     } catch (RuntimeException e) {
       failure = e;
     }
@@ -62,6 +79,7 @@ sealed class PartOutput extends Output permits SharedOutput {
       return TaskOutput.newBuilder()
           .addAllChunks(part.finish())
           .setWholeLines(part.wholeLines())
+          .setLinesDigest(part.linesDigest())
           .setOutputRecords(lines());
     } catch (IOException e) {
       throw TaskException.of(e);

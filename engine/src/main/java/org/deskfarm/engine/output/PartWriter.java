@@ -11,8 +11,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.scan.LineDigest;
+import org.deskfarm.format.table.UnspelledText;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.TableCutter;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.Workload;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes a task's part of the job's output into the scratch folder, cut as a put would cut it, so
  * that it can be the next job's input. It buffers, and holds no file open between calls.
+ *
+ * <p>Rows of numbers go straight into tables. If a part turns out to have much else, the rest of it
+ * is taken as text.
  */
 public final class PartWriter extends OutputStream {
   /**
@@ -32,8 +38,12 @@ public final class PartWriter extends OutputStream {
   private final Path scratch;
   private final long attempt;
   private final byte[] key;
+  private final TableCutter tables;
   private final ChunkCutter cutter;
   private final List<Chunk> chunks = new ArrayList<>();
+
+  private final LineDigest spelled = new LineDigest();
+  private boolean takesUnspelled = true;
 
   /** Kept, so that a job which swallows the exception can't finish with a chunk missing. */
   private @Nullable TaskException failure;
@@ -50,6 +60,7 @@ public final class PartWriter extends OutputStream {
     scratch = Path.of(workload.getScratch());
     attempt = workload.getTask().getAttempt();
     key = workload.getTask().getKey().toByteArray();
+    tables = new TableCutter(chunkSize, key, new Files());
     cutter = new ChunkCutter(chunkSize, buffers, this::store);
   }
 
@@ -64,19 +75,33 @@ public final class PartWriter extends OutputStream {
 
   @Override
   public void write(int b) throws IOException {
-    try {
-      cutter.write(b);
-    } catch (CorruptionException e) {
-      throw corrupted(e);
-    }
+    write(new byte[] {(byte) b}, 0, 1);
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    spelled.update(bytes, offset, length);
     try {
-      cutter.write(bytes, offset, length);
-    } catch (CorruptionException e) {
-      throw corrupted(e);
+      if (!takesUnspelled || !tables.write(bytes, offset, length)) {
+        endTables();
+        cutter.write(bytes, offset, length);
+      }
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  /** Whether {@link #write(UnspelledText)} may still take anything. */
+  public boolean takesUnspelled() {
+    return takesUnspelled;
+  }
+
+  /** Returns false if it takes none of the text, which must then be written spelled. */
+  public boolean write(UnspelledText text) {
+    try {
+      return takesUnspelled && tables.write(text);
+    } catch (IOException e) {
+      throw failed(e);
     }
   }
 
@@ -86,9 +111,10 @@ public final class PartWriter extends OutputStream {
       throw failure;
     }
     try {
+      endTables();
       cutter.close();
-    } catch (CorruptionException e) {
-      throw corrupted(e);
+    } catch (IOException e) {
+      throw failed(e);
     }
     return List.copyOf(chunks);
   }
@@ -98,25 +124,58 @@ public final class PartWriter extends OutputStream {
     return cutter.wholeLines();
   }
 
-  private void store(Cut cut) {
+  /** {@code TaskOutput.lines_digest}, once finished. */
+  public long linesDigest() {
+    return spelled.getValue() + tables.rowsDigest();
+  }
+
+  private void endTables() throws IOException {
+    if (takesUnspelled) {
+      takesUnspelled = false;
+      tables.handOver(cutter);
+    }
+  }
+
+  private void store(Cut cut) throws IOException {
+    long id = nextId();
+    chunks.add(cut.seal(id, key, fileOf(id)));
+    cut.release();
+  }
+
+  private long nextId() {
     if (chunks.size() == ObjectIds.PER_ATTEMPT) {
       throw fail(
           Blame.INPUT,
           "One task's output is limited to " + ObjectIds.PER_ATTEMPT + " chunks; use more tasks.");
     }
-    long id = attempt + chunks.size();
-    try {
-      chunks.add(cut.seal(id, key, scratch.resolve(ObjectIds.name(id))));
-    } catch (CorruptionException e) {
-      throw corrupted(e);
-    } catch (IOException e) {
-      throw fail(Blame.HOST, "Could not write the task's output: " + e);
-    }
-    cut.release();
+    return attempt + chunks.size();
   }
 
-  private TaskException corrupted(CorruptionException e) {
-    return fail(Blame.CORRUPTION, "The task's output failed its check: " + e.getMessage() + ".");
+  private Path fileOf(long id) {
+    return scratch.resolve(ObjectIds.name(id));
+  }
+
+  private final class Files implements TableCutter.Sink {
+    @Override
+    public long nextId() {
+      return PartWriter.this.nextId();
+    }
+
+    @Override
+    public Path fileOf(long id) {
+      return PartWriter.this.fileOf(id);
+    }
+
+    @Override
+    public void accept(Chunk chunk) {
+      chunks.add(chunk);
+    }
+  }
+
+  private TaskException failed(IOException e) {
+    return e instanceof CorruptionException
+        ? fail(Blame.CORRUPTION, "The task's output failed its check: " + e.getMessage() + ".")
+        : fail(Blame.HOST, "Could not write the task's output: " + e);
   }
 
   private TaskException fail(Blame blame, String message) {

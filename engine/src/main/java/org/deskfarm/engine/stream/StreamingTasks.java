@@ -46,7 +46,7 @@ public final class StreamingTasks {
     } else {
       PartWriter part = new PartWriter(workload);
       output = task.hasMap() ? run.mapOnly(run.portions(), part) : run.reduce(part);
-      output.addAllChunks(part.finish());
+      output.addAllChunks(part.finish()).setLinesDigest(part.linesDigest());
     }
     return output.putAllCounters(context.counters()).build();
   }

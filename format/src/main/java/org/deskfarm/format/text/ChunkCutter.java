@@ -48,7 +48,7 @@ public final class ChunkCutter extends OutputStream {
   private final int chunkSize;
   private final int capacity;
   private final Sink sink;
-  private final RecordScanner scanner = new RecordScanner();
+  private RecordScanner scanner = new RecordScanner();
   private final Queue<byte[]> spareBuffers;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private int filled;
@@ -75,6 +75,13 @@ public final class ChunkCutter extends OutputStream {
     this.capacity = Math.max(chunkSize + 1, Head.LOOKAHEAD);
     this.spareBuffers = spareBuffers;
     this.sink = sink;
+  }
+
+  /** Before any write: the file already has chunks, which end with a row. */
+  void follow(long offset, long line, byte[] head, int headChecksum) {
+    scanner = new RecordScanner(offset, line);
+    this.head = head;
+    this.headChecksum = headChecksum;
   }
 
   @Override

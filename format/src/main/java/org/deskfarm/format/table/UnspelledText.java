@@ -1,0 +1,19 @@
+package org.deskfarm.format.table;
+
+/**
+ * Text whose whole numbers have been kept apart from it, and not spelled.
+ *
+ * @param places for each number: its position in the text, above {@code digitsBits} bits that give
+ *     the least number of digits to spell it with
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+public record UnspelledText(
+    byte[] text, int length, long[] numbers, int[] places, int count, int digitsBits) {
+  int position(int number) {
+    return places[number] >>> digitsBits;
+  }
+
+  int leastDigits(int number) {
+    return places[number] & ((1 << digitsBits) - 1);
+  }
+}
