@@ -38,7 +38,7 @@ final class Merger {
 
   private int stayingCount;
 
-  /** For each row: first whether it stays, and then its number among those that do. */
+  /** For each row: first whether the heap has it, and then its number among those that stay. */
   private int[] marks = {};
 
   private final int batchRows;
@@ -159,35 +159,43 @@ final class Merger {
       staying = new int[rows.capacity()];
     }
     if (unfinished == 0) {
-      Arrays.fill(marks, 0, rows.size, 0);
+      Arrays.setAll(order, row -> row);
+      stayingCount = 0;
     } else {
-      markAbove(lastRows[0], prefixes[0]);
+      Arrays.fill(marks, 0, rows.size, 0);
+      for (int at = 0; at < unfinished; at++) {
+        marks[lastRows[at]] = 1;
+      }
+      stayingCount = part(rows.isText[0] ? textPrefixes() : rows.columns[0]);
     }
-    for (int at = 0; at < unfinished; at++) {
-      marks[lastRows[at]] = 1;
-    }
-    part();
+    count = rows.size - stayingCount;
   }
 
-  private void markAbove(int bound, long boundPrefix) {
+  private long[] textPrefixes() {
+    long[] all = rows.spareColumn();
     for (int row = 0; row < rows.size; row++) {
-      long prefix = rows.prefix(row);
-      marks[row] =
-          prefix == boundPrefix
-              ? rows.compare(bound, rows, row, 0, rows.width) >>> 31
-              : Rows.less(boundPrefix, prefix);
+      all[row] = rows.prefix(row);
     }
+    return all;
   }
 
-  private void part() {
+  /** Returns how many rows stay. */
+  private int part(long[] rowPrefixes) {
+    int[] staying = this.staying;
+    int[] order = this.order;
+    long bound = prefixes[0];
     int stay = 0;
-    for (int row = 0; row < rows.size; row++) {
+    for (int row = 0, size = rows.size; row < size; row++) {
       staying[stay] = row;
       order[row - stay] = row;
-      stay += marks[row];
+      long prefix = rowPrefixes[row];
+      stay += prefix == bound ? staysDespitePrefix(row) : Rows.less(bound, prefix);
     }
-    stayingCount = stay;
-    count = rows.size - stay;
+    return stay;
+  }
+
+  private int staysDespitePrefix(int row) {
+    return marks[row] | rows.compare(lastRows[0], rows, row, 0, rows.width) >>> 31;
   }
 
   /** Puts a piece at a place in the heap, or as far below as it belongs. */

@@ -1,16 +1,23 @@
 package org.deskfarm.engine.shuffle;
 
 import java.util.Arrays;
+import org.deskfarm.format.column.Bits;
 
 /** Sorts longs by a range of their bits, least significant digit first. Stable. */
 final class RadixSort {
-  /** 2,048 counters and as many places to write to still fit in the nearest caches. */
-  private static final int MAX_DIGIT_BITS = 11;
+  /** So many counters, and as many places to write to, still fit in the nearest caches. */
+  static final int MAX_DIGIT_BITS = 12;
 
   /** Below this, clearing and summing the counters costs more than moving words one by one. */
   private static final int INSERTION_LIMIT = 64;
 
   private final int[] starts = new int[1 << MAX_DIGIT_BITS];
+  private final int[] counts = new int[1 << MAX_DIGIT_BITS];
+
+  /** The widest digit that repays its counters. */
+  static int digitBits(int count) {
+    return Math.min(MAX_DIGIT_BITS, Bits.length(count));
+  }
 
   /**
    * Sorts the first {@code count} words by {@code bits} bits from {@code lowBit} up. Higher bits
@@ -23,12 +30,17 @@ final class RadixSort {
       insertionSort(words, count, lowBit);
       return words;
     }
-    int widest = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
-    int passes = Math.ceilDiv(bits, widest);
+    int passes = Math.ceilDiv(bits, digitBits(count));
     int digitBits = Math.ceilDiv(bits, passes);
+    int mask = (1 << digitBits) - 1;
+    countDigits(words, count, lowBit, mask);
     for (int done = 0; done < bits; done += digitBits) {
-      countDigits(words, count, lowBit + done, (1 << digitBits) - 1);
-      scatter(words, spare, count, lowBit + done, (1 << digitBits) - 1);
+      startDigits(mask);
+      if (done + digitBits < bits) {
+        scatterAndCount(words, spare, count, lowBit + done, lowBit + done + digitBits, mask);
+      } else {
+        scatter(words, words, spare, count, lowBit + done, mask);
+      }
       long[] sorted = spare;
       spare = words;
       words = sorted;
@@ -36,25 +48,47 @@ final class RadixSort {
     return words;
   }
 
-  private void countDigits(long[] words, int count, int shift, int mask) {
-    int[] starts = this.starts;
-    Arrays.fill(starts, 0, mask + 1, 0);
+  /** Copies words in the order of one digit of their keys, which lie at the same places. */
+  void sortByDigit(long[] keys, long[] words, long[] into, int count, int lowBit, int bits) {
+    int mask = (1 << bits) - 1;
+    countDigits(keys, count, lowBit, mask);
+    startDigits(mask);
+    scatter(keys, words, into, count, lowBit, mask);
+  }
+
+  private void countDigits(long[] keys, int count, int shift, int mask) {
+    int[] counts = this.counts;
+    Arrays.fill(counts, 0, mask + 1, 0);
     for (int i = 0; i < count; i++) {
-      starts[(int) (words[i] >>> shift) & mask]++;
-    }
-    int start = 0;
-    for (int digit = 0; digit <= mask; digit++) {
-      int size = starts[digit];
-      starts[digit] = start;
-      start += size;
+      counts[(int) (keys[i] >>> shift) & mask]++;
     }
   }
 
-  private void scatter(long[] from, long[] to, int count, int shift, int mask) {
+  /** Leaves the counts at zero. */
+  private void startDigits(int mask) {
+    int[] counts = this.counts;
     int[] starts = this.starts;
+    for (int digit = 0, start = 0; digit <= mask; digit++) {
+      starts[digit] = start;
+      start += counts[digit];
+    }
+    Arrays.fill(counts, 0, mask + 1, 0);
+  }
+
+  private void scatter(long[] keys, long[] from, long[] to, int count, int shift, int mask) {
+    int[] starts = this.starts;
+    for (int i = 0; i < count; i++) {
+      to[starts[(int) (keys[i] >>> shift) & mask]++] = from[i];
+    }
+  }
+
+  private void scatterAndCount(long[] from, long[] to, int count, int shift, int next, int mask) {
+    int[] starts = this.starts;
+    int[] counts = this.counts;
     for (int i = 0; i < count; i++) {
       long word = from[i];
       to[starts[(int) (word >>> shift) & mask]++] = word;
+      counts[(int) (word >>> next) & mask]++;
     }
   }
 

@@ -16,11 +16,7 @@ public final class RecordCursor {
 
   private static final int BLOCK_ROWS = 256;
   private static final int BLOCK_TEXT_BYTES = 16 << 10;
-
-  // How a row compares with the one before it. Any negative number is a fall.
-  private static final int SAME_KEY = 0;
-  private static final int NEW_KEY = 1;
-  private static final int NEW_GROUP = 2;
+  private static final long[] ZEROS = new long[BLOCK_ROWS];
 
   private final Rows source;
   private final Batches batches;
@@ -29,7 +25,13 @@ public final class RecordCursor {
   private final long[][] columns;
   private final Rows lastKey;
   private final long[] hashes = new long[BLOCK_ROWS];
-  private final int[] steps = new int[BLOCK_ROWS];
+
+  // For each row: one field of the row before; negative if its key is less than that row's; and not
+  // zero if it starts a group.
+  private final long[] previous = new long[BLOCK_ROWS];
+  private final long[] falls = new long[BLOCK_ROWS];
+  private final long[] changes = new long[BLOCK_ROWS];
+
   private int[] order = {};
   private int position;
   private int end;
@@ -74,7 +76,7 @@ public final class RecordCursor {
 
   /** Whether this record is the first, or differs from the one before in a group field. */
   public boolean startsGroup() {
-    return steps[row] == NEW_GROUP;
+    return changes[row] != 0;
   }
 
   public long number(int field) {
@@ -111,7 +113,7 @@ public final class RecordCursor {
     block.gather(
         source, order, position, source.rowsWithText(order, position, most, BLOCK_TEXT_BYTES));
     position += block.size;
-    findSteps();
+    compareNeighbours();
     lastKey.copyOf(block, block.size - 1, block.keyFields);
     hash += RowHash.sum(block, hashes);
     count += block.size;
@@ -119,44 +121,49 @@ public final class RecordCursor {
   }
 
   /** From the last key field to the first, so that an earlier field overrules a later one. */
-  private void findSteps() {
-    Arrays.fill(steps, SAME_KEY);
+  private void compareNeighbours() {
+    Arrays.fill(falls, 0);
+    Arrays.fill(changes, 0);
     for (int field = block.keyFields - 1; field >= 0; field--) {
-      int rise = field < groupFields ? NEW_GROUP : NEW_KEY;
-      steps[0] = step(steps[0], block.compare(0, lastKey, 0, field, field + 1), rise);
+      long[] column = columns[field];
       if (block.isText[field]) {
-        stepTexts(columns[field], rise);
+        compareTexts(column, lastKey.cell(0, field));
+        column = ZEROS;
       } else {
-        stepNumbers(columns[field], rise);
+        previous[0] = lastKey.cell(0, field);
+        System.arraycopy(column, 0, previous, 1, block.size - 1);
+      }
+      subtract(column, previous, falls, block.size);
+      if (field < groupFields) {
+        addChanges(column, previous, changes, block.size);
       }
     }
     if (count == 0) {
-      steps[0] = NEW_GROUP;
+      falls[0] = 0;
+      changes[0] = 1;
     }
-    int all = 0;
-    for (int step : steps) {
-      all |= step;
-    }
-    inOrder &= all >= 0;
+    inOrder &= Arrays.equals(falls, ZEROS);
   }
 
-  private void stepNumbers(long[] column, int rise) {
+  /** Puts for each row before a number that compares with zero as its text does with this row's. */
+  private void compareTexts(long[] column, long last) {
+    previous[0] = lastKey.compareText(last, block, column[0]);
     for (int i = 1; i < block.size; i++) {
-      long differs = column[i] ^ column[i - 1];
-      int mask = (int) ((differs | -differs) >> 63);
-      steps[i] = (steps[i] & ~mask) | (rise & mask) | -Rows.less(column[i], column[i - 1]);
+      previous[i] = block.compareText(column[i - 1], block, column[i]);
     }
   }
 
-  private void stepTexts(long[] column, int rise) {
-    for (int i = 1; i < block.size; i++) {
-      steps[i] = step(steps[i], block.compareText(column[i], block, column[i - 1]), rise);
+  /** One step of a long subtraction, which keeps only the borrows. It becomes vector code. */
+  private static void subtract(long[] from, long[] taken, long[] borrows, int count) {
+    for (int i = 0; i < count; i++) {
+      long difference = from[i] - taken[i] + borrows[i];
+      borrows[i] = (difference ^ ((from[i] ^ taken[i]) & (difference ^ from[i]))) >> 63;
     }
   }
 
-  /** Without a branch, since where groups end can't be predicted. */
-  private static int step(int soFar, int comparison, int rise) {
-    int differs = (comparison | -comparison) >> 31;
-    return (soFar & ~differs) | (rise & differs) | (comparison >> 31);
+  private static void addChanges(long[] column, long[] previous, long[] changes, int count) {
+    for (int i = 0; i < count; i++) {
+      changes[i] |= column[i] ^ previous[i];
+    }
   }
 }

@@ -11,15 +11,23 @@ import org.deskfarm.format.column.Bits;
  * a text. Each digit is cut down to the bits in which the rows at hand differ, and as many as fit
  * are packed into one word, above the row's position. Those words are radix sorted. Rows that still
  * tie are sorted again, on the bits that did not fit.
+ *
+ * <p>Sorting many short groups of ties, each by itself, costs a mispredicted branch or two for each
+ * row. So where keys mostly tie, the rows are first dealt by the top bits of their first value, and
+ * only the few groups which that leaves out of order are sorted again.
  */
 final class RowSorter {
   /** Working memory for each row that is sorted at once. */
-  static final int BYTES_PER_ROW = 2 * Long.BYTES + Integer.BYTES;
+  static final int BYTES_PER_ROW = 3 * Long.BYTES + Integer.BYTES;
 
   private static final int COMPARISON_LIMIT = 24;
 
-  /** Four passes. The bits beyond would part few rows that these don't. */
-  private static final int MOST_RADIX_BITS = 44;
+  // The bits beyond so many passes would part few rows that these don't.
+  private static final int NUMBER_PASSES = 3;
+  private static final int TEXT_PASSES = 4;
+
+  /** Fewer rows than this are not dealt by their values, nor tell whether that pays. */
+  private static final int FEWEST_DEALT = 512;
 
   private static final int TEXT_DIGIT_BYTES = 7;
 
@@ -28,10 +36,10 @@ final class RowSorter {
 
   private final Rows rows;
   private final RadixSort radix = new RadixSort();
-  private final TieSorter ties;
   private final long[] few = new long[COMPARISON_LIMIT];
   private long[] words = new long[0];
   private long[] digits = new long[0];
+  private long[] dealt = new long[0];
   private int[] unsorted = new int[0];
 
   /** Ranges still to sort, four ints each. Not recursion: long keys would overflow the stack. */
@@ -46,9 +54,11 @@ final class RowSorter {
   private long largest;
   private int rowsWithMoreText;
 
+  /** As the last large range had it. */
+  private boolean tiesAreCommon = true;
+
   RowSorter(Rows rows) {
     this.rows = rows;
-    ties = new TieSorter(rows);
   }
 
   void sort(int[] order, int from, int to) {
@@ -84,33 +94,105 @@ final class RowSorter {
     pending[pendingSize++] = textOffset;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Asks which array holds the result.
   private void sortRange(int[] order, int from, int to) {
     int count = to - from;
     int positionBits = Bits.length(count - 1);
     System.arraycopy(order, from, unsorted, 0, count);
-    int keyBits = packKeys(count, Math.min(MOST_RADIX_BITS, Long.SIZE - positionBits));
+    int room = (rows.isText[field] ? TEXT_PASSES : NUMBER_PASSES) * RadixSort.MAX_DIGIT_BITS;
+    int keyBits = packKeys(count, Math.min(room, Long.SIZE - 1 - positionBits));
     if (keyBits == 0) {
       return;
     }
     addPositions(count, positionBits);
+    boolean mayDeal = count >= FEWEST_DEALT && onlyNumbersUpToFirstValue();
+    boolean wasDealt = mayDeal && tiesAreCommon && dealByFirstValue(count);
     long[] sorted = radix.sort(words, digits, count, positionBits, keyBits);
     reorder(sorted, count, (1 << positionBits) - 1, order, from);
-    if (field == rows.width) {
-      return;
+    if (mayDeal) {
+      tiesAreCommon = tiesIn(sorted, count / 2 - FEWEST_DEALT / 2, positionBits) > FEWEST_DEALT / 8;
     }
-    if (rows.isText[field] || !TieSorter.areCommon(sorted, count, positionBits)) {
+    if (wasDealt) {
+      scheduleDisorder(sorted, count, positionBits, order, from);
+    } else if (field < rows.width) {
       scheduleTies(sorted, count, positionBits, order, from);
-    } else {
-      ties.sort(
-          sorted,
-          count,
-          positionBits,
-          order,
-          from,
-          field,
-          (start, end) -> schedule(order, start, end));
     }
+  }
+
+  /** Whether the words hold all of the key but perhaps some low bits, and a number follows. */
+  private boolean onlyNumbersUpToFirstValue() {
+    int value = rows.keyFields;
+    return value > 0
+        && (field == value || field == value - 1)
+        && value < rows.width
+        && !rows.isText[field]
+        && !rows.isText[value];
+  }
+
+  /** Returns false if all the rows have the same, or their differences would overflow. */
+  private boolean dealByFirstValue(int count) {
+    loadNumbers(rows.columns[rows.keyFields], count);
+    int differing = Bits.length(largest - smallest);
+    int taken = differing < Long.SIZE ? Math.min(differing, RadixSort.digitBits(count)) : 0;
+    if (taken > 0) {
+      for (int i = 0; i < count; i++) {
+        digits[i] -= smallest;
+      }
+      dealt = dealt.length < words.length ? new long[words.length] : dealt;
+      radix.sortByDigit(digits, words, dealt, count, differing - taken, taken);
+      long[] free = words;
+      words = dealt;
+      dealt = free;
+    }
+    return taken > 0;
+  }
+
+  private static int tiesIn(long[] sorted, int start, int positionBits) {
+    int ties = 0;
+    for (int i = start + 1; i < start + FEWEST_DEALT; i++) {
+      ties += (int) ((((sorted[i] ^ sorted[i - 1]) >>> positionBits) - 1) >>> 63);
+    }
+    return ties;
+  }
+
+  /** Schedules each group of ties in which the field differs, or the first value doesn't rise. */
+  private void scheduleDisorder(long[] sorted, int count, int positionBits, int[] order, int from) {
+    for (int i = nextDisorder(sorted, 1, count, positionBits, order, from); i < count; ) {
+      long key = sorted[i] >>> positionBits;
+      int start = i - 1;
+      while (start > 0 && sorted[start - 1] >>> positionBits == key) {
+        start--;
+      }
+      do {
+        i++;
+      } while (i < count && sorted[i] >>> positionBits == key);
+      schedule(order, from + start, from + i);
+      i = nextDisorder(sorted, i, count, positionBits, order, from);
+    }
+  }
+
+  /** Its one branch is seldom taken. */
+  private int nextDisorder(
+      long[] sorted, int start, int count, int positionBits, int[] order, int from) {
+    long[] keys = rows.columns[rows.keyFields - 1];
+    long[] values = rows.columns[rows.keyFields];
+    boolean checksKeys = field < rows.keyFields;
+    long word = sorted[start - 1];
+    long key = checksKeys ? keys[order[from + start - 1]] : 0;
+    long value = values[order[from + start - 1]];
+    for (int i = start; i < count; i++) {
+      int row = order[from + i];
+      long nextKey = checksKeys ? keys[row] : 0;
+      long nextValue = values[row];
+      long tied = ((sorted[i] ^ word) >>> positionBits) - 1;
+      // The values span less than a word's sign, so their difference can't overflow.
+      if ((tied & ((key - nextKey) | (nextKey - key) | (nextValue - value - 1))) < 0) {
+        return i;
+      }
+      word = sorted[i];
+      key = nextKey;
+      value = nextValue;
+    }
+    return count;
   }
 
   /** Packs digits into words while they fit, and stops at the first that is not used up. */
@@ -123,7 +205,7 @@ final class RowSorter {
       if (rows.isText[field]) {
         loadTextDigits(count);
       } else {
-        loadNumbers(count);
+        loadNumbers(rows.columns[field], count);
       }
       int differing = Bits.length(largest - smallest);
       int taken = Math.min(differing, room - used);
@@ -144,8 +226,7 @@ final class RowSorter {
     return used;
   }
 
-  private void loadNumbers(int count) {
-    long[] column = rows.columns[field];
+  private void loadNumbers(long[] column, int count) {
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
