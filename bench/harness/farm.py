@@ -86,11 +86,15 @@ class Farm:
         return float(json.loads(self(*words, "--json"))["seconds"])
 
     def job(self, *words: object) -> dict[str, Any]:
-        """Runs a job, and returns its report with the CPU seconds of all peers and their tasks."""
+        """Runs a job, and returns its report with the CPU seconds of peers and tasks, and of the peers alone."""
         file = self.folder / "report.json"
-        before = self.cpu_seconds()
+        before, peers_before = self.cpu_seconds(), self.peer_cpu_seconds()
         self(*words, "--report", file)
-        return {**json.loads(file.read_text()), "cpu_seconds": self.cpu_seconds() - before}
+        return {
+            **json.loads(file.read_text()),
+            "cpu_seconds": self.cpu_seconds() - before,
+            "peer_cpu_seconds": self.peer_cpu_seconds() - peers_before,
+        }
 
     def fingerprint(self, remote: str, via: Path | None = None) -> str:
         local = (via or self.folder) / f"answer-{Path(remote).name}"
@@ -113,6 +117,11 @@ class Farm:
             with contextlib.suppress(FileNotFoundError):
                 if file.is_file():
                     yield file.name, file.stat().st_size
+
+    def peer_cpu_seconds(self) -> float:
+        stats = (Path("/proc", file.read_text().strip(), "stat") for file in (self.folder / "pids").iterdir())
+        fields = (stat.read_text().rpartition(")")[2].split() for stat in stats if stat.exists())
+        return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
 
     def cpu_seconds(self) -> float:
         return cpu_seconds({file.read_text().strip() for file in (self.folder / "pids").iterdir()})

@@ -418,8 +418,12 @@ final class JobExecution implements Winners.Listener {
             .setPeer(peer)
             .setReplaces(attempt.replaces)
             .setLocalInputBytes(attempt.localBytes);
+    boolean moreToCome =
+        attempts.values().stream()
+            .anyMatch(other -> !other.reported && other.task.hasRange() == attempt.task.hasRange());
     append(
         JobRecord.newBuilder().setWon(won),
+        moreToCome,
         () -> {
           settleDispute(done, peer);
           remove(attempt);
@@ -520,16 +524,25 @@ final class JobExecution implements Winners.Listener {
     pastComputing.remove(attempt);
     planner.ended(attempt);
     context.attemptTimeline.ended(attempt);
-    attempt.worker.retire(attempt.id);
+    if (attempt.reported) {
+      attempt.worker.session.orderWithNext(JobOrder.newBuilder().setRetire(attempt.id).build());
+    } else {
+      attempt.worker.retire(attempt.id);
+    }
   }
 
   private void append(JobRecord.Builder record, Runnable applied) {
+    append(record, false, applied);
+  }
+
+  private void append(JobRecord.Builder record, boolean mayWait, Runnable applied) {
     record.setJob(job.id()).setTally(tally.build());
     tally.clear();
     long appendedAt = context.now();
     loggedAt = appendedAt;
-    context.append(
+    context.records.append(
         record,
+        mayWait,
         _ -> {
           appliedAsOf = appendedAt;
           applied.run();

@@ -6,15 +6,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.ObjectLocations;
-import org.deskfarm.format.wire.JobRecord;
-import org.deskfarm.format.wire.LogRecord;
-import org.deskfarm.format.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** What all jobs share under one leader: the peers that can work, the store, the log, the clock. */
@@ -30,6 +26,7 @@ final class SchedulerContext {
   final ObjectLocations store;
   final AttemptTimeline attemptTimeline;
   final Trunk trunk;
+  final JobRecordBatcher records;
 
   /** Tells this leader's leases from those of the leaders before it. */
   final long mark;
@@ -37,7 +34,6 @@ final class SchedulerContext {
   /** How many more splits the jobs may look up in this review. */
   int surveyBudget;
 
-  private final Replica.Log log;
   private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
   private final Set<WorkerState> working = new LinkedHashSet<>();
   private final Map<String, Integer> floorBits = new HashMap<>();
@@ -49,7 +45,7 @@ final class SchedulerContext {
     this.loop = loop;
     this.sessionManager = sessionManager;
     this.store = store;
-    this.log = log;
+    records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
     trunk = new Trunk(loop.now());
     mark = loop.random().nextLong();
@@ -111,10 +107,5 @@ final class SchedulerContext {
     changedAt = worker == null ? changedAt : now();
     slots -= worker == null ? 0 : worker.slots();
     return worker;
-  }
-
-  void append(JobRecord.Builder record, Consumer<Reply> applied) {
-    log.append(
-        LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setJob(record).build(), applied);
   }
 }

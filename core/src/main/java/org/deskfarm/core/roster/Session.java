@@ -83,6 +83,11 @@ public final class Session {
     sessionManager.flushSoon(this);
   }
 
+  /** For an order that can wait for another, or for the heartbeat. */
+  public void orderWithNext(JobOrder order) {
+    jobOrders.add(order);
+  }
+
   void flush(Position position, Seating seating, long now) {
     var orders =
         Orders.newBuilder()
