@@ -8,7 +8,7 @@ package org.deskfarm.engine.shuffle;
  * @param largestText the most text in any one record
  */
 record PieceHeader(int partitions, int partition, long rows, int largestText) {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** A block's rows share their columns' headers. */
   static final int BLOCK_ROWS = 2048;

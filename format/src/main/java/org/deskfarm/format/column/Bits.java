@@ -40,7 +40,16 @@ public final class Bits {
     int at = bit >>> 3;
     int filled = bit & 7;
     long open = bytes[at] & ~(-1L << filled);
-    for (int i = from; i < to; i++) {
+    int i = from;
+    for (; i < to - 1 && 2 * width <= WIDEST; i += 2) {
+      open |= ((values[i] - base) & mask | ((values[i + 1] - base) & mask) << width) << filled;
+      Words.put(bytes, at, open);
+      filled += 2 * width;
+      at += filled >>> 3;
+      open >>>= filled & -Byte.SIZE;
+      filled &= 7;
+    }
+    for (; i < to; i++) {
       open |= ((values[i] - base) & mask) << filled;
       Words.put(bytes, at, open);
       filled += width;
@@ -56,7 +65,25 @@ public final class Bits {
       byte[] bytes, int start, int width, long base, long[] values, int from, int to) {
     long mask = width == 0 ? 0 : -1L >>> -width;
     int bit = width == Long.SIZE ? nextByte(start) * Byte.SIZE : start;
-    for (int i = from; i < to; i++) {
+    int i = from;
+    if (4 * width <= WIDEST) {
+      for (; i < to - 3; i += 4) {
+        long word = peek(bytes, bit);
+        values[i] = base + (word & mask);
+        values[i + 1] = base + ((word >>>= width) & mask);
+        values[i + 2] = base + ((word >>>= width) & mask);
+        values[i + 3] = base + (word >>> width & mask);
+        bit += 4 * width;
+      }
+    } else if (2 * width <= WIDEST) {
+      for (; i < to - 1; i += 2) {
+        long word = peek(bytes, bit);
+        values[i] = base + (word & mask);
+        values[i + 1] = base + (word >>> width & mask);
+        bit += 2 * width;
+      }
+    }
+    for (; i < to; i++) {
       values[i] = base + (peek(bytes, bit) & mask);
       bit += width;
     }

@@ -4,7 +4,7 @@ import org.deskfarm.format.scan.Words;
 
 /**
  * Packs a block of one column's values as a header and then strips, which may lie between those of
- * other columns. A reader can thus decode a few rows at a time, and keep only two words for each
+ * other columns. A reader can thus decode a few rows at a time, and keep only three words for each
  * column in between. docs/formats/shuffle.md has the layout.
  *
  * <p>Positions are in bits. Arrays have {@link ColumnCodec#SLACK} bytes after what they hold. A
@@ -12,25 +12,28 @@ import org.deskfarm.format.scan.Words;
  */
 public final class StripCodec {
   /** How many longs a reader keeps for a column. */
-  public static final int STATE_WORDS = 2;
+  public static final int STATE_WORDS = 3;
 
-  public static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
-  public static final int MAX_VALUE_BYTES = 15;
+  public static final int MAX_HEADER_BYTES = 2 + 2 * Long.BYTES;
+  public static final int MAX_VALUE_BYTES = Long.BYTES;
 
   // A header is a transform (2 bits), the base's length (4), a packing (10), and then the base.
   private static final int LENGTH_SHIFT = 2;
   private static final int PACKING_SHIFT = 6;
 
-  /** A packing below this is a width. Any other, less this, is a {@link LengthCode}. */
-  private static final int BY_LENGTH = LengthCode.CODES;
+  /** A packing up to this is a width. Any other, less this, is the bits of a length's class. */
+  private static final int BY_CLASS = Long.SIZE;
+
+  /** Classes take longer to write and read, so they must save a code this many bits. */
+  private static final double LEAST_SAVING = 0.25;
 
   /** The transform is chosen on a sample of this size, and kept for this many values. */
   private static final int SAMPLE = 256;
 
-  private static final int VALUES_PER_TRIAL = 32_768;
+  private static final int VALUES_PER_TRIAL = 131_072;
 
   private final Transform coded = new Transform();
-  private final LengthCode lengths = new LengthCode();
+  private final LengthClasses lengths = new LengthClasses();
   private int usualTransform;
   private boolean triesLengths;
   private int valuesUntilTrial;
@@ -41,6 +44,7 @@ public final class StripCodec {
     if (valuesUntilTrial <= 0) {
       int sample = Math.min(count, SAMPLE);
       chooseTransform(values, sample);
+      lengths.forget();
       // A choice that was made on few values doesn't last long.
       valuesUntilTrial = Math.min(VALUES_PER_TRIAL, 2 * sample * sample);
     }
@@ -53,12 +57,13 @@ public final class StripCodec {
     int baseLength = Bits.nextByte(Bits.length(base));
     Words.put(out, at, transform | baseLength << LENGTH_SHIFT | packing << PACKING_SHIFT);
     Words.put(out, at + 2, base);
-    return at + 2 + baseLength;
+    Words.put(out, at + 2 + baseLength, lengths.classes);
+    return at + 2 + baseLength + classes(packing);
   }
 
   /** Writes the block's values from one position up to another. */
   public int write(int from, int to, byte[] out, int bit) {
-    return packing < BY_LENGTH
+    return packing <= BY_CLASS
         ? Bits.write(coded.codes, from, to, packing, 0, out, bit)
         : lengths.write(coded.codes, from, to, out, bit);
   }
@@ -70,12 +75,16 @@ public final class StripCodec {
     int packing = header >>> PACKING_SHIFT;
     MalformedException.unless(
         baseLength <= Long.BYTES
-            && (packing <= Bits.WIDEST || packing == Long.SIZE || packing >= BY_LENGTH),
+            && (packing <= Bits.WIDEST || packing >= Long.SIZE)
+            && packing <= BY_CLASS + LengthClasses.MOST_CLASS_BITS,
         "a column has an impossible width");
     states[STATE_WORDS * column] = header;
     states[STATE_WORDS * column + 1] =
         Transform.unzigzag(Words.first(Words.at(in, at + 2), baseLength));
-    return at + 2 + baseLength;
+    long classes = Words.first(Words.at(in, at + 2 + baseLength), classes(packing));
+    MalformedException.unless(LengthClasses.areValid(classes), "a column has an impossible width");
+    states[STATE_WORDS * column + 2] = classes;
+    return at + 2 + baseLength + classes(packing);
   }
 
   /** Decodes a column's next strip into {@code values}, from one position up to another. */
@@ -87,37 +96,48 @@ public final class StripCodec {
     int packing = header >>> PACKING_SHIFT;
     long added = Transform.added(transform, base);
     int end =
-        packing < BY_LENGTH
+        packing <= BY_CLASS
             ? Bits.read(in, bit, packing, added, values, from, to)
-            : LengthCode.read(packing - BY_LENGTH, in, bit, added, values, from, to);
+            : LengthClasses.read(
+                packing - BY_CLASS,
+                states[STATE_WORDS * column + 2],
+                in,
+                bit,
+                added,
+                values,
+                from,
+                to);
     states[STATE_WORDS * column + 1] = Transform.undo(transform, base, values, from, to);
     return end;
   }
 
   /** Leaves out the transform for rising values, which is of no use for a block that falls once. */
   private void chooseTransform(long[] values, int count) {
-    long fewest = Long.MAX_VALUE;
+    double fewest = Double.MAX_VALUE;
     for (int transform = 0; transform <= Transform.NEAR_PREVIOUS; transform++) {
-      long bits = transform == Transform.RISING ? fewest : pack(transform, values, count, true);
+      lengths.forget();
+      double bits = transform == Transform.RISING ? fewest : pack(transform, values, count, true);
       if (bits < fewest) {
         fewest = bits;
         usualTransform = transform;
-        triesLengths = packing >= BY_LENGTH;
+        triesLengths = packing > BY_CLASS;
       }
     }
   }
 
-  /** Codes the values, chooses their packing, and returns how many bits a sample takes. */
-  private long pack(int transform, long[] values, int count, boolean tryLengths) {
+  /** Codes the values, chooses their packing, and returns the mean bits that they take. */
+  private double pack(int transform, long[] values, int count, boolean tryLengths) {
     int width = coded.apply(transform, values, count);
-    int sample = Math.min(count, 2 * SAMPLE);
-    long atOneWidth = (long) sample * width;
-    long byLength =
-        tryLengths && width > 1 && width <= LengthCode.LONGEST
-            ? lengths.choose(coded.codes, sample, width)
-            : atOneWidth;
-    packing = byLength < atOneWidth ? BY_LENGTH + lengths.code : width;
-    return Math.min(byLength, atOneWidth);
+    double byClass =
+        tryLengths && width > 1 && width <= Bits.WIDEST
+            ? lengths.choose(coded.codes, count, SAMPLE, width) + LEAST_SAVING
+            : width;
+    packing = byClass < width ? BY_CLASS + lengths.classBits : width;
+    return Math.min(byClass, width);
+  }
+
+  private static int classes(int packing) {
+    return packing > BY_CLASS ? 1 << (packing - BY_CLASS) : 0;
   }
 
   private static boolean rises(long[] values, int count) {

@@ -22,7 +22,7 @@ final class Transform {
       base = values[0];
       return Bits.width(differences(values, count, kind & 1));
     }
-    base = kind == NEAR_ZERO ? 0 : smallest(values, count);
+    base = kind == NEAR_ZERO ? 0 : Sums.smallest(values, count);
     return Bits.width(distances(values, count, kind & 1));
   }
 
@@ -86,14 +86,6 @@ final class Transform {
       values[i] = sum;
     }
     return sum;
-  }
-
-  private static long smallest(long[] values, int count) {
-    long smallest = Long.MAX_VALUE;
-    for (int i = 0; i < count; i++) {
-      smallest = Math.min(smallest, values[i]);
-    }
-    return smallest;
   }
 
   /** A difference as it is if {@code signed} is 0, and zigzagged if it is 1. */

@@ -1,0 +1,37 @@
+package org.deskfarm.format.column;
+
+/**
+ * Reduces the start of an array to one number. The JIT compiler gives vectors only to a loop that
+ * does more than reduce, so each of these does a little to each value first.
+ */
+public final class Sums {
+  private Sums() {}
+
+  /** A checksum that any change to one value changes. */
+  public static long check(long[] values, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += values[i] ^ (values[i] >>> 1);
+    }
+    return sum;
+  }
+
+  /** {@code Long.MAX_VALUE} if there are none. */
+  public static long smallest(long[] values, int count) {
+    return ~largest(values, count, -1);
+  }
+
+  /** {@code Long.MIN_VALUE} if there are none. */
+  public static long largest(long[] values, int count) {
+    return largest(values, count, 0);
+  }
+
+  private static long largest(long[] values, int count, long flip) {
+    long largest = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      // Neither operation is known to do nothing, though the second never does anything.
+      largest = Math.max(largest, (values[i] ^ flip) + (flip >>> 63 ^ flip & 1));
+    }
+    return largest;
+  }
+}
