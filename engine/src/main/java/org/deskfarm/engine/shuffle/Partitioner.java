@@ -70,9 +70,13 @@ final class Partitioner {
       RowHash.start(hashes, rows.columns[0], shift, from, to);
       RowHash.extend(hashes, rows, from, to, 1, partitionFields);
     }
+    // A loop of its own, since a longer one gets no vectors.
+    for (int row = from; row < to; row++) {
+      hashes[row] = RowHash.finish(hashes[row]);
+    }
   }
 
   private long scaled(long hash) {
-    return ((RowHash.finish(hash) >>> 32) * partitions) >>> 32;
+    return ((hash >>> 32) * partitions) >>> 32;
   }
 }

@@ -3,6 +3,7 @@ package org.deskfarm.engine.shuffle;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.StripCodec;
@@ -27,10 +28,12 @@ final class PieceWriter {
   private static final int MOST_FIXED_BYTES = 40;
   private static final int ROWS_PER_TRIAL = 65_536;
 
+  private static final int[] IN_PLACE = IntStream.range(0, PieceHeader.BLOCK_ROWS).toArray();
+
   private final Layout layout;
   private final Frames frames;
   private final int frameBytes;
-  private final Rows block;
+  private final Rows gathered;
   private final StripCodec[] codecs;
   private final long[] working = new long[PieceHeader.BLOCK_ROWS];
   private byte[] frame = new byte[MOST_FIXED_BYTES];
@@ -47,7 +50,7 @@ final class PieceWriter {
     this.frames = frames;
     partitioner = new Partitioner(layout, 1);
     frameBytes = layout.hasText() ? TEXT_FRAME_BYTES : FRAME_BYTES;
-    block = new Rows(layout);
+    gathered = new Rows(layout);
     codecs = new StripCodec[layout.fields()];
     Arrays.setAll(codecs, _ -> new StripCodec());
   }
@@ -66,13 +69,18 @@ final class PieceWriter {
 
   /** Adds the rows that {@code order} lists from one position up to another. */
   void write(Rows rows, int[] order, int start, int to) throws IOException {
-    for (int from = start; from < to; from += block.size) {
+    for (int from = start; from < to; from += gathered.size) {
       int blocks = Math.ceilDiv(to - from, PieceHeader.BLOCK_ROWS);
-      block.gather(rows, order, from, Math.ceilDiv(to - from, blocks));
-      writeBlock(rows, order, from);
-      hash += RowHash.sum(block, working);
-      rowsLeft -= block.size;
+      gathered.gather(rows, order, from, Math.ceilDiv(to - from, blocks));
+      write(gathered);
     }
+  }
+
+  /** Adds all of some rows: at least one, and no more than a block holds. */
+  void write(Rows rows) throws IOException {
+    writeBlock(rows);
+    hash += RowHash.sum(rows, working);
+    rowsLeft -= rows.size;
   }
 
   /** The sum of the hashes of the piece's records so far. */
@@ -90,23 +98,23 @@ final class PieceWriter {
     endFrame();
   }
 
-  private void writeBlock(Rows rows, int[] order, int first) throws IOException {
+  private void writeBlock(Rows block) throws IOException {
     endFrameIfFull();
     reserve(MOST_FIXED_BYTES + block.width * (MOST_FIXED_BYTES + StripCodec.MAX_HEADER_BYTES));
     putNumber(block.size);
-    writePredictions();
+    writePredictions(block);
     for (int field = 0; field < block.width; field++) {
-      size = codecs[field].start(stored(field), block.size, frame, size);
+      size = codecs[field].start(stored(block, field), block.size, frame, size);
     }
     for (int from = 0; from < block.size; ) {
       int most = Math.min(block.size - from, stripRows);
-      int count = rows.rowsWithText(order, first + from, most, PieceHeader.STRIP_TEXT_BYTES);
-      writeStrip(from, from + count);
+      int count = block.rowsWithText(IN_PLACE, from, most, PieceHeader.STRIP_TEXT_BYTES);
+      writeStrip(block, from, from + count);
       from += count;
     }
   }
 
-  private void writePredictions() {
+  private void writePredictions(Rows block) {
     if (rowsUntilTrial <= 0 && block.size >= Prediction.SMALLEST_SAMPLE) {
       List<Prediction> found = Prediction.find(layout, block);
       if (found.size() != predictions.size()) {
@@ -124,7 +132,7 @@ final class PieceWriter {
     }
   }
 
-  private void writeStrip(int from, int to) throws IOException {
+  private void writeStrip(Rows block, int from, int to) throws IOException {
     endFrameIfFull();
     reserve(MOST_FIXED_BYTES + block.width * ((to - from) * StripCodec.MAX_VALUE_BYTES + 1));
     if (block.textFields.length > 0) {
@@ -136,11 +144,11 @@ final class PieceWriter {
     }
     size = Bits.nextByte(bit);
     if (block.textFields.length > 0) {
-      writeTexts(from, to);
+      writeTexts(block, from, to);
     }
   }
 
-  private void writeTexts(int from, int to) throws IOException {
+  private void writeTexts(Rows block, int from, int to) throws IOException {
     reserve(PieceHeader.STRIP_TEXT_BYTES);
     for (int row = from; row < to - 1; row++) {
       size = block.copyTexts(row, frame, size);
@@ -160,7 +168,7 @@ final class PieceWriter {
   }
 
   /** A text's column is its lengths. */
-  private long[] stored(int field) {
+  private long[] stored(Rows block, int field) {
     for (Prediction prediction : predictions) {
       if (prediction.field() == field) {
         return prediction.subtract(block, working);

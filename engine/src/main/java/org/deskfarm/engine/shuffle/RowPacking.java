@@ -5,117 +5,110 @@ import java.util.List;
 import org.deskfarm.format.column.Bits;
 
 /**
- * Lays the columns of one batch end to end in a few words for each row, each at the width that the
- * batch needs. Every loop here does the same to each row, so the compiler can use vectors, and only
- * the words have to be moved one by one. A text's column is its lengths. The last column is the low
- * bits of the rows' sections.
+ * Lays columns end to end in a few words for each row, the first column highest, so that rows sort
+ * as their words do. Every loop here does the same to each row, so the compiler can use vectors,
+ * and only the words have to be moved one by one.
  */
 final class RowPacking {
   /** The bits of a column from {@code skipped} up, which lie in a word from {@code shift} up. */
-  private record Part(int column, long base, int skipped, long mask, int shift) {}
+  private record Part(int column, int word, int skipped, long mask, int shift, boolean first) {}
 
-  private final List<List<Part>> words = new ArrayList<>();
-  private int filled;
+  /** The top bit of each word is inverted, which turns its unsigned order into the signed one. */
+  private static final long SIGN = Long.MIN_VALUE;
 
-  RowPacking(Rows rows, int sectionBits) {
-    words.add(new ArrayList<>());
-    for (int field = 0; field < rows.width; field++) {
-      if (rows.isText[field]) {
-        add(field, 0, Bits.length(Rows.length(union(rows.columns[field], rows.size))));
-      } else {
-        addNumbers(field, rows.columns[field], rows.size);
-      }
+  private final List<Part> parts = new ArrayList<>();
+  private final long[] bases;
+  private final long[] limits;
+  private int words = 1;
+  private int free = Long.SIZE;
+
+  /** Each column gets its width, and the range of that width which is centred on its values. */
+  RowPacking(long[] smallest, long[] largest, int[] widths) {
+    bases = new long[widths.length];
+    limits = new long[widths.length];
+    for (int column = 0; column < widths.length; column++) {
+      long span = mask(widths[column]);
+      long room = (span - (largest[column] - smallest[column])) >>> 1;
+      long base =
+          smallest[column] < Long.MIN_VALUE + room ? Long.MIN_VALUE : smallest[column] - room;
+      bases[column] = Math.min(base, Long.MAX_VALUE - span);
+      limits[column] = bases[column] + span;
+      add(column, widths[column]);
     }
-    add(rows.width, 0, sectionBits);
+  }
+
+  /** The bits that values need, from one up to another. */
+  static int width(long smallest, long largest) {
+    return Bits.length(largest - smallest);
   }
 
   int words() {
-    return words.size();
+    return words;
   }
 
-  /** How many of a word's bytes are used. */
-  int bytes(int word) {
-    return word < words.size() - 1 ? Long.BYTES : Bits.nextByte(filled);
+  boolean covers(int column, long smallest, long largest) {
+    return smallest >= bases[column] && largest <= limits[column];
   }
 
-  /** Writes one word of every row. */
-  void pack(int word, Rows rows, long[] sections, long[] into) {
+  /** Writes one word of the first so many rows. */
+  void pack(int word, long[][] columns, int count, long[] into) {
     long kept = 0;
-    for (Part part : words.get(word)) {
-      long[] cells = part.column < rows.width ? rows.columns[part.column] : sections;
-      pack(part, cells, rows.size, kept, into);
-      kept = -1;
-    }
-  }
-
-  private static void pack(Part part, long[] cells, int count, long kept, long[] words) {
-    long base = part.base;
-    long mask = part.mask;
-    int skipped = part.skipped;
-    int shift = part.shift;
-    for (int row = 0; row < count; row++) {
-      words[row] = (words[row] & kept) | (((cells[row] - base) >>> skipped) & mask) << shift;
-    }
-  }
-
-  /** Takes one word of some rows, after all the words before it. Unused bytes may be anything. */
-  void unpack(int word, long[] packed, int from, int to, Rows rows, long[] sections) {
-    for (Part part : words.get(word)) {
-      long[] cells = part.column < rows.width ? rows.columns[part.column] : sections;
-      if (part.skipped == 0) {
-        unpackStart(part, packed, from, to, cells);
-      } else {
-        unpackRest(part, packed, from, to, cells);
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.word == word) {
+        pack(part, bases[part.column], columns[part.column], count, kept, into);
+        kept = -1;
       }
     }
   }
 
-  private void addNumbers(int field, long[] cells, int count) {
-    long smallest = Long.MAX_VALUE;
-    long largest = Long.MIN_VALUE;
-    for (int row = 0; row < count; row++) {
-      smallest = Math.min(smallest, cells[row]);
-      largest = Math.max(largest, cells[row]);
+  /** Writes some columns of the first so many rows: from one up to, but not including, another. */
+  void unpack(long[][] packed, int count, int from, int to, long[][] columns) {
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.column >= from && part.column < to) {
+        unpack(part, bases[part.column], packed[part.word], count, columns[part.column]);
+      }
     }
-    add(field, smallest, Bits.length(largest - smallest));
   }
 
-  private void add(int column, long base, int width) {
-    int done = 0;
+  private void add(int column, int width) {
+    int left = width;
     do {
-      if (filled == Long.SIZE && width > 0) {
-        words.add(new ArrayList<>());
-        filled = 0;
+      if (free == 0 && left > 0) {
+        words++;
+        free = Long.SIZE;
       }
-      int bits = Math.min(width - done, Long.SIZE - filled);
-      words.getLast().add(new Part(column, base, done, bits == 0 ? 0 : -1L >>> -bits, filled));
-      filled += bits;
-      done += bits;
-    } while (done < width);
+      int bits = Math.min(left, free);
+      free -= bits;
+      parts.add(new Part(column, words - 1, left - bits, mask(bits), free, left == width));
+      left -= bits;
+    } while (left > 0);
   }
 
-  private static long union(long[] cells, int count) {
-    long all = 0;
-    for (int row = 0; row < count; row++) {
-      all |= cells[row];
-    }
-    return all;
+  private static long mask(int bits) {
+    return bits == 0 ? 0 : -1L >>> -bits;
   }
 
-  private static void unpackStart(Part part, long[] words, int from, int to, long[] cells) {
-    long base = part.base;
-    long mask = part.mask;
-    int shift = part.shift;
-    for (int row = from; row < to; row++) {
-      cells[row] = base + ((words[row] >>> shift) & mask);
-    }
-  }
-
-  private static void unpackRest(Part part, long[] words, int from, int to, long[] cells) {
+  private static void pack(Part part, long base, long[] cells, int count, long kept, long[] words) {
     long mask = part.mask;
     int skipped = part.skipped;
-    for (int row = from; row < to; row++) {
-      cells[row] += (words[row] & mask) << skipped;
+    int shift = part.shift;
+    long sign = SIGN & ~kept;
+    for (int row = 0; row < count; row++) {
+      words[row] = (words[row] & kept) ^ sign ^ (((cells[row] - base) >>> skipped) & mask) << shift;
+    }
+  }
+
+  private static void unpack(Part part, long base, long[] words, int count, long[] cells) {
+    long mask = part.mask;
+    int skipped = part.skipped;
+    int shift = part.shift;
+    long kept = part.first ? 0 : -1;
+    long added = base & ~kept;
+    for (int row = 0; row < count; row++) {
+      cells[row] =
+          (cells[row] & kept) + added + ((((words[row] ^ SIGN) >>> shift) & mask) << skipped);
     }
   }
 }
