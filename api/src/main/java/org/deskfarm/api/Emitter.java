@@ -27,6 +27,19 @@ public abstract class Emitter {
     throw new UnsupportedOperationException();
   }
 
+  /** Starts so many records, whose fields are then set a column at a time. */
+  public final Records records(int count) {
+    return new Records(this, count);
+  }
+
+  /**
+   * Emits whole columns at once, or returns false to be given their records one by one. A field
+   * whose column is null, or lies past the last, is not set.
+   */
+  protected boolean emitColumns(long[][] columns, int count) {
+    return false;
+  }
+
   /** The job's output, which a map may write only if the job runs with no reducers. */
   public abstract Output output();
 
@@ -36,9 +49,7 @@ public abstract class Emitter {
   }
 
   public final Emitter set(DoubleField field, double value) {
-    // Adding zero turns -0.0 into 0.0, and changes nothing else.
-    double stored = field.isKey ? value + 0.0 : value;
-    setNumber(field.index, Field.ordered(Double.doubleToLongBits(stored)) ^ field.flip);
+    setNumber(field.index, held(field, value));
     return this;
   }
 
@@ -70,5 +81,12 @@ public abstract class Emitter {
   public final Emitter setEpochDay(DateField field, long epochDay) {
     setNumber(field.index, epochDay ^ field.flip);
     return this;
+  }
+
+  /** A double as the engine holds it. */
+  static long held(DoubleField field, double value) {
+    // Adding zero turns -0.0 into 0.0, and changes nothing else.
+    double stored = field.isKey ? value + 0.0 : value;
+    return Field.ordered(Double.doubleToLongBits(stored)) ^ field.flip;
   }
 }

@@ -2,16 +2,17 @@ package org.deskfarm.examples;
 
 import java.util.List;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Batch;
+import org.deskfarm.api.BatchJob;
 import org.deskfarm.api.Column;
-import org.deskfarm.api.CsvJob;
 import org.deskfarm.api.DateField;
 import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Group;
 import org.deskfarm.api.IndependentKeys;
 import org.deskfarm.api.LongField;
+import org.deskfarm.api.Longs;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.PureMap;
-import org.deskfarm.api.Row;
 import org.deskfarm.api.Serial;
 
 /**
@@ -20,7 +21,7 @@ import org.deskfarm.api.Serial;
  * <p>A claim's reserve is that of its latest transaction, by date and then by id. Its incurred
  * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
  */
-public final class RiskJob extends CsvJob implements IndependentKeys, PureMap {
+public final class RiskJob extends BatchJob implements IndependentKeys, PureMap {
   private static final long RETENTION_CENTS = 5_000_000;
   private static final long LAYER_CENTS = 95_000_000;
   private static final int POLICY_DIGITS = 10;
@@ -67,14 +68,15 @@ public final class RiskJob extends CsvJob implements IndependentKeys, PureMap {
   }
 
   @Override
-  public void map(Row row, Emitter out) {
-    out.set(policy, row.getLong(POLICY_ID))
-        .set(lossYear, row.getYear(LOSS_DATE))
-        .set(claim, positive(row, CLAIM_ID))
-        .setEpochDay(date, row.getEpochDay(TXN_DATE))
-        .set(transaction, positive(row, TXN_ID))
-        .set(paid, row.getLong(PAID_CENTS))
-        .set(reserve, row.getLong(RESERVE_CENTS))
+  public void map(Batch rows, Emitter out) {
+    out.records(rows.size())
+        .set(policy, rows.getLongs(POLICY_ID))
+        .set(lossYear, rows.getYears(LOSS_DATE))
+        .set(claim, positive(rows, CLAIM_ID))
+        .setEpochDays(date, rows.getEpochDays(TXN_DATE))
+        .set(transaction, positive(rows, TXN_ID))
+        .set(paid, rows.getLongs(PAID_CENTS))
+        .set(reserve, rows.getLongs(RESERVE_CENTS))
         .emit();
   }
 
@@ -139,11 +141,13 @@ public final class RiskJob extends CsvJob implements IndependentKeys, PureMap {
     out.appendUnsigned(transactionIdSum).endLine();
   }
 
-  private static long positive(Row row, Column column) {
-    long value = row.getLong(column);
-    if (value <= 0) {
-      throw new BadRecordException(column + " must be positive, not " + value);
+  private static Longs positive(Batch rows, Column column) {
+    Longs values = rows.getLongs(column);
+    for (int row = 0; row < values.size(); row++) {
+      if (values.get(row) <= 0) {
+        throw new BadRecordException(column + " must be positive, not " + values.get(row));
+      }
     }
-    return value;
+    return values;
   }
 }

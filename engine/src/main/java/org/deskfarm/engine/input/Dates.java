@@ -153,6 +153,23 @@ final class Dates {
     return epochDay < MONTH_STARTS[index + 1] ? pack(Digits.year(written), epochDay) : NOT_PLAIN;
   }
 
+  /**
+   * Writes a half of what {@link #inCalendar(long)} gives for each of some dates, from a bit up.
+   * Returns false if any is not plain.
+   */
+  boolean inCalendar(long[] written, int count, int shift, long[] halves) {
+    int outside = 0;
+    for (int row = 0; row < count; row++) {
+      int index = ((int) written[row] >>> 5) - MONTH_CODES * FIRST_YEAR;
+      int month = index & (MONTH_CODES * YEARS - 1);
+      int dayInMonth = ((int) written[row] & 31) - 1;
+      int epochDay = MONTH_STARTS[month] + dayInMonth;
+      outside |= (month - index) | index | dayInMonth | (MONTH_STARTS[month + 1] - 1 - epochDay);
+      halves[row] = shift == 0 ? epochDay : FIRST_YEAR + month / MONTH_CODES;
+    }
+    return outside >= 0 && plainIsIso;
+  }
+
   long parse(Column column, Text text) {
     int length = lengthWithoutTime(text);
     long date = lookUp(known, column, text, length, true);

@@ -83,10 +83,7 @@ public final class RowReader extends RecordReader implements Row {
   public boolean next() throws IOException {
     try {
       while (splitter.next()) {
-        if (filter.isData()) {
-          if (splitter.fields() != regularFields || splitter.spansLines()) {
-            checkShape();
-          }
+        if (isData()) {
           return true;
         }
       }
@@ -95,6 +92,29 @@ public final class RowReader extends RecordReader implements Row {
     }
     reportEncoding(encoding.sawUtf8, encoding.sawOther);
     return false;
+  }
+
+  /** As {@link #next}, but returns false rather than move the rows that are in memory. */
+  boolean nextInMemory() {
+    try {
+      while (splitter.nextInMemory()) {
+        if (isData()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (BadRecordException e) {
+      throw blame(e);
+    }
+  }
+
+  private boolean isData() {
+    if (!filter.isData()) {
+      return false;
+    } else if (splitter.fields() != regularFields || splitter.spansLines()) {
+      checkShape();
+    }
+    return true;
   }
 
   /** The same for every row of the file. */

@@ -32,6 +32,9 @@ final class RowSplitter {
   private int fields;
   private int lines;
 
+  /** The window has no whole row left, and the marks of its last part may have been squeezed. */
+  private boolean exhausted;
+
   RowSplitter(Window window, Dialect dialect) {
     this.window = window;
     this.dialect = dialect;
@@ -42,28 +45,51 @@ final class RowSplitter {
 
   boolean next() throws IOException {
     do {
-      byte[] bytes = window.bytes;
-      int[] marks = window.marks;
-      first = window.cursor;
-      int mark = first + 1;
-      while (bytes[marks[mark]] == delimiter) {
-        mark++;
-      }
-      fields = mark - first;
-      lines = 1;
-      if (bytes[marks[mark]] == '"') {
-        mark = splitFromQuote(bytes, marks, mark);
-      }
-      if (marks[mark] != window.limit) {
-        window.accept(mark, lines);
+      if (nextInMemory()) {
         return true;
       }
+      exhausted = false;
     } while (window.refill());
     if (window.hasUnfinishedRecord()) {
       throw new BadRecordException(
           "field " + fields + " opens a quote that is never closed; " + ADVICE);
     }
     return false;
+  }
+
+  /** As {@link #next}, but returns false rather than move the rows that are in the window. */
+  boolean nextInMemory() {
+    if (exhausted) {
+      return false;
+    }
+    byte[] bytes = window.bytes;
+    int[] marks = window.marks;
+    first = window.cursor;
+    int mark = first + 1;
+    while (bytes[marks[mark]] == delimiter) {
+      mark++;
+    }
+    fields = mark - first;
+    lines = 1;
+    if (bytes[marks[mark]] == '"') {
+      mark = splitFromQuote(bytes, marks, mark);
+    }
+    if (marks[mark] == window.limit) {
+      exhausted = true;
+      return false;
+    }
+    window.accept(mark, lines);
+    return true;
+  }
+
+  int firstMark() {
+    return first;
+  }
+
+  /** Makes the fields those of an earlier row that is still in the window. */
+  void returnTo(int firstMark, int fieldCount) {
+    first = firstMark;
+    fields = fieldCount;
   }
 
   int fields() {

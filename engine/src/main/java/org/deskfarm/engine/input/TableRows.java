@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.deskfarm.api.Batch;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Serial;
@@ -31,6 +33,7 @@ public final class TableRows implements Row {
   final Table table = new Table();
 
   private final RowReader reader;
+  private final TableBatch batch;
   private final Places places;
   private final Numbers numbers;
   private final Dates dates;
@@ -65,6 +68,7 @@ public final class TableRows implements Row {
     numbers = reader.numbers;
     dates = reader.dates;
     values = reader.values;
+    batch = new TableBatch(this, dates);
     ascii = new boolean[values.length];
     figureColumns = new Figures[values.length];
     spelledDates = new StoredDates[values.length];
@@ -82,6 +86,7 @@ public final class TableRows implements Row {
   void start(long firstLine) {
     this.firstLine = firstLine;
     row = -1;
+    batch.start();
     rows = table.rows();
     Arrays.fill(numberColumns, null);
     Arrays.fill(figureColumns, null);
@@ -97,12 +102,57 @@ public final class TableRows implements Row {
   public boolean next() {
     if (++row < rows) {
       return true;
-    } else if (!table.isIntact()) {
+    }
+    requireIntact();
+    return false;
+  }
+
+  /** All the rows at once. {@link #requireIntact} should follow. */
+  public Batch asBatch() {
+    return batch;
+  }
+
+  /** Checks that what has been read is still as it was decoded. */
+  public void requireIntact() {
+    if (!table.isIntact() || !batch.isIntact()) {
       throw new TaskException(
           Blame.CORRUPTION,
           "Rows of " + file() + " changed in this PC's memory, which may be faulty.");
     }
-    return false;
+  }
+
+  Row moveTo(int index) {
+    row = Objects.checkIndex(index, rows);
+    return this;
+  }
+
+  TableColumn stored(Column column) {
+    return table.column(places.of(column));
+  }
+
+  /** What {@link #getLong} gives for each row that isn't blank, if it is stored so. */
+  long @Nullable [] wholeNumbers(Column column) {
+    int place = places.of(column);
+    Figures stored = isFirstTry(place, WHOLE) ? table.column(place).figures() : null;
+    if (stored != null && stored.scale() == 0 && numbers.readsAsStored(stored, true)) {
+      numberColumns[place] = stored.values();
+    }
+    return numberColumns[place];
+  }
+
+  /** As {@link #wholeNumbers}. */
+  @SuppressWarnings("ReferenceEquality") // A serial is a constant.
+  long @Nullable [] serials(Serial serial) {
+    int place = places.of(serial.column());
+    return serials[place] == serial ? serialColumns[place] : findSerials(serial, place);
+  }
+
+  /** Writes a half of each row's date, as {@link Dates} holds it, from a bit up. */
+  void readDates(Column column, int shift, long[] halves) {
+    for (row = 0; row < rows; row++) {
+      halves[row] = (int) (date(column) >> shift);
+    }
+    row = 0;
   }
 
   @Override
@@ -160,10 +210,8 @@ public final class TableRows implements Row {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // A serial is a constant.
   public long getLong(Serial serial) {
-    int place = places.of(serial.column());
-    long[] decoded = serials[place] == serial ? serialColumns[place] : findSerials(serial, place);
+    long[] decoded = serials(serial);
     long value = decoded != null ? decoded[row] : Digits.NOT_PLAIN;
     return value != Digits.NOT_PLAIN ? value : Row.super.getLong(serial);
   }
@@ -230,7 +278,7 @@ public final class TableRows implements Row {
     return first;
   }
 
-  private @Nullable Figures figures(Column column) {
+  @Nullable Figures figures(Column column) {
     int place = places.of(column);
     if (figureColumns[place] == null && isFirstTry(place, FIGURES)) {
       Figures stored = table.column(place).figures();
@@ -240,13 +288,9 @@ public final class TableRows implements Row {
   }
 
   private long findLong(Column column) {
-    int place = places.of(column);
-    Figures stored = isFirstTry(place, WHOLE) ? table.column(place).figures() : null;
-    if (stored != null && stored.scale() == 0 && numbers.readsAsStored(stored, true)) {
-      numberColumns[place] = stored.values();
-      return getLong(column);
-    }
-    return numbers.toLong(column, peekText(column));
+    long[] decoded = wholeNumbers(column);
+    long value = decoded != null ? decoded[row] : Digits.NOT_PLAIN;
+    return value != Digits.NOT_PLAIN ? value : numbers.toLong(column, peekText(column));
   }
 
   private static long @Nullable [] byId(long[][] columns, Column column) {

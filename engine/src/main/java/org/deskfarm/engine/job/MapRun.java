@@ -2,6 +2,8 @@ package org.deskfarm.engine.job;
 
 import java.io.IOException;
 import java.util.List;
+import org.deskfarm.api.Batch;
+import org.deskfarm.api.BatchJob;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Combiner;
 import org.deskfarm.api.CsvJob;
@@ -17,6 +19,7 @@ import org.deskfarm.engine.input.RowReader;
 import org.deskfarm.engine.input.SampleShare;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.input.TableRows;
+import org.deskfarm.engine.input.TextBatch;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Program;
@@ -94,6 +97,7 @@ final class MapRun {
     context.start();
     switch (loaded.job) {
       case LineJob job -> forEachSource(share -> mapLines(job, share, out));
+      case BatchJob job -> forEachSource(share -> mapBatches(job, share, out));
       case CsvJob job -> forEachSource(share -> mapRows(job, share, out));
       case GeneratorJob job ->
           Thrown.guard("generate", () -> job.generate(task.getIndex(), task.getGenerators(), out));
@@ -166,6 +170,44 @@ final class MapRun {
           return;
         }
       }
+    }
+  }
+
+  private void mapBatches(BatchJob job, SampleShare share, RecordEmitter out) throws IOException {
+    try (RowReader reader = readers.rows(share.source(), columns)) {
+      var text = new TextBatch(reader);
+      while (share.wantsMore()) {
+        TableRows table = reader.nextTable();
+        if (table != null) {
+          share.addTable(reader, table);
+          mapBatch(job, table.asBatch(), out);
+          table.requireIntact();
+        } else if (text.next(share)) {
+          mapBatch(job, text, out);
+          text.end();
+        } else {
+          return;
+        }
+        report(reader);
+      }
+    }
+  }
+
+  private void mapBatch(BatchJob job, Batch rows, RecordEmitter out) {
+    inputRecords += rows.size();
+    try {
+      job.map(rows, out);
+      out.endOfInputRecord();
+    } catch (TaskException e) {
+      throw e;
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      out.discard();
+      for (int row = 0; row < rows.size(); row++) {
+        mapRow(job, rows.row(row), out);
+      }
+      String first = RecordReader.location(rows.row(0));
+      long last = rows.row(rows.size() - 1).lineNumber();
+      throw Thrown.failure(first + " to " + last, "map", e);
     }
   }
 

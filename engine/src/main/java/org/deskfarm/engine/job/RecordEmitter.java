@@ -37,6 +37,11 @@ abstract class RecordEmitter extends Emitter {
 
   abstract void unsetFields();
 
+  /** As {@link #emitColumns}, when no field is set. */
+  boolean sendColumns(long[][] columns, int count) {
+    return false;
+  }
+
   @Override
   protected final void setNumber(int field, long value) {
     begin(field);
@@ -57,6 +62,22 @@ abstract class RecordEmitter extends Emitter {
         refuseLeftOvers();
       }
       send();
+    } catch (RuntimeException e) {
+      failure = failure == null ? e : failure;
+      throw e;
+    } finally {
+      end();
+    }
+  }
+
+  @Override
+  protected final boolean emitColumns(long[][] columns, int count) {
+    takeTurn();
+    if (begun) {
+      return false;
+    }
+    try {
+      return !anyLeftOver && sendColumns(columns, count);
     } catch (RuntimeException e) {
       failure = failure == null ? e : failure;
       throw e;

@@ -45,6 +45,19 @@ final class ShuffleEmitter extends RecordEmitter {
   }
 
   @Override
+  boolean sendColumns(long[][] columns, int count) {
+    for (int field : presetFields) {
+      if (field >= columns.length || columns[field] == null) {
+        return false;
+      }
+    }
+    sink.emitColumns(columns, count);
+    preset();
+    context.alive();
+    return true;
+  }
+
+  @Override
   void unsetFields() {
     sink.discard();
     preset();

@@ -19,6 +19,9 @@ public final class RecordSink {
   /** The most records that wait to be hashed together. */
   static final int MAX_WAITING = 256;
 
+  /** The same for records that come as columns, and so don't wait while the job works. */
+  private static final int MAX_COLUMN_ROWS = 1024;
+
   /** Waiting records may take one part in this many of the memory. */
   private static final int WAITING_DIVISOR = 16;
 
@@ -132,6 +135,32 @@ public final class RecordSink {
     emit();
   }
 
+  /**
+   * Emits the first so many rows of some columns of numbers. A field whose column is null, or lies
+   * past the last, is zero or empty.
+   */
+  public void emitColumns(long[][] numbers, int count) {
+    for (int done = 0; done < count; ) {
+      int most = foldTable == null && mostWaiting == MAX_WAITING ? MAX_COLUMN_ROWS : mostWaiting;
+      int room = most - (open - rows.size);
+      int taken = Math.min(room, count - done);
+      reserve(most);
+      for (int field = 0; field < rows.width; field++) {
+        if (field < numbers.length && numbers[field] != null) {
+          System.arraycopy(numbers[field], done, columns[field], open, taken);
+        } else {
+          Arrays.fill(columns[field], open, open + taken, 0);
+        }
+      }
+      if (foldTable != null) {
+        Arrays.fill(textStarts, open - rows.size + 1, open - rows.size + taken + 1, rows.textSize);
+      }
+      open += taken;
+      done += taken;
+      advance();
+    }
+  }
+
   /** How many records have been emitted. */
   public long records() {
     return settled + open - rows.size;
@@ -229,12 +258,16 @@ public final class RecordSink {
     }
   }
 
-  private void makeRoom() {
-    rows.reserveRows(mostWaiting);
+  private void reserve(int waiting) {
+    rows.reserveRows(waiting);
     if (hashes.length < rows.capacity()) {
       hashes = new long[rows.capacity()];
       sections = Arrays.copyOf(sections, rows.capacity());
     }
+  }
+
+  private void makeRoom() {
+    reserve(mostWaiting);
     open = rows.size;
     waitingLimit = open + mostWaiting;
     rows.blank(open, waitingLimit);

@@ -96,7 +96,8 @@ final class RowPacking {
     int shift = part.shift;
     long sign = SIGN & ~kept;
     for (int row = 0; row < count; row++) {
-      words[row] = (words[row] & kept) ^ sign ^ (((cells[row] - base) >>> skipped) & mask) << shift;
+      words[row] =
+          (words[row] & kept) ^ sign ^ ((((cells[row] - base) >>> skipped) & mask) << shift);
     }
   }
 

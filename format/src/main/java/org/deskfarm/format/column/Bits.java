@@ -42,7 +42,7 @@ public final class Bits {
     long open = bytes[at] & ~(-1L << filled);
     int i = from;
     for (; i < to - 1 && 2 * width <= WIDEST; i += 2) {
-      open |= ((values[i] - base) & mask | ((values[i + 1] - base) & mask) << width) << filled;
+      open |= (((values[i] - base) & mask) | ((values[i + 1] - base) & mask) << width) << filled;
       Words.put(bytes, at, open);
       filled += 2 * width;
       at += filled >>> 3;

@@ -73,7 +73,7 @@ final class LengthClasses {
 
   /** Whether stored classes are ones that {@link #read} can take. */
   static boolean areValid(long classes) {
-    return ((classes + Words.repeat(0x7f - Bits.WIDEST) | classes) & Words.HIGH_BITS) == 0;
+    return (((classes + Words.repeat(0x7f - Bits.WIDEST)) | classes) & Words.HIGH_BITS) == 0;
   }
 
   /** Reads what {@link #write} wrote, and adds a number to each. */
@@ -121,7 +121,7 @@ final class LengthClasses {
   }
 
   private static int longest(long classes, int each) {
-    return (int) (classes >>> Byte.SIZE * each) & 0xff;
+    return (int) (classes >>> (Byte.SIZE * each)) & 0xff;
   }
 
   /** The bits that are written in a class, whose lengths lie above one and up to another. */
@@ -151,7 +151,7 @@ final class LengthClasses {
   private long spellOut(int width) {
     int last = (1 << classBits) - 1;
     long longest = Math.max(width, longest(classes, last));
-    classes = classes & ~(0xffL << Byte.SIZE * last) | longest << Byte.SIZE * last;
+    classes = (classes & ~(0xffL << (Byte.SIZE * last))) | longest << (Byte.SIZE * last);
     long bits = 0;
     for (int each = 0, length = 0; each <= last; each++) {
       long mask = mask(length - 1, longest(classes, each));
@@ -189,7 +189,7 @@ final class LengthClasses {
     }
     // Classes that have no length left go last.
     for (int each = (1 << classBits) - spare; each < 1 << classBits; each++) {
-      classes |= (long) width << Byte.SIZE * each;
+      classes |= (long) width << (Byte.SIZE * each);
     }
   }
 
@@ -217,7 +217,8 @@ final class LengthClasses {
     }
     for (int group = 0; group < groups; group++) {
       int first = from + group * Byte.SIZE;
-      selectors[group] = fourClasses(codes, first + 4) << 4 * classBits | fourClasses(codes, first);
+      selectors[group] =
+          fourClasses(codes, first + 4) << (4 * classBits) | fourClasses(codes, first);
     }
     long rest = 0;
     for (int i = to - 1; i >= from + groups * Byte.SIZE; i--) {
@@ -228,8 +229,8 @@ final class LengthClasses {
     return bit + (to - from) * classBits;
   }
 
-  private int fourClasses(long[] codes, int first) {
-    int classes = classOf[Long.numberOfLeadingZeros(codes[first + 3])];
+  private long fourClasses(long[] codes, int first) {
+    long classes = classOf[Long.numberOfLeadingZeros(codes[first + 3])];
     classes = classes << classBits | classOf[Long.numberOfLeadingZeros(codes[first + 2])];
     classes = classes << classBits | classOf[Long.numberOfLeadingZeros(codes[first + 1])];
     return classes << classBits | classOf[Long.numberOfLeadingZeros(codes[first])];
@@ -247,7 +248,7 @@ final class LengthClasses {
       int widths = width + Long.bitCount(nextMask);
       // Two codes mostly fit in one write.
       if (widths <= Bits.WIDEST) {
-        open = put(out, bit, open, codes[i] & mask | (codes[i + 1] & nextMask) << width, widths);
+        open = put(out, bit, open, (codes[i] & mask) | (codes[i + 1] & nextMask) << width, widths);
       } else {
         open = put(out, bit, open, codes[i] & mask, width);
         open = put(out, bit + width, open, codes[i + 1] & nextMask, widths - width);
@@ -263,6 +264,6 @@ final class LengthClasses {
   private static long put(byte[] out, int bit, long open, long bits, int width) {
     long word = open | bits << (bit & 7);
     Words.put(out, bit >>> 3, word);
-    return word >>> ((bit & 7) + width & -Byte.SIZE);
+    return word >>> (((bit & 7) + width) & -Byte.SIZE);
   }
 }

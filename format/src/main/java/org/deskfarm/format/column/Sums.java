@@ -27,10 +27,11 @@ public final class Sums {
   }
 
   private static long largest(long[] values, int count, long flip) {
+    // The compiler can't tell that it is.
+    long zero = flip ^ (flip >> 1);
     long largest = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
-      // Neither operation is known to do nothing, though the second never does anything.
-      largest = Math.max(largest, (values[i] ^ flip) + (flip >>> 63 ^ flip & 1));
+      largest = Math.max(largest, (values[i] ^ flip) + zero);
     }
     return largest;
   }

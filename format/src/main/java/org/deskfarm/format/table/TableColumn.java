@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
+import org.deskfarm.format.column.Sums;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.scan.Words;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,11 @@ public final class TableColumn {
     }
     long[] numbers = part(0);
     long largest = Math.powExact(10L, digits) - 1;
+    if (!hasBlanks) {
+      return Sums.smallest(numbers, rows) < 0 || Sums.largest(numbers, rows) > largest
+          ? null
+          : numbers;
+    }
     long outside = 0;
     for (int row = 0; row < rows; row++) {
       long number = isBlank(row) ? 0 : numbers[row];
@@ -145,7 +151,7 @@ public final class TableColumn {
         run[row] = (run[Math.max(next, 0)] & (flag - 1)) | (Digits.NOT_PLAIN & -flag);
         next -= 1 - (int) flag;
       }
-      sumOfValues += sum(run);
+      sumOfValues += Sums.check(run, rows);
     }
     return parts[index];
   }
@@ -153,6 +159,10 @@ public final class TableColumn {
   /** Whether any one field can be had without the rest: by {@link #spellOne}, or as a blank. */
   public boolean hasForm() {
     return form != null;
+  }
+
+  public boolean hasBlanks() {
+    return hasBlanks;
   }
 
   public boolean isBlank(int row) {
@@ -208,7 +218,7 @@ public final class TableColumn {
   boolean isIntact() {
     long sum = 0;
     for (int part = 0; part < decoded; part++) {
-      sum += sum(parts[part]);
+      sum += Sums.check(parts[part], rows);
     }
     return sumOfValues == sum && (!hasBlanks || sum(blankFlags) == rows - filled);
   }
