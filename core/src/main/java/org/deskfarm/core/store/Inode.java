@@ -194,6 +194,7 @@ final class Inode {
         .setPath(path)
         .setFolder(isFolder())
         .setSize(size)
+        .setStart(manifest == null ? 0 : manifest.start())
         .setOwner(owner)
         .setCreatedMillis(createdMillis);
   }

@@ -46,9 +46,7 @@ public final class PackedManifest {
     checksums = new int[starts.length];
     Arrays.setAll(checksums, this::checksum);
     size = manifest.getSize();
-    Chunk first =
-        manifest.getChunksCount() == 0 ? Chunk.getDefaultInstance() : manifest.getChunks(0);
-    start = ObjectIds.hash(first.getObject().getId()) + first.getBodyStart();
+    start = startOf(manifest);
     indivisible = manifest.getIndivisible();
     int longest = 0;
     boolean lines = true;
@@ -76,6 +74,12 @@ public final class PackedManifest {
   }
 
   /** A hash of where the file starts: its first object, and its place among small files there. */
+  public static long startOf(Manifest manifest) {
+    Chunk first =
+        manifest.getChunksCount() == 0 ? Chunk.getDefaultInstance() : manifest.getChunks(0);
+    return ObjectIds.hash(first.getObject().getId()) + first.getBodyStart();
+  }
+
   long start() {
     return start;
   }
