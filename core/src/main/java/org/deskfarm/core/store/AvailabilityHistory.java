@@ -1,15 +1,18 @@
 package org.deskfarm.core.store;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.deskfarm.format.wire.HabitsFact;
 import org.deskfarm.format.wire.StoreFact;
 
 /**
- * Learns when jobs run, and which peers are away then. A moment counts by the bytes that jobs are
- * reading, so the big nightly job outweighs any number of small ones. The reasons for these numbers
- * are in journal/habits.md.
+ * Learns when jobs run, which peers are away then, which stay when most go, and what clients read.
+ * A moment counts by the bytes that jobs are reading, so the big nightly job outweighs any number
+ * of small ones. The reasons for these numbers are in journal/habits.md.
  */
 final class AvailabilityHistory {
   /** The share of job time that a peer is taken to miss until it has a record. */
@@ -21,10 +24,16 @@ final class AvailabilityHistory {
   /** How much each day's record counts, against all the earlier ones. */
   private static final double DAY_WEIGHT = 1.0 / 8;
 
-  /** Jobs are due if this hour and the next two have had this share of the work. */
+  /** An hour is one of the jobs' usual ones if it has had this share of the work. */
   private static final double DUE_SHARE = 0.25;
 
-  private static final int DUE_HOURS = 3;
+  /** With more than this share of the peers away, it is taken to be a working day. */
+  private static final double AWAY_BY_DAY = 0.6;
+
+  /** About two working days. */
+  private static final double DAY_MEMORY_MILLIS = 16 * 3_600_000.0;
+
+  private static final int MOST_READS = 16_384;
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -32,6 +41,7 @@ final class AvailabilityHistory {
   private final Peers peers;
   private final double[] workByHour = new double[24];
   private double workToday;
+  private final LongLinkedOpenHashSet reads = new LongLinkedOpenHashSet();
 
   AvailabilityHistory(StoreClock clock, Peers peers) {
     this.clock = clock;
@@ -42,17 +52,46 @@ final class AvailabilityHistory {
     return peer.missedUsually > USUALLY_AWAY;
   }
 
-  /** True too while no job has ever run. */
-  boolean jobsDue() {
-    double soon = 0;
-    for (int ahead = 0; ahead < DUE_HOURS; ahead++) {
-      soon += workByHour[hour(ahead)];
+  static boolean staysByDay(Peer peer) {
+    return peer.presentByDay > 0.5;
+  }
+
+  /** Whether much of the work is done in the hour so far ahead. True while no job has ever run. */
+  boolean busyHour(int ahead) {
+    return workByHour[hour(ahead)] >= DUE_SHARE * Arrays.stream(workByHour).sum();
+  }
+
+  /** The work of this hour of the day so far, with older days counting for less. */
+  double workThisHour() {
+    return workByHour[hour(0)];
+  }
+
+  /** What one day adds to an hour's work, if the days before it left this much. */
+  static double oneDayOf(double work) {
+    return DAY_WEIGHT * work;
+  }
+
+  void read(List<Long> units) {
+    units.forEach(reads::addAndMoveToFirst);
+    while (reads.size() > MOST_READS) {
+      reads.removeLastLong();
     }
-    return soon >= DUE_SHARE * Arrays.stream(workByHour).sum();
+  }
+
+  /** Parity groups' keys and lone objects, which may since have gone. */
+  LongIterator latestReads() {
+    return reads.iterator();
   }
 
   /** Called once the clock has advanced by {@code millis}. */
   void timePassed(long millis, long bytesBeingRead) {
+    if (peers.all().stream().filter(peer -> peer.away && !peer.lost).count()
+        > AWAY_BY_DAY * peers.members()) {
+      double weight = Math.min(1, millis / DAY_MEMORY_MILLIS);
+      peers
+          .all()
+          .forEach(peer -> peer.presentByDay += weight * ((peer.away ? 0 : 1) - peer.presentByDay));
+    }
     double work = (double) millis * bytesBeingRead;
     if (work > 0) {
       workByHour[hour(0)] += work;
@@ -71,16 +110,17 @@ final class AvailabilityHistory {
 
   void save(Snapshot.Writer out) {
     var fact = HabitsFact.newBuilder().addAllWorkByHour(DoubleArrayList.wrap(workByHour));
-    out.add(StoreFact.newBuilder().setHabits(fact.setWorkToday(workToday)));
+    out.add(StoreFact.newBuilder().setHabits(fact.setWorkToday(workToday).addAllRead(reads)));
   }
 
   void load(Snapshot.Reader in) {
     HabitsFact fact = in.next().getHabits();
     Arrays.setAll(workByHour, fact::getWorkByHour);
     workToday = fact.getWorkToday();
+    reads.addAll(fact.getReadList());
   }
 
-  private int hour(int ahead) {
+  int hour(int ahead) {
     return Math.floorMod(clock.date / HOUR_MILLIS + ahead, workByHour.length);
   }
 }

@@ -5,6 +5,7 @@ import static org.deskfarm.core.store.Layout.COPIES_PER_FLOOR;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,7 +62,7 @@ final class Balance {
 
   /**
    * A floor that has less than its share of these copies while another has more, if it has a peer
-   * where one could stay.
+   * where one could stay. One that has a copy comes first, since nothing need cross to it.
    */
   @Nullable String shortFloor(List<Peer> holders) {
     if (holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
@@ -70,7 +71,7 @@ final class Balance {
     return welcomingByFloor.entrySet().stream()
         .filter(floor -> on(floor.getKey(), holders) < Math.min(COPIES_PER_FLOOR, floor.getValue()))
         .map(Map.Entry::getKey)
-        .findFirst()
+        .max(Comparator.comparingInt(floor -> on(floor, holders)))
         .orElse(null);
   }
 
@@ -149,7 +150,9 @@ final class Balance {
       return shunned(holder);
     }
     double dice = (ObjectIds.hash(ObjectIds.hash(id + draw) + holder.number) >>> 32) / 0x1p32;
-    return shunned(holder) || dice * fill > meanFill;
+    // Parity on a peer that stays by day is what keeps its group in reach then.
+    boolean leaves = table.kind(id) != Kind.PARITY || !AvailabilityHistory.staysByDay(holder);
+    return shunned(holder) || (leaves && dice * fill > meanFill);
   }
 
   /**

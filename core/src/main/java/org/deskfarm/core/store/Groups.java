@@ -5,6 +5,7 @@ import static org.deskfarm.format.Replication.COPIES;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -92,6 +93,10 @@ final class Groups {
         .forEach(
             id -> byLease.computeIfAbsent(ObjectIds.lease(id), _ -> new LongArrayList()).add(id));
     byLease.values().forEach(this::group);
+  }
+
+  Collection<Group> newestFirst() {
+    return groups.descendingMap().values();
   }
 
   /** One of the group's chunks has lost its last hold. */

@@ -60,6 +60,20 @@ final class Locator {
     return lacking == 0;
   }
 
+  Health.Cover cover(long id) {
+    Group group = table.group(id);
+    return group == null ? Health.Cover.NONE : Health.Cover.of(spare(group, id), group.width());
+  }
+
+  /** How many of a group's blocks are present beyond those that a rebuild needs, this one aside. */
+  int spare(Group group, long aside) {
+    int spare = -group.width();
+    for (int block = 0; block < group.blocks(); block++) {
+      spare += group.id(block) != aside && anyPresent(group.id(block)) ? 1 : 0;
+    }
+    return spare;
+  }
+
   boolean rebuildableOn(long id, String floor) {
     Group group = table.contains(id) ? table.group(id) : null;
     return group != null

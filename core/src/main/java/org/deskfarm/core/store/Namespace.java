@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The tree of names, who may change it, and the names that running jobs have reserved. */
 final class Namespace {
   private final StoreClock clock;
-  private final Trash trash;
+  final Trash trash;
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
 

@@ -22,6 +22,9 @@ final class Peer {
 
   double missedToday;
 
+  /** And of being present while most peers are away, as they are in working hours. */
+  double presentByDay;
+
   Peer(int number, PeerInfo info) {
     this.number = number;
     this.info = info;

@@ -116,7 +116,8 @@ final class Peers {
               .setKnownSince(peer.knownSince)
               .setAwayMillis(peer.awayMillis)
               .setMissedUsually(peer.missedUsually)
-              .setMissedToday(peer.missedToday);
+              .setMissedToday(peer.missedToday)
+              .setPresentByDay(peer.presentByDay);
       out.add(StoreFact.newBuilder().setPeer(fact));
     }
   }
@@ -132,6 +133,7 @@ final class Peers {
       peer.awayMillis = fact.getAwayMillis();
       peer.missedUsually = fact.getMissedUsually();
       peer.missedToday = fact.getMissedToday();
+      peer.presentByDay = fact.getPresentByDay();
       count(peer, 1);
     }
   }

@@ -1,12 +1,12 @@
 package org.deskfarm.core.store;
 
-import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the objects that need something, a bounded number at a time, and queues them. */
@@ -30,15 +30,26 @@ final class RedundancyMonitor {
   private final Locator locator;
   private final Balance balance;
   private final RepairQueue queue;
+  private final Demands demands;
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<Peer> suspectPeers = new LinkedHashSet<>();
+  private final LinkedHashSet<Peer> justLeft = new LinkedHashSet<>();
+  private final LinkedHashSet<Group> weakened = new LinkedHashSet<>();
+  private int hour = -1;
+  private double workBeforeThisHour;
   private boolean jobsDue;
   private int looks;
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
 
   RedundancyMonitor(
-      Catalogue catalogue, Members members, Locator locator, Balance balance, RepairQueue queue) {
+      Catalogue catalogue,
+      Members members,
+      Locator locator,
+      Balance balance,
+      Demands demands,
+      RepairQueue queue) {
+    this.demands = demands;
     this.catalogue = catalogue;
     this.members = members;
     this.locator = locator;
@@ -55,6 +66,11 @@ final class RedundancyMonitor {
     suspectPeers.add(peer);
   }
 
+  /** What is read by day is looked at before the grace is over, and before other suspects. */
+  void left(Peer peer) {
+    justLeft.add(peer);
+  }
+
   /** These go ahead of all other suspects, of which an exodus brings millions. */
   void suspectRuns(Peer peer) {
     table.objectsOf(peer, Kind.MAP_OUTPUT).sorted().forEach(suspects::addAndMoveToFirst);
@@ -62,11 +78,13 @@ final class RedundancyMonitor {
 
   void tick(long now, boolean shuffling) {
     int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
-    jobsDue = catalogue.habits.jobsDue();
+    jobsDue = jobsDue();
+    looks = 0;
+    inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
       suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
     }
-    for (looks = 0; looks < LOOKS_PER_TICK / slowdown && !suspects.isEmpty(); looks++) {
+    for (; looks < LOOKS_PER_TICK / slowdown && !suspects.isEmpty(); looks++) {
       inspect(suspects.removeFirstLong());
     }
     for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
@@ -79,24 +97,68 @@ final class RedundancyMonitor {
     }
   }
 
+  private void inspectWhatIsReadByDay(int mostLooks) {
+    while (looks < mostLooks && !(weakened.isEmpty() && justLeft.isEmpty())) {
+      if (weakened.isEmpty()) {
+        findWeakened(justLeft.removeFirst());
+      } else {
+        Group group = weakened.removeFirst();
+        looks += LOOKS_PER_GROUP;
+        // A chunk's own block doesn't count towards its cover.
+        if (table.contains(group.key())
+            && Health.Cover.of(locator.spare(group, 0) - 1, group.width()) != Health.Cover.AMPLE) {
+          group.data().forEach(this::inspect);
+        }
+      }
+    }
+  }
+
+  private void findWeakened(Peer peer) {
+    long[] held = table.objectsOf(peer);
+    looks += 1 + held.length / LOOKS_PER_GROUP;
+    for (long id : held) {
+      if (demands.apartFromJobs(id).byDay()) {
+        Group group = table.group(id);
+        if (group == null) {
+          inspect(id);
+        } else {
+          weakened.add(group);
+        }
+      }
+    }
+  }
+
+  /** From the hour before a busy one, until half of that hour's usual work has been done. */
+  private boolean jobsDue() {
+    AvailabilityHistory habits = catalogue.habits;
+    double work = habits.workThisHour();
+    if (hour != habits.hour(0) || work < workBeforeThisHour) {
+      hour = habits.hour(0);
+      workBeforeThisHour = work;
+    }
+    double usual = AvailabilityHistory.oneDayOf(workBeforeThisHour);
+    return habits.busyHour(1) || (habits.busyHour(0) && work - workBeforeThisHour <= usual / 2);
+  }
+
   void inspect(long id) {
-    RepairQueue.Need need = need(id);
-    if (need == null) {
+    RepairQueue.Line line = line(id);
+    if (line == null) {
       queue.remove(id);
     } else {
-      queue.put(id, need, awaited(id));
+      queue.put(id, line);
     }
   }
 
-  /** Whether a running job reads the object. */
-  boolean awaited(long id) {
-    return table.pinned(id) || table.kind(id) == Kind.MAP_OUTPUT;
+  /** Where the object belongs in the queue now. Null if it needs nothing. */
+  RepairQueue.@Nullable Line line(long id) {
+    Need need = table.contains(id) ? need(id, demands.of(id)) : null;
+    // A job gains nothing from the protection of its input, so that is not hastened by one.
+    return need == null
+        ? null
+        : queue.line(need, need.protection() ? demands.apartFromJobs(id) : demands.of(id));
   }
 
-  RepairQueue.@Nullable Need need(long id) {
-    if (!table.contains(id)) {
-      return null;
-    }
+  private @Nullable Need need(long id, Demand demand) {
     List<Peer> holders = table.holders(id);
     Kind kind = table.kind(id);
     int present = 0;
@@ -106,9 +168,9 @@ final class RedundancyMonitor {
     }
     if (kind == Kind.PARITY) {
       if (holders.isEmpty()) {
-        return RepairQueue.protectionOf(table.kind(requireNonNull(table.group(id)).id(0)));
+        return demand == Demand.TRASH ? null : Need.PARITY;
       }
-      return present > 1 ? RepairQueue.Need.SURPLUS : misplacement(id, holders, present);
+      return present > 1 ? Need.SURPLUS : misplacement(id, demand, holders, present);
     }
     if (table.holds(id) == 0) {
       return null;
@@ -120,9 +182,6 @@ final class RedundancyMonitor {
           Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
     }
     boolean committed = kind == Kind.PUT || kind == Kind.OUTPUT;
-    boolean coverMatters = present == 1 || (present == 0 && holders.size() < COPIES);
-    looks += coverMatters ? LOOKS_PER_GROUP : 0;
-    boolean rebuildable = coverMatters && locator.rebuildable(id);
     int wanted = catalogue.holdings.wantedCopies(id);
     // A surplus is trimmed first, or there might be no room for the copy that a floor lacks.
     if (committed
@@ -130,34 +189,48 @@ final class RedundancyMonitor {
         && (members.confined(holders) || balance.shortFloor(holders) != null)) {
       wanted = holders.size() + 1;
     }
-    RepairQueue.Need need =
-        new RepairQueue.Health(kind, present, holders.size(), wanted, rebuildable).need();
-    if (need == RepairQueue.Need.COVERED_LAST_COPY && !worthRescuing(id)) {
-      return holders.size() < wanted ? RepairQueue.protectionOf(kind) : null;
+    Health.Cover cover = Health.Cover.AMPLE;
+    if (present == 1
+        || (present == 0 && holders.size() < COPIES)
+        || (present < COPIES && demand.byDay())) {
+      looks += LOOKS_PER_GROUP;
+      cover = locator.cover(id);
     }
-    return need == null && committed ? misplacement(id, holders, present) : need;
+    if (demand.byDay()
+        && cover != Health.Cover.AMPLE
+        && present == counted(holders, members::around)) {
+      // With so little to fall back on, it can't wait to see whether a holder comes straight back.
+      present = counted(holders, members::here);
+    }
+    Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
+    if (need != null || !committed) {
+      return need;
+    }
+    return overdrawn(id, present) ? Need.SURPLUS : misplacement(id, demand, holders, present);
   }
 
-  /**
-   * A fifth of all chunks come down to one copy each night, and parity covers them. A rescue then
-   * only saves a rebuild, so it is made as jobs come near. A running job reads the chunk sooner
-   * than a rescue would, or has read it already.
-   */
-  private boolean worthRescuing(long id) {
-    return jobsDue && !awaited(id);
+  private static int counted(List<Peer> holders, Predicate<Peer> test) {
+    return (int) holders.stream().filter(test).count();
+  }
+
+  /** Whether the disks are over their limit, and this chunk can give a copy back. */
+  boolean overdrawn(long id, int present) {
+    return present > COPIES
+        && table.copies(id) > catalogue.holdings.wantedCopies(id)
+        && table.storedBytes() > Layout.DISK_LIMIT * table.dataBytes();
   }
 
   /** A copy moves in two steps: another is made, and then it is the surplus. */
-  private RepairQueue.@Nullable Need misplacement(long id, List<Peer> holders, int present) {
+  private @Nullable Need misplacement(long id, Demand demand, List<Peer> holders, int present) {
     List<Peer> staying = balance.staying(id, holders);
     if (staying.size() == holders.size() || present == 0) {
       return null;
     }
     int wanted = catalogue.holdings.wantedCopies(id);
     if (staying.size() < wanted) {
-      return RepairQueue.Need.MOVE;
+      return demand == Demand.TRASH ? null : Need.MOVE;
     }
     long presentAndStaying = staying.stream().filter(members::around).count();
-    return present > presentAndStaying && present > wanted ? RepairQueue.Need.SURPLUS : null;
+    return present > presentAndStaying && present > wanted ? Need.SURPLUS : null;
   }
 }

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.core.store.AvailabilityHistory.staysByDay;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -35,7 +37,7 @@ final class RepairTargets {
                   all.onPeer(member.peer),
                   all.onMachine(member.peer),
                   all.onSwitch(member.peer),
-                  balance.avoided(member) ? 1 : 0,
+                  balance.avoided(member) ? 2 : staysByDay(member.peer) ? 0 : 1,
                   ready.test(member) ? 0 : 1);
       Member chosen = placer.choose(length, eligible, rank, Member.Load.PARITY);
       if (chosen != null) {
@@ -60,7 +62,8 @@ final class RepairTargets {
 
   /**
    * A rescue, and any map output, stays on a floor that has a source. Other copies even out the
-   * floors. Of peers that are equally good, one that is ready is taken.
+   * floors, and one of them lies on a peer that stays by day. Of peers that are equally good, one
+   * that is ready is taken.
    */
   @Nullable Member forCopy(
       long id, boolean rescue, Predicate<Member> eligible, Predicate<Member> ready) {
@@ -69,6 +72,7 @@ final class RepairTargets {
     var staying = new Spread(balance.staying(id, table.holders(id)));
     List<Member> present = locator.present(id);
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
+    boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
     ToIntFunction<Peer> floorCost =
         rescue || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : staying::onFloor;
     return placer.choose(
@@ -83,14 +87,16 @@ final class RepairTargets {
                 floorCost.applyAsInt(member.peer),
                 holders.onSwitch(member.peer),
                 mapOutput && !placer.depots.includes(member) ? 1 : 0,
-                !mapOutput && balance.avoided(member) ? 1 : 0,
+                mapOutput
+                    ? 0
+                    : balance.avoided(member) ? 2 : coveredByDay || staysByDay(member.peer) ? 0 : 1,
                 ready.test(member) ? 0 : 1),
         Member.Load.of(table.kind(id)));
   }
 
   /**
    * A group's parity goes to different peers, half on each floor so that either can rebuild alone,
-   * and away from its chunks so that they don't fail together.
+   * away from its chunks so that they don't fail together, and if it can to peers that stay by day.
    */
   @Nullable Member forParity(
       Group group, List<Peer> building, Predicate<Member> eligible, Predicate<Member> ready) {
@@ -116,7 +122,8 @@ final class RepairTargets {
                     balance.misplaced(id, member.peer) ? 1 : 0,
                     spread.onFloor(member.peer),
                     spread.onMachine(member.peer),
-                    spread.onSwitch(member.peer)));
+                    spread.onSwitch(member.peer),
+                    staysByDay(member.peer) ? 0 : 1));
     return Collections.max(present, crowding.thenComparingLong(member -> -member.freeBytes()));
   }
 }

@@ -3,7 +3,6 @@ package org.deskfarm.core.store;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
 final class Repairer {
   /** Last copies have a share of each link to themselves, so nothing else can hold them up. */
-  private static final double LAST_COPY_SHARE = 0.3;
+  private static final double URGENT_SHARE = 0.3;
 
   private static final double SHUFFLING_SHARE = 0.2;
   private static final double IDLE_SHARE = 0.5;
@@ -22,10 +21,8 @@ final class Repairer {
   /** One more for a last copy. */
   private static final int ACQUIRES_PER_PEER = 3;
 
-  /** Output is protected once no job has run for a moment, or if jobs have left no gap for long. */
+  /** Copies are moved once no job has run for this long. */
   private static final long LULL_MILLIS = 5_000;
-
-  private static final long LULL_PATIENCE_MILLIS = Duration.ofHours(1).toMillis();
 
   /** A put's protection waits for jobs this long at most, and only if there is much of it to do. */
   static final long YIELD_MILLIS = 30_000;
@@ -34,11 +31,11 @@ final class Repairer {
 
   /**
    * While most peers are away, as on a working morning, nearly everything is down to a last copy.
-   * Then only this much for each present peer is rescued, of what no job reads.
+   * Then only this much for each present peer is rescued, of what is not in demand.
    */
   static final long MOSTLY_AWAY_BYTES_PER_PEER = 1_000_000_000;
 
-  /** For each need in one pass: how many objects are tried, and how many may have to wait. */
+  /** For each line in one pass: how many objects are tried, and how many may have to wait. */
   private static final int TRIES = 256;
 
   private static final int WAITS = 24;
@@ -61,10 +58,12 @@ final class Repairer {
   private final Function<Member, Reconciler> reconcilers;
   private final RepairQueue queue = new RepairQueue();
   final RedundancyMonitor inspector;
-  private final Budget lastCopyBudget = new Budget();
+  private final Budget urgentBudget = new Budget();
   private final Budget routineBudget = new Budget();
   final PendingRepairs underway;
   private final Evictor evictor;
+  private final Demands demands;
+  private final DiskLimit diskLimit;
   private boolean anySpareRoom;
   private int earlyPasses;
   private long rescuedWhileMostlyAway;
@@ -78,7 +77,9 @@ final class Repairer {
       Members members,
       Locator locator,
       Placer placer,
+      Demands demands,
       Function<Member, Reconciler> reconcilers) {
+    this.demands = demands;
     this.loop = loop;
     this.catalogue = catalogue;
     this.members = members;
@@ -87,8 +88,9 @@ final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     targets = new RepairTargets(table, locator, placer);
-    inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, queue);
+    inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, inspector);
+    diskLimit = new DiskLimit(catalogue, members, demands, underway);
     evictor = new Evictor(table, members, placer.headroom, underway, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
@@ -98,11 +100,14 @@ final class Repairer {
     if (shuffling) {
       shuffledAt = loop.now();
     }
+    if (shuffling && !value) {
+      demands.jobEnded();
+    }
     shuffling = value;
   }
 
   void trunkCarries(double bytesPerSecond) {
-    lastCopyBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
+    urgentBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
     routineBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
   }
 
@@ -110,6 +115,7 @@ final class Repairer {
     if (shuffling) {
       inspector.suspectRuns(peer);
     }
+    inspector.left(peer);
     loop.after(Members.GRACE_MILLIS, () -> inspector.suspect(peer));
   }
 
@@ -129,6 +135,7 @@ final class Repairer {
     evictor.tick(now);
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
+    demands.tick(now);
     inspector.tick(now, shuffling);
     earlyPasses = 0;
     pass();
@@ -143,21 +150,21 @@ final class Repairer {
 
   /** Starts whatever can be started. */
   private void pass() {
-    for (RepairQueue.Need need : RepairQueue.Need.values()) {
-      if (yields(need) || (need.optional() && !anySpareRoom)) {
+    for (RepairQueue.Line line : queue.lines()) {
+      if (line.size() == 0 || yields(line) || (line.need.optional() && !anySpareRoom)) {
         continue;
       }
       int waits = 0;
-      for (int tries = Math.min(TRIES, queue.size(need)); tries > 0 && waits < WAITS; tries--) {
-        long id = queue.take(need);
+      for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
+        long id = queue.take(line);
         if (underway.busy(id)) {
           continue;
         }
-        if (inspector.need(id) != need) {
+        if (!line.equals(inspector.line(id))) {
           inspector.inspect(id);
-        } else if ((need == RepairQueue.Need.SURPLUS ? trim(id) : acquire(id, need))
+        } else if ((line.need == Need.SURPLUS ? trim(id) : acquire(id, line.need, line.demand))
             == Outcome.MUST_WAIT) {
-          queue.put(id, need, false);
+          queue.put(id, line);
           waits++;
         }
       }
@@ -169,12 +176,14 @@ final class Repairer {
     underway.forgetFailures(id);
   }
 
-  private Outcome acquire(long id, RepairQueue.Need need) {
+  private Outcome acquire(long id, Need need, Demand demand) {
     boolean parity = table.kind(id) == Kind.PARITY;
     boolean required = !parity && table.holders(id).stream().filter(Peer::stays).count() < COPIES;
     boolean rescue = !required && need.repair();
-    boolean rationed = rescue && mostlyAway() && !inspector.awaited(id);
-    if ((!required && !hasRoom(id, need))
+    boolean unwanted = demand == Demand.STORED || demand == Demand.TRASH;
+    boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
+    if ((!required && !diskLimit.allowsCopy(id, need, demand))
+        || (need == Need.THIN_COVER && rebuildsSuffice(id))
         || (rationed
             && rescuedWhileMostlyAway >= MOSTLY_AWAY_BYTES_PER_PEER * members.reconciledCount())) {
       return Outcome.NOT_POSSIBLE;
@@ -194,9 +203,21 @@ final class Repairer {
     return outcome;
   }
 
-  private @Nullable Member target(long id, RepairQueue.Need need, boolean rescue) {
+  /** A rebuild reads a whole group, so no more are made than it takes to firm up its cover. */
+  private boolean rebuildsSuffice(long id) {
+    Group group = table.group(id);
+    if (group == null || !locator.present(id).isEmpty()) {
+      return false;
+    }
+    long coming =
+        group.data().filter(each -> underway.busy(each) && locator.present(each).isEmpty()).count();
+    return Health.Cover.of(locator.spare(group, id) + (int) coming, group.width())
+        != Health.Cover.BARE;
+  }
+
+  private @Nullable Member target(long id, Need need, boolean rescue) {
     Predicate<Member> eligible = member -> mayTake(member, id, need);
-    if (need == RepairQueue.Need.MOVE) {
+    if (need == Need.MOVE) {
       eligible =
           eligible
               .and(placer.balance::welcomes)
@@ -211,7 +232,7 @@ final class Repairer {
         eligible = eligible.and(onAFloorThatLacks(table.holders(id)));
       }
       List<Peer> staying = placer.balance.staying(id, table.holders(id));
-      if (need == RepairQueue.Need.MOVE && members.confined(staying)) {
+      if (need == Need.MOVE && members.confined(staying)) {
         // Or its floor would be given another copy as soon as this one had left.
         eligible = eligible.and(onAFloorThatLacks(staying));
       }
@@ -233,39 +254,52 @@ final class Repairer {
   }
 
   /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
-  private boolean mayTake(Member member, long id, RepairQueue.Need need) {
+  private boolean mayTake(Member member, long id, Need need) {
     return (need.repair() || !member.resting(loop.now()))
         && (!need.optional() || placer.headroom.hasSpare(member, table.size(id)))
         && !underway.failedAt(id, member)
         && reconcilers.apply(member).canAcquire(id);
   }
 
-  private Outcome order(long id, RepairQueue.Need need, Member target) {
+  private Outcome order(long id, Need need, Member target) {
     var repairTask = new RepairTask(table, locator, id, target);
     List<Budget.Flow> reads = repairTask.flows();
     // Its last holder has just gone, and a reader can rebuild it at the same cost if need be.
-    boolean tooLate = need == RepairQueue.Need.COVERED_LAST_COPY && !repairTask.terms.isEmpty();
+    boolean tooLate = need == Need.COVERED_LAST_COPY && !repairTask.terms.isEmpty();
     if (reads.isEmpty() || tooLate) {
       return Outcome.NOT_POSSIBLE;
     }
     long now = loop.now();
-    if (awaitsNearerCopies(repairTask, need) || !budget(need).allows(reads, now)) {
+    if (awaitsNearerCopies(repairTask, need)) {
+      return Outcome.MUST_WAIT;
+    }
+    boolean urgent =
+        need.urgent() || (mayBorrowUrgentShare(id, need) && !routineBudget.allows(reads, now));
+    Budget budget = urgent ? urgentBudget : routineBudget;
+    if (!budget.allows(reads, now)) {
       return Outcome.MUST_WAIT;
     }
     if (repairTask.buildsParity()) {
       addDeliveries(repairTask, need);
     }
-    double share = need.lastCopy() ? LAST_COPY_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
-    double millis =
-        budget(need).book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
+    double share = urgent ? URGENT_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+    double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
     repairTask.order(millis);
     underway.started(repairTask, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
   }
 
+  /** For a chunk that one floor's power cut would put out of reach, while that share is idle. */
+  private boolean mayBorrowUrgentShare(long id, Need need) {
+    return need == Need.EXTRA_COPY
+        && !shuffling
+        && members.confined(table.holders(id))
+        && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
+  }
+
   /** A peer that reads a whole group builds all the parity that its floor is to have of it. */
-  private void addDeliveries(RepairTask repairTask, RepairQueue.Need need) {
+  private void addDeliveries(RepairTask repairTask, Need need) {
     Group group = requireNonNull(table.group(repairTask.id));
     long[] unbuilt =
         group
@@ -293,17 +327,19 @@ final class Repairer {
   }
 
   /** Parity doesn't read across floors what is about to be copied to its own floor anyway. */
-  private boolean awaitsNearerCopies(RepairTask repairTask, RepairQueue.Need need) {
+  private boolean awaitsNearerCopies(RepairTask repairTask, Need need) {
     return need.protection()
         && repairTask.terms.stream()
             .filter(term -> !term.holders().getFirst().floor().equals(repairTask.target.floor()))
-            .anyMatch(term -> queue.contains(term.id(), need) || underway.busy(term.id()));
+            .anyMatch(
+                term -> queue.contains(term.id(), Need.EXTRA_COPY) || underway.busy(term.id()));
   }
 
   private Outcome trim(long id) {
     var keepers = new ArrayList<>(locator.present(id));
     keepers.removeIf(keeper -> !keeper.peer.stays());
-    if (keepers.size() <= catalogue.holdings.wantedCopies(id)) {
+    if (keepers.size() <= catalogue.holdings.wantedCopies(id)
+        && !inspector.overdrawn(id, keepers.size())) {
       return Outcome.NOT_POSSIBLE;
     }
     Member surplus = targets.toTrim(id, keepers);
@@ -316,56 +352,26 @@ final class Repairer {
     return Outcome.STARTED;
   }
 
-  /** The last of the room is kept for what has nothing else to fall back on. */
-  private boolean hasRoom(long id, RepairQueue.Need need) {
-    boolean optional = need == RepairQueue.Need.COVERED_LAST_COPY || need == RepairQueue.Need.MOVE;
-    double limit = Layout.DISK_LIMIT - (optional ? 0.2 : 0);
-    if (need == RepairQueue.Need.COVERED_LAST_COPY && copiesWithOneMore(id) > limit) {
-      // The room that map output leaves unused would be gone when its job ends.
-      return false;
-    }
-    // A copy that only evens out the floors makes another one surplus, so it borrows its room.
-    boolean evensFloors =
-        need.protection()
-            && table.copies(id) >= Math.max(COPIES + 1, catalogue.holdings.wantedCopies(id));
-    long growth = evensFloors ? 0 : table.size(id);
-    return table.copies(id) < ObjectTable.MAX_HOLDERS
-        && table.storedBytes() + underway.bytes() + growth <= limit * table.dataBytes();
-  }
-
-  /** What this chunk's group would take on disk with another copy of it, over one copy of each. */
-  private double copiesWithOneMore(long id) {
-    Group group = requireNonNull(table.group(id));
-    long bytes = table.size(id);
-    for (int block = 0; block < group.blocks(); block++) {
-      long each = group.id(block);
-      int copies = table.copies(each) + (underway.busy(each) ? 1 : 0);
-      bytes += table.size(each) * Math.max(copies, catalogue.holdings.wantedCopies(each));
-    }
-    return (double) bytes / group.data().map(table::size).sum();
-  }
-
-  private boolean ready(Member target, RepairQueue.Need need) {
-    return target.acquiring < ACQUIRES_PER_PEER + (need.lastCopy() ? 1 : 0)
-        && budget(need).canReceive(target, loop.now());
-  }
-
-  private Budget budget(RepairQueue.Need need) {
-    return need.lastCopy() ? lastCopyBudget : routineBudget;
+  private boolean ready(Member target, Need need) {
+    return target.acquiring < ACQUIRES_PER_PEER + (need.urgent() ? 1 : 0)
+        && (need.urgent() ? urgentBudget : routineBudget).canReceive(target, loop.now());
   }
 
   private boolean mostlyAway() {
     return members.reconciledCount() * 2 < catalogue.peers.members();
   }
 
-  /** Whether this need has to wait for the running jobs. */
-  private boolean yields(RepairQueue.Need need) {
+  /** Whether this line has to wait for the running jobs. */
+  private boolean yields(RepairQueue.Line line) {
     long sinceLull = loop.now() - lullAt;
-    return switch (need) {
-      case LAST_COPY, LAST_MAP_OUTPUT, LOST_COPY, SURPLUS -> false;
+    return switch (line.need) {
+      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, LOST_COPY, SURPLUS -> false;
       case COVERED_LAST_COPY -> shuffling;
-      case PROTECTION -> shuffling && sinceLull < YIELD_MILLIS && protectionCanWait();
-      case OUTPUT_PROTECTION -> sinceLull > 0 && sinceLull < LULL_PATIENCE_MILLIS;
+      case EXTRA_COPY, PARITY ->
+          line.demand != Demand.RESULT
+              && shuffling
+              && sinceLull < YIELD_MILLIS
+              && protectionCanWait();
       case MOVE -> sinceLull > 0 || mostlyAway();
     };
   }
@@ -374,6 +380,7 @@ final class Repairer {
   private boolean protectionCanWait() {
     int peers = catalogue.peers.members();
     return members.reconciledCount() >= peers
-        && queue.size(RepairQueue.Need.PROTECTION) > QUICKLY_PROTECTED_PER_PEER * peers;
+        && queue.size(Need.EXTRA_COPY) + queue.size(Need.PARITY)
+            > QUICKLY_PROTECTED_PER_PEER * peers;
   }
 }

@@ -41,13 +41,16 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
       Members members,
       Locator locator,
       Placer placer,
+      Demands demands,
       Runnable moreCopiesCount) {
     this.catalogue = catalogue;
     this.sessionManager = sessionManager;
     this.recorder = recorder;
     this.members = members;
     this.moreCopiesCount = moreCopiesCount;
-    repairer = new Repairer(recorder.loop(), catalogue, members, locator, placer, this::reconciler);
+    repairer =
+        new Repairer(
+            recorder.loop(), catalogue, members, locator, placer, demands, this::reconciler);
   }
 
   @Override

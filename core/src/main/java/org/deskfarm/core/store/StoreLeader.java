@@ -51,6 +51,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final StoreQueries queries;
   private final ReplicaReports replicaReports;
   private final Decisions decisions;
+  private final Demands demands;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
@@ -66,6 +67,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     locator = new Locator(loop, catalogue.objects, members);
     var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
+    demands = new Demands(catalogue);
     queries = new StoreQueries(loop, catalogue, sessionManager, members, locator, placer);
     replicaReports =
         new ReplicaReports(
@@ -75,6 +77,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             members,
             locator,
             placer,
+            demands,
             () -> loop.execute(queries::retryHeld));
     var memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, locator, memory);
@@ -109,7 +112,12 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case OPEN -> queries.open(request.getOpen(), call);
       case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
       case PLACE -> queries.place(request.getPlace(), call);
-      case LOCATE -> queries.locate(request.getLocate(), call);
+      case LOCATE -> {
+        if (call.caller().role() != Identity.Role.PEER) {
+          demands.readByClient(request.getLocate().getObjectsList());
+        }
+        queries.locate(request.getLocate(), call);
+      }
       case FSCK -> queries.fsck(request.getFsck(), call);
       case CENSUS -> queries.census(request.getCensus(), call);
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
@@ -296,7 +304,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private void logTime() {
     var unsure = catalogue.peers.all().stream().filter(peer -> !peer.away && !members.here(peer));
     var away = absent(unsure).map(Peer::name).toList();
-    var passed = TimePassed.newBuilder().setMillis(unloggedMillis).addAllAway(away);
+    var passed =
+        TimePassed.newBuilder()
+            .setMillis(unloggedMillis)
+            .addAllAway(away)
+            .addAllRead(demands.takeUnloggedReads());
     unloggedMillis = 0;
     // One of them may be back before the record is applied.
     recorder.append(

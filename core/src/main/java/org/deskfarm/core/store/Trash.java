@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class Trash {
   private final Set<Item> items = new LinkedHashSet<>();
 
   private long footprint;
+  private long changes;
 
   Trash(StoreClock clock, Holdings holdings, FrozenInputs inputs) {
     this.clock = clock;
@@ -52,7 +54,17 @@ final class Trash {
   /** Takes an item out with its holds. */
   void take(Item item) {
     items.remove(item);
+    changes++;
     footprint -= Footprint.ofName(item.path.length()) + item.node.footprint();
+  }
+
+  Set<Item> items() {
+    return Collections.unmodifiableSet(items);
+  }
+
+  /** Rises whenever an item comes or goes. It is not saved. */
+  long changes() {
+    return changes;
   }
 
   long footprint() {
@@ -103,6 +115,7 @@ final class Trash {
 
   private void enter(Item item) {
     items.add(item);
+    changes++;
     footprint += Footprint.ofName(item.path.length()) + item.node.footprint();
   }
 }

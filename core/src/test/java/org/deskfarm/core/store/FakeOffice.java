@@ -30,6 +30,8 @@ import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Place;
@@ -197,7 +199,37 @@ final class FakeOffice {
 
   /** Puts a file, and waits for its parity or extra copies. */
   List<Long> putProtected(String path, int chunks) {
-    List<Long> ids = put(path, chunks);
+    return onceProtected(put(path, chunks));
+  }
+
+  /** Commits a job's output, whose chunks were each written to one floor. */
+  List<Long> publish(String path, int chunks) {
+    var manifest = Manifest.newBuilder().setSize(chunks);
+    var ids = new ArrayList<Long>();
+    for (int i = 0; i < chunks; i++) {
+      var place = Place.newBuilder().setCount(1).setFloor(i % 2 == 0 ? "low" : "high");
+      ids.add(store(Purpose.FILE, place(place).getFirst()));
+      manifest
+          .addChunksBuilder()
+          .setObject(catalogue.objects.ref(ids.getLast()))
+          .setOffset(i)
+          .setLength(1);
+    }
+    catalogue.reserve(path, ANN, true);
+    var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest);
+    catalogue.publish(path, ANN.name(), List.of(part.build()));
+    ids.forEach(catalogue::release);
+    return ids;
+  }
+
+  List<Long> publishProtected(String path, int chunks) {
+    leader().shuffling(true);
+    List<Long> ids = publish(path, chunks);
+    leader().shuffling(false);
+    return onceProtected(ids);
+  }
+
+  private List<Long> onceProtected(List<Long> ids) {
     for (int seconds = 0; fsck().getUnprotected() > 0; seconds++) {
       assertThat(seconds).as("seconds waited for protection").isLessThan(600);
       run(1_000);

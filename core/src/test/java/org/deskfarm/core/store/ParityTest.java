@@ -192,7 +192,7 @@ class ParityTest {
   }
 
   @Test
-  void outputIsProtectedOnceJobsPauseAndRegroupedWhenPartOfItGoes() {
+  void outputIsProtectedWhileJobsRunAndRegroupedWhenPartOfItGoes() {
     var office = new FakeOffice(12, 5);
     office.leader().shuffling(true);
     var files = new ArrayList<NamedFile>();
@@ -208,11 +208,6 @@ class ParityTest {
     }
     office.catalogue.publish(office.catalogue.reserve("/out", FakeOffice.ANN, false), "ann", files);
     ids.forEach(office.catalogue::release);
-    office.run(60_000);
-    assertThat(office.acquires()).isEmpty();
-    assertThat(office.fsck().getUnprotected()).isEqualTo(8);
-
-    office.leader().shuffling(false);
     office.run(20_000);
     assertThat(office.copiesOnDisks()).isEqualTo(8 * 4 + 12);
 

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +66,8 @@ class RepairTest {
 
     ids.forEach(large.catalogue::unpin);
     large.leader().shuffling(false);
-    large.run(10_000);
+    large.loop.wallClockError = -Duration.ofHours(1).toMillis();
+    large.run(30_000);
     assertThat(large.leader().presentHolders(ids.getFirst())).hasSize(2);
   }
 
@@ -86,6 +89,73 @@ class RepairTest {
                 assertThat(large.holders(id))
                     .extracting(FakePeer::floor)
                     .containsExactly("low", "low", "high", "high"));
+  }
+
+  @Test
+  void roomOverTheLimitIsGivenBackThoughAHolderIsAway() {
+    long id = office.putProtected("/claims", 1).getFirst();
+    List<FakePeer> holders = office.holders(id);
+    holders.subList(0, 2).forEach(FakePeer::leave);
+    // As if two copies had been made to even out the floors, just before those holders left.
+    office.peers.stream()
+        .filter(peer -> !holders.contains(peer))
+        .limit(2)
+        .forEach(peer -> office.write(id, List.of(peer)));
+    office.run(30_000);
+    assertThat(office.holders(id)).hasSize(Layout.DISK_LIMIT);
+    assertThat(office.leader().presentHolders(id)).hasSize(4);
+  }
+
+  @Test
+  void noRoomIsBorrowedToEvenOutTheFloorsWhileAHolderIsAway() {
+    office.peers.subList(6, 12).forEach(FakePeer::leave);
+    office.run(10);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.holders(id).getFirst().leave();
+    office.peers.subList(6, 12).forEach(FakePeer::join);
+    office.run(30_000);
+    assertThat(office.acquires()).hasSize(3);
+    assertThat(office.holders(id)).hasSize(Layout.DISK_LIMIT);
+  }
+
+  @Test
+  void anOutputIsProtectedWithinSecondsWhileOtherJobsRun() {
+    var large = new FakeOffice(24, 1);
+    large.leader().shuffling(true);
+    large.put("/claims", 400);
+    large.publish("/risk", 4);
+    large.run(10_000);
+    var output = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath("/risk"));
+    assertThat(large.ask(output).getFsck())
+        .isEqualTo(FsckReport.newBuilder().setObjects(4).build());
+  }
+
+  @Test
+  void parityThatWaitsForCopiesDoesNotKeepThemFromTheTrunk() {
+    List<Long> ids = office.publish("/risk", 600);
+    office.run(120_000);
+    double bothShares = 0.8 * FakeOffice.TRUNK_BITS_PER_SECOND / 8 * 120;
+    long crossed = ids.stream().filter(id -> office.holders(id).size() > 3).count();
+    assertThat(crossed * FakeOffice.CHUNK_BYTES / 2.0)
+        .isBetween(0.9 * bothShares, 1.02 * bothShares);
+  }
+
+  @Test
+  void whatIsInTheTrashKeepsThreeCopiesAndGetsNoMoreUntilItIsRestored() {
+    long id = office.put("/claims", 16).getFirst();
+    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/claims")));
+    office.run(5_000);
+    office.orders.clear();
+    while (office.holders(id).size() > 2) {
+      office.holders(id).getFirst().damage(id);
+    }
+    office.run(60_000);
+    assertThat(office.acquires()).hasSize(1);
+    assertThat(office.copiesOnDisks()).isEqualTo(16 * 3);
+
+    office.ask(StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/claims")));
+    office.run(60_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(16 * 11 / 2);
   }
 
   @Test

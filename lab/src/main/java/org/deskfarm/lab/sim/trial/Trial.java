@@ -22,6 +22,7 @@ public final class Trial {
   private static final int[] CROWDS = {70, 105, 120, 150};
   private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
   private static final long NARROW_TRUNK = 200_000_000;
+  private static final long[] BANDED_TRUNKS = {40_000_000, 60_000_000, 100_000_000};
   private static final long STORM_MILLIS = 45_000;
 
   private Trial() {}
@@ -49,7 +50,10 @@ public final class Trial {
     if (seed >= FIRST_BANDED) {
       int pcs = BANDED_SIZES[random.nextInt(BANDED_SIZES.length)];
       return new Office.Plan(
-          pcs, pcs >= 9 && random.nextInt(3) == 0 ? 3 : 2, 1 + random.nextInt(2), NARROW_TRUNK);
+          pcs,
+          pcs >= 9 && random.nextInt(3) == 0 ? 3 : 2,
+          1 + random.nextInt(2),
+          BANDED_TRUNKS[random.nextInt(BANDED_TRUNKS.length)]);
     }
     int[] sizes = seed < FIRST_CROWD ? SIZES : CROWDS;
     return new Office.Plan(

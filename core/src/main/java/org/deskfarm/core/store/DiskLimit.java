@@ -1,0 +1,78 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
+
+/**
+ * Keeps the disks within {@link Layout#DISK_LIMIT} copies' worth of the data. The last of that room
+ * is for what has nothing else to fall back on, and of that for what is about to be read.
+ */
+final class DiskLimit {
+  /** In copies' worth: what covered rescues and moves leave, and the most that results reserve. */
+  private static final double RESERVE = 0.2;
+
+  /** For the results that are in no parity group, whose size isn't known. */
+  private static final double LEAST_RESERVE = 0.05;
+
+  /** More copies than an exodus of three quarters of the PCs makes of a result. */
+  private static final int RESCUES_PER_RESULT = 3;
+
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Demands demands;
+  private final PendingRepairs underway;
+
+  DiskLimit(Catalogue catalogue, Members members, Demands demands, PendingRepairs underway) {
+    this.catalogue = catalogue;
+    this.members = members;
+    this.demands = demands;
+    this.underway = underway;
+    table = catalogue.objects;
+  }
+
+  boolean allowsCopy(long id, Need need, Demand demand) {
+    if (need == Need.COVERED_LAST_COPY && copiesWithOneMore(id) > Layout.DISK_LIMIT - RESERVE) {
+      // The room that map output leaves unused would be gone when its job ends.
+      return false;
+    }
+    // A full list of holders drops the one that has been away longest.
+    if (table.copies(id) == ObjectTable.MAX_HOLDERS
+        && !(need.urgent() && table.anyHolder(id, holder -> holder.away))) {
+      return false;
+    }
+    if (table.kind(id) == Kind.CODE) {
+      // Its own six copies leave a store of little else no room, and no job can do without it.
+      return true;
+    }
+    double data = (double) table.dataBytes();
+    double room = Layout.DISK_LIMIT * data - table.storedBytes() - underway.bytes();
+    long growth = borrows(id, need) ? 0 : table.size(id);
+    if (need == Need.COVERED_LAST_COPY || need == Need.MOVE) {
+      return room - growth >= RESERVE * data;
+    }
+    boolean first = demand == Demand.RESULT || demand == Demand.RUNNING_JOB || need.protection();
+    double forResults = (double) RESCUES_PER_RESULT * demands.resultBytes();
+    return room >= growth
+        && (first || room > Math.clamp(forResults, LEAST_RESERVE * data, RESERVE * data));
+  }
+
+  /** A copy that only evens out the floors makes another one surplus, if that one is here. */
+  private boolean borrows(long id, Need need) {
+    return need == Need.EXTRA_COPY
+        && table.copies(id) >= Math.max(COPIES + 1, catalogue.holdings.wantedCopies(id))
+        && !table.anyHolder(id, holder -> !members.counts(holder));
+  }
+
+  /** What this chunk's group would take on disk with another copy of it, over one copy of each. */
+  private double copiesWithOneMore(long id) {
+    Group group = requireNonNull(table.group(id));
+    long bytes = table.size(id);
+    for (int block = 0; block < group.blocks(); block++) {
+      long each = group.id(block);
+      int copies = table.copies(each) + (underway.busy(each) ? 1 : 0);
+      bytes += table.size(each) * Math.max(copies, catalogue.holdings.wantedCopies(each));
+    }
+    return (double) bytes / group.data().map(table::size).sum();
+  }
+}

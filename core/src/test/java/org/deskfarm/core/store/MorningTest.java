@@ -1,0 +1,75 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three quarters of the PCs go within a minute, as their owners sit down. */
+class MorningTest {
+
+  @ParameterizedTest
+  @CsvSource({"64, 40, 1", "64, 40, 2", "64, 3, 3", "64, 1, 4", "24, 12, 5"})
+  void lastNightsOutputStaysInReachWithinSixCopies(int peers, int chunks, long seed) {
+    var office = new FakeOffice(peers, seed);
+    office.putProtected("/claims", 200);
+    List<Long> output = office.publishProtected("/risk", chunks);
+    office.failOver();
+    morning(office);
+    assertThat(output)
+        .allSatisfy(id -> assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id)));
+    assertThat(office.copiesOnDisks()).isLessThanOrEqualTo(6 * (200 + chunks));
+  }
+
+  @Test
+  void theNewestPutsAndWhatWasReadAreInDemandUnderANewLeaderToo() {
+    var office = new FakeOffice(8, 1);
+    long read = office.put("/read", 2).getFirst();
+    long unread = office.put("/unread", 2).getFirst();
+    office.ask(StoreRequest.newBuilder().setLocate(Locate.newBuilder().addObjects(read)));
+    long fill = 8 * Demands.PUT_BYTES_PER_PEER / FakeOffice.CHUNK_BYTES + 1;
+    long newest = office.put("/newest", (int) fill).getFirst();
+    office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
+
+    var demands = new Demands(Catalogue.restore(office.catalogue.snapshot()));
+    demands.tick(0);
+    assertThat(List.of(demands.of(read), demands.of(unread), demands.of(newest)))
+        .endsWith(Demand.STORED, Demand.RECENT_PUT);
+  }
+
+  @Test
+  void onceHabitsAreKnownParityAndACopyLieOnPeersThatStay() {
+    var office = new FakeOffice(256, 1);
+    List<FakePeer> atWork =
+        office.peers.stream().filter(peer -> Integer.parseInt(peer.name) % 4 != 0).toList();
+    atWork.forEach(FakePeer::leave);
+    office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
+    office.skip(Duration.ofHours(12).toMillis());
+    atWork.forEach(FakePeer::join);
+    office.run(5_000);
+    List<Long> ids = office.putProtected("/claims", 96);
+
+    atWork.forEach(FakePeer::leave);
+    office.run(10);
+    assertThat(ids).allMatch(office.leader()::readable);
+    assertThat(ids)
+        .filteredOn(id -> office.leader().presentHolders(id).isEmpty())
+        .hasSizeLessThan(5);
+  }
+
+  private static void morning(FakeOffice office) {
+    var leavers = new ArrayList<>(office.peers);
+    Collections.shuffle(leavers, office.loop.random());
+    for (FakePeer peer : leavers.subList(0, leavers.size() * 3 / 4)) {
+      office.loop.after(office.loop.random().nextLong(60_000), peer::leave);
+    }
+    office.run(65_000);
+  }
+}
