@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.PriorityGrant;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.RecordedChange;
 import org.deskfarm.format.wire.Request;
@@ -78,6 +79,12 @@ public final class Access {
   /** A user, an administrator or an invitation. */
   public void revoke(String name) throws IOException, InterruptedException {
     ask(AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName(name)));
+  }
+
+  /** Sets the highest priority that a user may give a job. */
+  public void grantPriority(String user, int priority) throws IOException, InterruptedException {
+    var grant = PriorityGrant.newBuilder().setUser(user).setPriority(priority);
+    ask(AccessRequest.newBuilder().setGrantPriority(grant));
   }
 
   public void revokePeer(String name, boolean force) throws IOException, InterruptedException {

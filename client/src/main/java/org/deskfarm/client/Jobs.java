@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.deskfarm.client.put.PutOptions;
@@ -14,7 +15,10 @@ import org.deskfarm.client.put.Source;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.core.jobs.JobStates;
+import org.deskfarm.core.jobs.PendingOutputs;
 import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
@@ -23,6 +27,8 @@ import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RetryJob;
+import org.deskfarm.format.wire.SetPriority;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
@@ -62,6 +68,9 @@ public final class Jobs {
   /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
+    if (MapsByLines.linesPerMap(job.getProgram()) > 0) {
+      checkReadAtSubmit(job, job.getInputsList(), "--lines-per-map");
+    }
     submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);
@@ -78,6 +87,17 @@ public final class Jobs {
             e.getMessage() + "\nThe job may have been submitted: see `deskfarm job list`.");
       }
     }
+  }
+
+  /**
+   * Refuses if an unfinished job will change these paths, which the client is about to read for
+   * this job.
+   */
+  public void checkReadAtSubmit(SubmitJob job, List<String> paths, String reader)
+      throws Unreachable, InterruptedException {
+    var unfinished = ListJobs.newBuilder().addAllStates(JobStates.UNFINISHED).build();
+    var pending = new PendingOutputs(list(unfinished), job, user);
+    paths.forEach(path -> pending.checkReadAtSubmit(path, reader));
   }
 
   /** Code is named by its digest, so it is sent once however many jobs use it. */
@@ -105,10 +125,13 @@ public final class Jobs {
   public JobStatus await(JobStatus known, Watcher watcher)
       throws IOException, InterruptedException {
     JobStatus job = known;
-    while (job.getState() == JobState.RUNNING) {
-      watcher.running(job);
+    // The answer to a change has no recipe, so even a job that has ended is asked for once.
+    do {
+      if (job.getState() == JobState.RUNNING) {
+        watcher.running(job);
+      }
       job = nextStatus(job.getJob(), watcher);
-    }
+    } while (job.getState() == JobState.RUNNING);
     return job;
   }
 
@@ -126,9 +149,39 @@ public final class Jobs {
     return watch(job, 0);
   }
 
+  /** Of the job that wrote this folder. */
+  public JobStatus statusOf(String output) throws Unreachable, InterruptedException {
+    var watch = WatchJob.newBuilder().setOutput(output);
+    return ask(JobRequest.newBuilder().setWatch(watch)).getStatus();
+  }
+
+  /** The unfinished and the recent jobs, oldest first. */
   public List<JobStatus> list() throws Unreachable, InterruptedException {
-    var list = JobRequest.newBuilder().setList(ListJobs.getDefaultInstance());
-    return ask(list).getList().getJobsList();
+    return list(ListJobs.getDefaultInstance());
+  }
+
+  /** Oldest first. */
+  public List<JobStatus> list(ListJobs filter) throws Unreachable, InterruptedException {
+    List<JobStatus> jobs = new ArrayList<>();
+    long before = 0;
+    do {
+      JobList page =
+          ask(JobRequest.newBuilder().setList(filter.toBuilder().setBefore(before))).getList();
+      jobs.addAll(page.getJobsList());
+      before = page.getNext();
+    } while (before != 0);
+    return jobs.reversed();
+  }
+
+  /** Carries a failed job on from its finished tasks. A memory cap of 0 keeps the old one. */
+  public JobStatus retry(long job, long memoryBytes) throws Unreachable, InterruptedException {
+    var retry = RetryJob.newBuilder().setJob(job).setMemoryBytes(memoryBytes);
+    return ask(JobRequest.newBuilder().setRetry(retry)).getStatus();
+  }
+
+  public JobStatus setPriority(long job, int priority) throws Unreachable, InterruptedException {
+    var change = SetPriority.newBuilder().setJob(job).setPriority(priority);
+    return ask(JobRequest.newBuilder().setSetPriority(change)).getStatus();
   }
 
   public JobStatus cancel(long job) throws Unreachable, InterruptedException {

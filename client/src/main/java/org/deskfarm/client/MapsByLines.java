@@ -25,14 +25,18 @@ final class MapsByLines {
 
   private MapsByLines() {}
 
+  /** 0 for any other job. */
+  static int linesPerMap(Program program) {
+    return program.hasStreaming()
+        ? SplitRule.linesPerMap(new HadoopSettings(program.getParametersMap()))
+        : 0;
+  }
+
   /** By path; empty for any other job. */
   static Map<String, Integer> count(SubmitJob job, Names names, Store store)
       throws IOException, InterruptedException {
     Program program = job.getProgram();
-    int lines =
-        program.hasStreaming()
-            ? SplitRule.linesPerMap(new HadoopSettings(program.getParametersMap()))
-            : 0;
+    int lines = linesPerMap(program);
     Map<String, Integer> maps = new TreeMap<>();
     long total = 0;
     for (String input : lines == 0 ? List.<String>of() : job.getInputsList()) {

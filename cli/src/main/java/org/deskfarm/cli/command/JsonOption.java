@@ -15,6 +15,10 @@ public final class JsonOption {
   @Option(names = "--json", description = "Print one JSON document.")
   private boolean json;
 
+  public boolean wanted() {
+    return json;
+  }
+
   public void print(Terminal terminal, Supplier<JsonElement> document, Supplier<?> text)
       throws IOException {
     if (json) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import org.deskfarm.core.jobs.JobStates;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -80,12 +81,26 @@ final class Metrics {
   }
 
   private void addJobs(List<JobStatus> jobs) {
-    sum("jobs", "Remembered jobs.", jobs, job -> Labels.of("state", word(job.getState())), _ -> 1);
+    sum("jobs", "Remembered jobs.", jobs, job -> Labels.of("state", JobStates.word(job)), _ -> 1);
     var running = jobs.stream().filter(job -> job.getState() == JobState.RUNNING).toList();
     Function<JobStatus, Labels> named =
         job -> Labels.of("id", Long.toString(job.getJob()), "name", job.getName());
     sum("job_progress_ratio", "Of a running job.", running, named, JobStatus::getProgress);
     sum("job_seconds", "Since its submit.", running, named, job -> job.getElapsedMillis() / 1e3);
+    var forecast = running.stream().filter(JobStatus::hasMillisLeft).toList();
+    sum("job_seconds_left", "The forecast.", forecast, named, job -> job.getMillisLeft() / 1e3);
+    sum(
+        "job_late",
+        "1 if it is set to miss its deadline.",
+        running,
+        named,
+        job -> job.getLate() ? 1 : 0);
+    sum(
+        "job_waiting_seconds",
+        "Time that a running job has lost to other jobs.",
+        running,
+        named,
+        job -> job.getFigures().getQueuedMillis() / 1e3);
     sum(
         "job_stalled_chunks",
         "Input that a running job can't reach.",

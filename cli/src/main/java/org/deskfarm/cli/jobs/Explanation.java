@@ -20,6 +20,8 @@ final class Explanation {
   /** Outliers shorter than this are start-up noise. */
   private static final long NOTICEABLE_MILLIS = 2_000;
 
+  private static final long LEAST_WAIT_MILLIS = 100;
+
   private final JobStatus job;
   private final JobFigures figures;
 
@@ -41,7 +43,12 @@ final class Explanation {
     long allMaps = figures.getMapsDoneMillis() > 0 ? figures.getMapsDoneMillis() : elapsed;
     var table = new Table("lr");
     table.row("PHASE", "TIME");
-    table.row("submit to first finished map", duration(firstMap));
+    long start = job.getWaiting() ? elapsed : figures.getAfterMillis();
+    if (start > 0) {
+      table.row("waiting for " + JobText.earlierJobs(job), duration(start));
+    }
+    table.row(
+        (start > 0 ? "start" : "submit") + " to first finished map", duration(firstMap - start));
     table.row("other maps", duration(Math.max(0, allMaps - firstMap)));
     table.row(
         job.getReducers() > 0 ? "reduce and commit" : "commit",
@@ -77,6 +84,18 @@ final class Explanation {
     if (figures.getStalledMillis() > 0) {
       findings.add(
           "Stalls: waited " + duration(figures.getStalledMillis()) + " for data, slots or room.");
+    }
+    if (figures.getQueuedMillis() >= LEAST_WAIT_MILLIS) {
+      findings.add(
+          "Waiting: "
+              + duration(figures.getQueuedMillis())
+              + " lost while other jobs had the slots.");
+    }
+    if (figures.getRetries() > 0) {
+      findings.add(
+          "Retries: %s passed between %s and `job retry`."
+              .formatted(
+                  duration(figures.getSuspendedMillis()), count(figures.getRetries(), "failure")));
     }
     addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
     addSlowTask(findings, "reducer", job.getRangesDone(), figures.getReduceTimes());

@@ -2,14 +2,18 @@ package org.deskfarm.cli.jobs;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import java.time.Instant;
 import java.util.TreeMap;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobRecipe;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stall;
 import org.deskfarm.format.wire.TaskTimes;
+import org.jspecify.annotations.Nullable;
 
 /** Jobs, described for scripts, which depend on these names. */
 public final class JobJson {
@@ -29,6 +33,13 @@ public final class JobJson {
     json.addProperty("submitted", Instant.ofEpochMilli(job.getSubmittedMillis()).toString());
     json.addProperty("seconds", seconds(job.getElapsedMillis()));
     json.addProperty("progress", job.getProgress());
+    json.addProperty("seconds_left", secondsLeft(job));
+    json.addProperty("deadline", instant(job.getDeadlineMillis()));
+    json.addProperty("late", job.getLate());
+    json.add("after", JsonOption.array(job.getAfterList(), JsonPrimitive::new));
+    json.addProperty("retries", figures.getRetries());
+    json.addProperty("retry_until", instant(job.getRetryUntilMillis()));
+    addProvenance(json, job);
     json.addProperty("maps", job.getMapsDone());
     json.addProperty("reducers", job.getReducers());
     json.addProperty("reducers_done", job.getReducersDone());
@@ -54,6 +65,9 @@ public final class JobJson {
     json.addProperty("finished_reduces_rerun", figures.getFinishedReducesRerun());
     json.addProperty("wasted_task_seconds", seconds(figures.getWastedTaskMillis()));
     json.addProperty("stalled_seconds", seconds(figures.getStalledMillis()));
+    json.addProperty("waiting_seconds", seconds(figures.getQueuedMillis()));
+    json.addProperty("after_seconds", seconds(figures.getAfterMillis()));
+    json.addProperty("suspended_seconds", seconds(figures.getSuspendedMillis()));
     json.addProperty("leader_changes", figures.getLeaderChanges());
     json.addProperty("first_map_done_seconds", seconds(figures.getFirstMapDoneMillis()));
     json.addProperty("maps_done_seconds", seconds(figures.getMapsDoneMillis()));
@@ -64,6 +78,32 @@ public final class JobJson {
     new TreeMap<>(figures.getCountersMap()).forEach(counters::addProperty);
     json.add("counters", counters);
     return json;
+  }
+
+  /** What went in and what came out. The recipe is null in another user's job. */
+  private static void addProvenance(JsonObject json, JobStatus job) {
+    JobRecipe recipe = job.getRecipe();
+    var parameters = new JsonObject();
+    new TreeMap<>(recipe.getParametersMap()).forEach(parameters::addProperty);
+    json.add("inputs", job.hasRecipe() ? JsonOption.strings(recipe.getInputsList()) : null);
+    json.add("parameters", job.hasRecipe() ? parameters : null);
+    json.addProperty("token", recipe.getToken().isEmpty() ? null : recipe.getToken());
+    json.addProperty("code_digest", job.getCodeDigest().isEmpty() ? null : job.getCodeDigest());
+    json.addProperty("output_digest", job.hasOutputDigest() ? JobText.outputDigest(job) : null);
+    if (job.getOutputAltered()) {
+      json.addProperty("output_altered", true);
+    }
+  }
+
+  private static @Nullable Double secondsLeft(JobStatus job) {
+    if (job.getState() != JobState.RUNNING) {
+      return 0.0;
+    }
+    return job.hasMillisLeft() ? seconds(job.getMillisLeft()) : null;
+  }
+
+  private static @Nullable String instant(long millis) {
+    return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
   }
 
   static JsonObject of(AttemptLog attempt) {

@@ -5,13 +5,14 @@ import static org.deskfarm.cli.text.Units.count;
 import static org.deskfarm.cli.text.Units.duration;
 import static org.deskfarm.cli.text.Units.percent;
 
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import org.deskfarm.cli.text.ProgressLine;
+import java.util.stream.Collectors;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.jobs.JobStates;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
@@ -23,13 +24,16 @@ final class JobText {
   private JobText() {}
 
   static String state(JobStatus job) {
-    return job.getState().name().toLowerCase(Locale.ROOT);
+    return JobStates.word(job);
   }
 
   static String progress(JobStatus job) {
-    long working = job.getElapsedMillis() - job.getFigures().getStalledMillis();
+    if (job.getWaiting()) {
+      return "job " + job.getJob() + ": waiting for " + earlierJobs(job);
+    }
     var text = new StringBuilder("job " + job.getJob() + ": " + percent(job.getProgress()));
-    text.append(job.hasStall() ? ", waiting" : ProgressLine.remaining(job.getProgress(), working));
+    text.append(job.hasStall() ? ", waiting" : timeLeft(job));
+    text.append(job.getLate() ? ", late" : "");
     text.append(", ").append(count(job.getMapsDone(), "map")).append(" done");
     if (job.getRanges() > job.getReducers()) {
       text.append(", " + job.getRangesDone() + "/" + job.getRanges() + " key ranges");
@@ -41,6 +45,27 @@ final class JobText {
       text.append(": ").append(job.getTaskStatus());
     }
     return text.toString();
+  }
+
+  private static String timeLeft(JobStatus job) {
+    return job.hasMillisLeft() ? ", about " + duration(job.getMillisLeft()) + " left" : "";
+  }
+
+  static String earlierJobs(JobStatus job) {
+    return (job.getAfterCount() == 1 ? "job " : "jobs ")
+        + job.getAfterList().stream().map(String::valueOf).collect(Collectors.joining(", "));
+  }
+
+  static String outputDigest(JobStatus job) {
+    return HexFormat.of().toHexDigits(job.getOutputDigest());
+  }
+
+  /** Empty unless the job can be retried. */
+  static String retry(JobStatus job) {
+    return job.getRetryUntilMillis() == 0
+        ? ""
+        : "Until %s, `deskfarm job retry %d` carries on from its finished tasks."
+            .formatted(Units.date(job.getRetryUntilMillis()), job.getJob());
   }
 
   static String stall(Stall stall) {
@@ -100,14 +125,30 @@ final class JobText {
     table.row("priority", job.getPriority());
     table.row("submitted", Units.date(job.getSubmittedMillis()));
     table.row("time", duration(job.getElapsedMillis()));
+    if (job.hasMillisLeft()) {
+      table.row("time left", "about " + duration(job.getMillisLeft()));
+    }
+    if (job.getDeadlineMillis() != 0) {
+      table.row("deadline", Units.date(job.getDeadlineMillis()) + (job.getLate() ? ", late" : ""));
+    }
+    if (job.getAfterCount() > 0) {
+      table.row("after", earlierJobs(job));
+    }
     table.row("input", bytes(job.getMappedBytes()) + " of " + bytes(job.getInputBytes()) + " read");
     table.row("output", job.getOutput());
+    if (job.hasOutputDigest()) {
+      String altered = job.getOutputAltered() ? " as committed; its files have since changed" : "";
+      table.row("output digest", outputDigest(job) + altered);
+    }
     table.row("maps", job.getMapsDone() + " done");
     table.row("reducers", job.getReducersDone() + " of " + job.getReducers() + " done");
     if (job.hasStall()) {
       table.row("stalled", stall(job.getStall()));
     }
-    String failure = job.getState() == JobState.FAILED ? "\n" + job.getFailure() : "";
+    String failure =
+        job.getState() == JobState.FAILED
+            ? ("\n" + job.getFailure() + "\n" + retry(job)).stripTrailing()
+            : "";
     return table + counters(job.getFigures().getCountersMap()) + failure;
   }
 
@@ -117,7 +158,7 @@ final class JobText {
     for (JobStatus job : jobs) {
       table.row(
           job.getJob(),
-          job.hasStall() ? "stalled" : state(job),
+          (job.hasStall() ? "stalled" : state(job)) + (job.getLate() ? ", late" : ""),
           percent(job.getProgress()),
           Units.date(job.getSubmittedMillis()),
           duration(job.getElapsedMillis()),

@@ -13,6 +13,7 @@ public final class JobWatch implements Jobs.Watcher, AutoCloseable {
   private List<String> awaitedPeers = List.of();
   private boolean stalled;
   private boolean outOfTouch;
+  private boolean late;
 
   public JobWatch(Terminal terminal) {
     this.terminal = terminal;
@@ -30,6 +31,10 @@ public final class JobWatch implements Jobs.Watcher, AutoCloseable {
       terminal.message("job " + job.getJob() + " is " + JobText.stall(job.getStall()));
     } else if (stalled && !job.hasStall()) {
       terminal.message("job " + job.getJob() + " is moving again");
+    }
+    if (job.getLate() && !late) {
+      terminal.message("job " + job.getJob() + " is set to miss its deadline; it goes on");
+      late = true;
     }
     stalled = job.hasStall();
     awaitedPeers = absent;

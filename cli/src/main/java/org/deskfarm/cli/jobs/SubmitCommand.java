@@ -20,14 +20,12 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** What {@code run} and {@code stream} have in common: their options, and submitting. */
 abstract class SubmitCommand extends Subcommand {
-  private static final long LEAST_MEMORY = 32_000_000;
+  static final long LEAST_MEMORY = 32_000_000;
 
   /** From this much input on, a single reducer is likely to be most of a job's time. */
   private static final long MUCH_FOR_ONE_REDUCER = 100_000_000;
@@ -95,8 +93,32 @@ abstract class SubmitCommand extends Subcommand {
       names = "--priority",
       paramLabel = "P",
       converter = Priority.class,
-      description = "A number, or low (-1), normal (0) or high (1). Higher goes first.")
+      description =
+          "A number, or low (-1), normal (0) or high (1). Higher goes first, and above normal"
+              + " needs an administrator's grant.")
   private int priority;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      converter = Deadlines.class,
+      description =
+          "A time of day (06:30) or a duration (90m). A job that is forecast to miss it shows as"
+              + " late, and goes on.")
+  private Duration deadline = Duration.ZERO;
+
+  @Option(
+      names = "--after",
+      paramLabel = "JOB",
+      description =
+          "Start, and choose the input, when that job commits; fail if it doesn't. May be"
+              + " repeated.")
+  private List<Long> after = new ArrayList<>();
+
+  @Option(
+      names = "--current-input",
+      description = "Read the input as it is, though a job of yours is about to change it.")
+  private boolean currentInput;
 
   @Option(names = "--name", paramLabel = "NAME", description = "What `job list` calls the job.")
   private @Nullable String name;
@@ -135,6 +157,7 @@ abstract class SubmitCommand extends Subcommand {
   final SubmitJob complete(SubmitJob.Builder job) {
     job.addAllInputs(inputs).setOutput(output).setReplace(replace);
     job.setPriority(priority).setToken(token);
+    job.setDeadlineMillis(deadline.toMillis()).addAllAfter(after).setCurrentInput(currentInput);
     if (name != null) {
       job.setName(name);
     }
@@ -178,6 +201,8 @@ abstract class SubmitCommand extends Subcommand {
     return new Shipping(
         (remote, local) -> {
           try (Cluster cluster = connect()) {
+            var order = SubmitJob.newBuilder().addAllAfter(after).setCurrentInput(currentInput);
+            cluster.jobs().checkReadAtSubmit(order.build(), List.of(remote), "--files");
             cluster.store().get(remote, local, Progress.IGNORED);
           }
         });
@@ -236,7 +261,7 @@ abstract class SubmitCommand extends Subcommand {
       }
       terminal().message(JobText.leftOut(submitted));
       if (detach) {
-        waiting.printId(terminal(), submitted);
+        waiting.printId(terminal(), cluster.jobs(), submitted);
         return ExitStatus.DONE;
       }
       if (submitted.getState() == JobState.RUNNING) {
@@ -250,24 +275,5 @@ abstract class SubmitCommand extends Subcommand {
   /** What the user should know of a job that has just been submitted; empty if nothing. */
   String advice(JobStatus job) {
     return "";
-  }
-
-  /** Reads a priority as a word or a number. */
-  static final class Priority implements ITypeConverter<Integer> {
-    @Override
-    public Integer convert(String text) {
-      return switch (text) {
-        case "low" -> -1;
-        case "normal" -> 0;
-        case "high" -> 1;
-        default -> {
-          if (!text.matches("[-+]?\\d{1,9}")) {
-            throw new TypeConversionException(
-                "'" + text + "' is not low, normal, high or a number");
-          }
-          yield Integer.parseInt(text);
-        }
-      };
-    }
   }
 }

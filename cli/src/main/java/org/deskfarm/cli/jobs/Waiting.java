@@ -42,7 +42,9 @@ public final class Waiting {
     }
   }
 
-  void printId(Terminal terminal, JobStatus job) throws IOException {
+  void printId(Terminal terminal, Jobs jobs, JobStatus known)
+      throws IOException, InterruptedException {
+    JobStatus job = format.wanted() ? jobs.status(known.getJob()) : known;
     format.print(terminal, () -> JobJson.of(job), job::getJob);
   }
 
@@ -65,6 +67,7 @@ public final class Waiting {
       } catch (Unreachable e) {
         terminal.message("its logs can't be had just now: " + e.getMessage());
       }
+      terminal.message(JobText.retry(job));
     }
     return job.getState() == JobState.COMMITTED ? ExitStatus.DONE : ExitStatus.FAILED;
   }

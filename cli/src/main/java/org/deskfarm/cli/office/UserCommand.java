@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.jobs.Priority;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm user}. */
-@Command(name = "user", description = "Add, list or revoke analysts and administrators.")
+@Command(name = "user", description = "Add, list or revoke people, or grant them priority.")
 public final class UserCommand extends AccessCommand {
   @Command(name = "add", description = "Write a profile, to be handed to that person alone.")
   void add(
@@ -52,6 +53,14 @@ public final class UserCommand extends AccessCommand {
     withAccess(access -> access.revoke(name));
   }
 
+  @Command(name = "priority", description = "Set the highest priority that a user may give a job.")
+  void priority(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "P", converter = Priority.class) int priority)
+      throws IOException, InterruptedException {
+    withAccess(access -> access.grantPriority(name, priority));
+  }
+
   @Command(name = "list", description = "List users, administrators and invitations.")
   void list(@Mixin JsonOption format) throws IOException, InterruptedException {
     withAccess(
@@ -69,6 +78,8 @@ public final class UserCommand extends AccessCommand {
     var json = new JsonObject();
     json.addProperty("name", holder.getName());
     json.addProperty("role", role(holder));
+    boolean isUser = holder.getRole().equals(Role.USER.name());
+    json.addProperty("highest_priority", isUser ? holder.getHighestPriority() : null);
     return json;
   }
 
@@ -78,7 +89,9 @@ public final class UserCommand extends AccessCommand {
     for (Holder holder : holders) {
       String limit =
           holder.getExpiresMillis() == 0
-              ? "none"
+              ? holder.getRole().equals(Role.USER.name())
+                  ? "priority " + holder.getHighestPriority()
+                  : "none"
               : Units.count(holder.getUsesLeft(), "more PC")
                   + " until "
                   + Units.date(holder.getExpiresMillis());

@@ -68,7 +68,7 @@ async function readOffice() {
     `${bytes(office.repair_bytes)} repaired so far`);
   showQuarantine(office.quarantined);
   showFloors(office);
-  jobs = office.jobs.toSorted((a, b) => (b.state === 'running') - (a.state === 'running') || b.id - a.id);
+  jobs = office.jobs.toSorted((a, b) => unfinished(b) - unfinished(a) || b.id - a.id);
   showJobs();
 }
 
@@ -87,7 +87,11 @@ function showQuarantine(peers) {
 
 const chosenJob = () => jobs.find(job => job.id === picked) ?? jobs[0];
 
-const toneOf = job => job.stall ? 'warn' : {running: 'map', committed: 'good', failed: 'bad'}[job.state] ?? 'dropped';
+const unfinished = job => job.state === 'running' || job.state === 'waiting';
+
+const timeLeft = job => unfinished(job) && job.seconds_left !== null ? ` · about ${duration(job.seconds_left)} left` : '';
+
+const toneOf = job => job.stall || job.late ? 'warn' : {running: 'map', committed: 'good', failed: 'bad'}[job.state] ?? 'dropped';
 
 /** Rows are kept between readings, so that a click or the keyboard's focus is never lost. */
 function rowOf(job) {
@@ -102,9 +106,9 @@ function rowOf(job) {
   const state = job.state === 'running' ? `${Math.floor(100 * job.progress)}%` : job.state;
   row.ariaPressed = job === chosenJob();
   row.replaceChildren(
-    element('div', 'line', element('b', '', job.name), element('span', '', job.stall ? 'stalled' : state)),
-    meter(toneOf(job), job.state === 'running' ? job.progress : 1),
-    element('div', 'note', `Job ${job.id} · ${job.user} · ${bytes(job.input_bytes)} · ${duration(job.seconds)}`));
+    element('div', 'line', element('b', '', job.name), element('span', '', (job.stall ? 'stalled' : state) + (job.late ? ', late' : ''))),
+    meter(toneOf(job), unfinished(job) ? job.progress : 1),
+    element('div', 'note', `Job ${job.id} · ${job.user} · ${bytes(job.input_bytes)} · ${duration(job.seconds)}${timeLeft(job)}`));
   return row;
 }
 
@@ -123,6 +127,12 @@ function showJobs() {
     `${count(job.finished_maps_rerun, 'finished map')} run again`,
     count(job.leader_changes, 'change') + ' of leader',
   ].join(' · '))];
+  if (job.state === 'waiting') story.push(element('p', 'note', `It starts after job ${job.after.join(' and job ')}.`));
+  if (job.deadline) {
+    const miss = unfinished(job) ? 'It is set to miss' : 'It missed';
+    const when = new Date(job.deadline).toLocaleString();
+    story.push(job.late ? element('p', 'warn', `${miss} its deadline, ${when}.`) : element('p', 'note', `Its deadline is ${when}.`));
+  }
   if (job.failure) story.push(element('pre', 'bad', job.failure));
   if (job.stall) story.push(element('p', 'warn', `It is ${job.stall.reason}.`));
   byId('story').replaceChildren(...story);

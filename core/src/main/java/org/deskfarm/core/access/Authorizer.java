@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
@@ -22,10 +23,12 @@ import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.Departures;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
@@ -36,8 +39,11 @@ import org.deskfarm.format.wire.Revoke;
 public final class Authorizer {
   private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(365);
 
+  private static final long LEVEL_REVIEW_MILLIS = 5_000;
+
   /** The replicated state that a porter consults. */
-  public record Books(PrincipalRegistry register, Changes changes, Catalogue catalogue) {}
+  public record Books(
+      PrincipalRegistry register, Changes changes, Catalogue catalogue, FeatureLevel level) {}
 
   private final Loop loop;
   private final Replica.Log log;
@@ -46,6 +52,9 @@ public final class Authorizer {
   private final PrincipalRegistry register;
   private final Changes changes;
   private final Departures departures;
+  private final FeatureLevel level;
+  private long levelReviewAt;
+  private boolean raising;
 
   public Authorizer(
       Loop loop, Replica.Log log, SessionManager sessionManager, Notary notary, Books books) {
@@ -55,6 +64,8 @@ public final class Authorizer {
     this.notary = notary;
     register = books.register();
     changes = books.changes();
+    level = books.level();
+    levelReviewAt = loop.now();
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
     publish();
@@ -63,6 +74,7 @@ public final class Authorizer {
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
   public void screen(Identity caller, Request request) {
     requireUnrevoked(caller);
+    level.checkRequest(request.getFeatureLevel());
     boolean allowed =
         switch (caller.role()) {
           case GUEST -> request.getAccess().hasEnrol();
@@ -82,7 +94,7 @@ public final class Authorizer {
   public Hello screen(Identity peer, Hello hello) {
     requireUnrevoked(peer);
     if (hello.getInfo().hasRelease()) {
-      Releases.check(hello.getInfo().getRelease());
+      level.checkPeer(hello.getInfo().getRelease());
     }
     Hello.Builder screened = hello.toBuilder();
     PeerInfo.Builder info = screened.getInfoBuilder();
@@ -100,8 +112,9 @@ public final class Authorizer {
   public void handle(AccessRequest request, Call call, Consumer<Consumer<Reply>> logged) {
     switch (request.getKindCase()) {
       case APPOINT, INVITE, ADD_USER -> logged.accept(reply -> certify(reply, call));
+      case GRANT_PRIORITY -> logged.accept(reply -> call.answer(reply.toBuilder()));
       case ENROL -> {
-        Releases.check(request.getEnrol().getRelease());
+        level.checkPeer(request.getEnrol().getRelease());
         logged.accept(reply -> certify(reply, call));
       }
       case DRAIN -> {
@@ -119,9 +132,31 @@ public final class Authorizer {
           read(call, reply -> reply.setReliance(departures.reliance(request.getRelianceOn())));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case QUARANTINE, GRANT_PRIORITY, RAISE_FEATURE_LEVEL, KIND_NOT_SET ->
+      case QUARANTINE, RAISE_FEATURE_LEVEL, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");
     }
+  }
+
+  /** Raises the feature level once every PC that is present or expected back knows a higher one. */
+  public void tick() {
+    if (raising || loop.now() < levelReviewAt || !sessionManager.settled()) {
+      return;
+    }
+    levelReviewAt = loop.now() + LEVEL_REVIEW_MILLIS;
+    Stream<PeerInfo> present = sessionManager.present().stream().map(Session::info);
+    int shared =
+        level.sharedWith(Stream.concat(present, departures.members()).map(PeerInfo::getRelease));
+    if (shared > level.current()) {
+      raising = true;
+      var raise = AccessRequest.newBuilder().setRaiseFeatureLevel(shared);
+      log.append(
+          LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setAccess(raise).build(),
+          _ -> raising = false);
+    }
+  }
+
+  public void describe(ClusterStatus.Builder status) {
+    status.setFeatureLevel(level.current());
   }
 
   private void renew(Call call) {

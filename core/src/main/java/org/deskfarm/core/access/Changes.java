@@ -89,6 +89,9 @@ public final class Changes {
               + (job.getReplace() ? ", replacing " : " into ")
               + job.getOutput();
       case CANCEL -> "cancel job " + change.getJob();
+      case RESUME -> "retry job " + change.getJob();
+      case PRIORITY -> "give job " + change.getJob() + " priority " + change.getPriority();
+      case REFUSAL -> "change job " + change.getJob();
       default -> "";
     };
   }
@@ -107,6 +110,10 @@ public final class Changes {
       case QUARANTINE ->
           (change.getQuarantine().getClear() ? "clear peer " : "quarantine peer ")
               + change.getQuarantine().getPeer();
+      case GRANT_PRIORITY ->
+          "grant %s priority %d"
+              .formatted(
+                  change.getGrantPriority().getUser(), change.getGrantPriority().getPriority());
       case DRAIN -> "drain peer " + change.getDrain();
       default -> "";
     };

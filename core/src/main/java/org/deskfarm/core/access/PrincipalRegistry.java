@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
 import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.PriorityGrant;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.Revoke;
@@ -70,6 +71,7 @@ public final class PrincipalRegistry {
       case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now));
       case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now));
       case REVOKE -> revoke(change.getRevoke(), caller, now);
+      case GRANT_PRIORITY -> grant(change.getGrantPriority());
       case DRAIN -> catalogue.departures().drain(change.getDrain());
       default -> throw new Refused(INVALID, "this version doesn't know that change");
     }
@@ -93,7 +95,19 @@ public final class PrincipalRegistry {
     return List.copyOf(revocations.values());
   }
 
-  boolean isRevoked(Identity identity) {
+  /** Refuses a priority above normal that no administrator has granted. */
+  public void checkPriority(Identity user, int priority) {
+    Holder holder = holders.get(user);
+    int highest = holder == null ? 0 : holder.getHighestPriority();
+    if (priority > highest && user.role() != Role.ADMIN) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s may give a job priority %d at most; an administrator can grant more with `deskfarm user priority %1$s %d`"
+              .formatted(user.name(), highest, priority));
+    }
+  }
+
+  public boolean isRevoked(Identity identity) {
     return revocations.containsKey(identity) && !holders.containsKey(identity);
   }
 
@@ -144,6 +158,18 @@ public final class PrincipalRegistry {
     }
     Role role = user.getAdmin() ? Role.ADMIN : Role.USER;
     return put(admit(role, user.getName(), user.getPublicKey(), now).build());
+  }
+
+  private void grant(PriorityGrant grant) {
+    Holder user = holders.get(new Identity(Role.USER, grant.getUser()));
+    if (user == null) {
+      throw new Refused(
+          NOT_FOUND,
+          "there is no user named " + grant.getUser() + "; administrators need no grant");
+    } else if (grant.getPriority() < 0) {
+      throw new Refused(INVALID, "every user may give a job normal priority");
+    }
+    put(user.toBuilder().setHighestPriority(grant.getPriority()).build());
   }
 
   private void revoke(Revoke revoke, String admin, long now) {

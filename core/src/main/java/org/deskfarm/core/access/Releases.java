@@ -7,8 +7,14 @@ import org.deskfarm.format.wire.Release;
 
 /** Which releases of deskfarm can be in one cluster. */
 public final class Releases {
-  /** To be raised by any change to messages or log records that an older peer would misread. */
+  /** Raising it takes a full stop of the cluster. Raise {@link #HIGHEST_LEVEL} instead. */
   private static final int PROTOCOL = 2;
+
+  /** The {@link FeatureLevel} of the release before this one. */
+  private static final int LOWEST_LEVEL = 1;
+
+  /** To be raised by a release that adds a message or a record which the last would misread. */
+  private static final int HIGHEST_LEVEL = 1;
 
   private Releases() {}
 
@@ -17,6 +23,8 @@ public final class Releases {
     return Release.newBuilder()
         .setVersion(Objects.requireNonNullElse(version, "unreleased"))
         .setProtocol(PROTOCOL)
+        .setLowestFeatureLevel(LOWEST_LEVEL)
+        .setHighestFeatureLevel(HIGHEST_LEVEL)
         .build();
   }
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.access.Authorizer;
 import org.deskfarm.core.access.Changes;
+import org.deskfarm.core.access.FeatureLevel;
 import org.deskfarm.core.access.PrincipalRegistry;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
@@ -16,11 +18,13 @@ import org.deskfarm.core.quarantine.Quarantine;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.format.wire.AccessImage;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.QuarantineImage;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SnapshotHead;
 
@@ -34,6 +38,7 @@ public final class Coordinator implements Replica {
 
   private final Loop loop;
   private final Notary notary;
+  private final Release release;
   private Catalogue catalogue = new Catalogue();
   private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
   private Answers answers = new Answers(List.of());
@@ -41,15 +46,18 @@ public final class Coordinator implements Replica {
       new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
+  private FeatureLevel level;
   private long time;
 
   public Coordinator(Loop loop) {
-    this(loop, Notary.NONE);
+    this(loop, Notary.NONE, Releases.own());
   }
 
-  public Coordinator(Loop loop, Notary notary) {
+  public Coordinator(Loop loop, Notary notary, Release release) {
     this.loop = loop;
     this.notary = notary;
+    this.release = release;
+    level = new FeatureLevel(release, AccessImage.getDefaultInstance());
   }
 
   @Override
@@ -68,6 +76,7 @@ public final class Coordinator implements Replica {
     var image = CoordinatorImage.newBuilder().setTimeMillis(time).addAllCallers(answers.images());
     jobs.save(image);
     register.save(image.getAccessBuilder());
+    level.save(image.getAccessBuilder());
     changes.save(image.getAccessBuilder());
     quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
 
@@ -97,6 +106,7 @@ public final class Coordinator implements Replica {
       int rest = 1 + head.getStoreParts();
       var image =
           CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
+      level = new FeatureLevel(release, image.getAccess());
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
       jobs = new JobTable(catalogue, image);
       answers = new Answers(image.getCallersList());
@@ -122,7 +132,7 @@ public final class Coordinator implements Replica {
         new AgreedTimeLoop(loop, log),
         log,
         notary,
-        new Authorizer.Books(register, changes, catalogue),
+        new Authorizer.Books(register, changes, catalogue, level),
         jobs,
         quarantine);
   }
@@ -141,12 +151,20 @@ public final class Coordinator implements Replica {
             switch (record.getKindCase()) {
               case STORE -> catalogue.apply(record.getStore(), user, time);
               case JOB -> changeJob(record.getJob(), user);
-              case ACCESS ->
-                  record.getAccess().hasQuarantine()
-                      ? changeQuarantine(record.getAccess().getQuarantine())
-                      : register.apply(record.getAccess(), user.name(), record.getTimeMillis());
+              case ACCESS -> changeAccess(record);
               case KIND_NOT_SET -> Reply.newBuilder();
             });
+  }
+
+  private Reply.Builder changeAccess(LogRecord record) {
+    AccessRequest change = record.getAccess();
+    if (change.hasRaiseFeatureLevel()) {
+      level.raise(change.getRaiseFeatureLevel());
+      return Reply.newBuilder();
+    }
+    return change.hasQuarantine()
+        ? changeQuarantine(change.getQuarantine())
+        : register.apply(change, record.getUser(), record.getTimeMillis());
   }
 
   private Reply.Builder changeJob(JobRecord record, Identity user) {

@@ -57,7 +57,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     this.log = log;
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
-    jobs = new JobLeader(loop, jobTable, sessionManager, store, log);
+    jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store, log);
     authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =
         new QuarantineLeader(
@@ -144,6 +144,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
       sessionManager.tick();
       store.tick();
       jobs.tick();
+      authorizer.tick();
       loop.after(TICK_MILLIS, this::tick);
     }
   }
@@ -158,6 +159,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     store.describe(status);
     jobs.describe(status);
     quarantine.describe(status);
+    authorizer.describe(status);
 
     return Reply.newBuilder().setStatus(status);
   }

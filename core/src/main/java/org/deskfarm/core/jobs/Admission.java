@@ -1,6 +1,8 @@
 package org.deskfarm.core.jobs;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
@@ -11,6 +13,7 @@ import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.Selection;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Submission;
@@ -24,9 +27,11 @@ final class Admission {
   private static final int MAX_RUNNING = 1_000;
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
+  private static final Duration LONGEST_DEADLINE = Duration.ofDays(366);
 
   private final JobTable jobs;
   private final JobStorage storage;
+  private boolean memoryWanted;
 
   Admission(JobTable jobs) {
     this.jobs = jobs;
@@ -43,61 +48,144 @@ final class Admission {
     try {
       return admit(typed.toBuilder().setOutput(Paths.tidy(typed.getOutput())).build(), user, slots);
     } catch (Refused refused) {
-      var summary =
-          SubmitJob.newBuilder()
-              .setName(typed.getName())
-              .addAllInputs(typed.getInputsList())
-              .setOutput(typed.getOutput())
-              .setReplace(typed.getReplace());
-      return Submission.newBuilder().setJob(summary).setRefusal(refused.toMessage());
+      return refuse(typed, refused);
     }
+  }
+
+  static Submission.Builder refuse(SubmitJob typed, Refused refused) {
+    var summary =
+        SubmitJob.newBuilder()
+            .setName(typed.getName())
+            .addAllInputs(typed.getInputsList())
+            .addAllAfter(typed.getAfterList())
+            .setPriority(typed.getPriority())
+            .setCurrentInput(typed.getCurrentInput())
+            .setOutput(typed.getOutput())
+            .setReplace(typed.getReplace());
+    return Submission.newBuilder().setJob(summary).setRefusal(refused.toMessage());
+  }
+
+  /** The rest of the decision on a job whose wait is over. */
+  Admitted.Builder start(SubmitJob job, int slots) {
+    Selection.Input input = select(job);
+    return size(job, choose(job, input), input.files(), slots);
+  }
+
+  /** Whether, since this was last asked, a job has lacked memory that a failed one is keeping. */
+  boolean takeMemoryWanted() {
+    boolean wanted = memoryWanted;
+    memoryWanted = false;
+    return wanted;
   }
 
   private Submission.Builder admit(SubmitJob job, Identity user, int slots) {
     checkOptions(job);
-    Selection.Input input = storage.select(job.getInputsList());
-    checkApart(job, input);
-    checkOptionsAreUsed(job, input.files());
-    ChosenFiles ids = input.files().ids();
-    var admitted =
-        Admitted.newBuilder()
-            .setInput(ids)
-            .addAllLeftOut(input.leftOut())
-            .setLeftOutTotal(input.leftOutTotal())
-            .setMapEmptyFiles(
-                job.getProgram().hasStreaming()
-                    && job.getProgram().getRecords() == RecordKind.LINES);
-    var submission = Submission.newBuilder().setJob(job);
+    checkAfter(job);
+    var pending = new PendingOutputs(jobs.unfinished(), job, user.name());
+    job.getInputsList().forEach(pending::checkInput);
+    Selection.Input input = pending.awaitsAny() ? null : select(job);
+    Admitted.Builder admitted = input == null ? defer(job) : choose(job, input);
+    var submission = Submission.newBuilder().setJob(job).setCodeDigest(JobDigests.code(job));
     if (!job.getToken().isEmpty()) {
-      ByteString fingerprint = Tokens.fingerprint(job, ids);
-      Optional<JobHistory> repeated = Tokens.repeated(job, fingerprint, user, jobs, storage);
+      Optional<JobHistory> repeated =
+          Tokens.repeated(job, admitted.getFingerprint(), user, jobs, storage);
       if (repeated.isPresent()) {
         return submission.setJoins(repeated.get().id());
       }
-      admitted.setFingerprint(fingerprint);
     }
-    if (jobs.running().size() >= MAX_RUNNING) {
+    if (jobs.running().size() + jobs.waiting().size() >= MAX_RUNNING) {
       throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
     }
-    storage.checkRoom(input.files());
     admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
+    return input == null
+        ? submission.setDeferred(admitted)
+        : submission.setAdmitted(size(job, admitted, input.files(), slots));
+  }
+
+  private static Admitted.Builder defer(SubmitJob job) {
+    checkApart(job, job.getInputsList().stream().map(Paths::tidy).toList());
+    return Admitted.newBuilder().setFingerprint(Tokens.fingerprintWaiting(job));
+  }
+
+  private Selection.Input select(SubmitJob job) {
+    checkOutputsOfEarlier(job);
+    Selection.Input input = storage.select(job.getInputsList());
+    checkApart(job, input.named());
+    checkOptionsAreUsed(job, input.files());
+    return input;
+  }
+
+  private static Admitted.Builder choose(SubmitJob job, Selection.Input input) {
+    ChosenFiles ids = input.files().ids();
+    return Admitted.newBuilder()
+        .setInput(ids)
+        .setFingerprint(job.getToken().isEmpty() ? ByteString.EMPTY : Tokens.fingerprint(job, ids))
+        .addAllLeftOut(input.leftOut())
+        .setLeftOutTotal(input.leftOutTotal())
+        .setMapEmptyFiles(
+            job.getProgram().hasStreaming() && job.getProgram().getRecords() == RecordKind.LINES);
+  }
+
+  private Admitted.Builder size(
+      SubmitJob job, Admitted.Builder admitted, FileList files, int slots) {
+    checkRoom(files);
     var sizing =
-        new Sizing(
-            job.getInputsCount() > 0, input.files().bytes(), job.getMaps(), Math.max(1, slots));
+        new Sizing(job.getInputsCount() > 0, files.bytes(), job.getMaps(), Math.max(1, slots));
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
     boolean even = job.getEvenPartitions() && sizing.evenEnough(reducers);
     boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
-    return submission.setAdmitted(
-        admitted
-            .setBanded(true)
-            .setReducers(reducers)
-            .setSliceBytes(sizing.sliceBytes())
-            .setWantedRanges(splittable ? sizing.ranges() : 0));
+    return admitted
+        .setBanded(true)
+        .setReducers(reducers)
+        .setSliceBytes(sizing.sliceBytes())
+        .setWantedRanges(splittable ? sizing.ranges() : 0);
+  }
+
+  /** Failed jobs give way, so the job is worth deciding on again for as long as there are any. */
+  private void checkRoom(FileList files) {
+    try {
+      storage.checkRoom(files);
+    } catch (Refused full) {
+      memoryWanted = !jobs.suspended().isEmpty();
+      throw memoryWanted ? new Refused(Reason.CHANGED, full.toMessage().getMessage()) : full;
+    }
+  }
+
+  private void checkAfter(SubmitJob job) {
+    within("jobs in --after", job.getAfterCount(), 0, MAX_RUNNING);
+    for (long id : job.getAfterList()) {
+      JobHistory earlier = jobs.history(id);
+      if (earlier.state() != JobState.RUNNING && earlier.state() != JobState.COMMITTED) {
+        throw new Refused(
+            Reason.INVALID,
+            "--after names job %d, which is %s and won't commit"
+                .formatted(id, JobStates.word(earlier.view())));
+      }
+    }
+  }
+
+  /** A job that follows another means the version that the other wrote. */
+  private void checkOutputsOfEarlier(SubmitJob job) {
+    for (long id : job.getCurrentInput() ? List.<Long>of() : job.getAfterList()) {
+      JobHistory earlier = jobs.histories().get(id);
+      String output = earlier == null ? "" : earlier.view().getOutput();
+      if (earlier != null
+          && job.getInputsList().stream().anyMatch(typed -> PendingOutputs.touches(typed, output))
+          && !job.getAfterList().contains(storage.writerOf(output))) {
+        throw new Refused(
+            Reason.INVALID,
+            "%s is no longer what job %d wrote; add --current-input to read it as it is"
+                .formatted(output, id));
+      }
+    }
   }
 
   private static void checkOptions(SubmitJob job) {
     within("reducers", job.getReducers(), 0, MAX_REDUCERS);
     within("maps", job.getMaps(), job.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
+    if (job.getDeadlineMillis() < 0 || job.getDeadlineMillis() > LONGEST_DEADLINE.toMillis()) {
+      throw new Refused(Reason.INVALID, "a deadline must lie within a year from now");
+    }
     if (!job.getPartSuffix().matches("[\\w.-]{0,20}")) {
       throw new Refused(Reason.INVALID, "a part file's name can't end in " + job.getPartSuffix());
     }
@@ -115,9 +203,9 @@ final class Admission {
   }
 
   /** An output above the input would replace it. One below it would be read by the next run. */
-  private static void checkApart(SubmitJob job, Selection.Input input) {
+  private static void checkApart(SubmitJob job, List<String> paths) {
     String output = job.getOutput();
-    for (String named : input.named()) {
+    for (String named : paths) {
       if (Paths.within(named, output)) {
         throw new Refused(
             Reason.INVALID, "the output " + output + " would replace the job's own input " + named);

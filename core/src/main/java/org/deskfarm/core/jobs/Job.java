@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.InputAgreement;
@@ -14,13 +16,17 @@ import org.deskfarm.format.text.JoinedFile;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobResumption;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.PathVersion;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Suspension;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
@@ -28,10 +34,13 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
 
-/** What the log knows of a running job, and how each of its records changes that. */
+/** What the log knows of a running or suspended job, and how each of its records changes that. */
 final class Job {
-  final SubmitJob spec;
+  /** Its priority and its memory cap may change. */
+  SubmitJob spec;
+
   final JobInput splits;
   final Shuffle shuffle;
   final Winners winners;
@@ -42,6 +51,9 @@ final class Job {
   private final RetryBudget retryBudget;
   private final InputAgreement agreement;
   private long leaseHolder;
+
+  /** Set from a failure until the retry, or until the job's work is given up. */
+  private @Nullable Suspension suspension;
 
   Job(JobImage image, JobHistory history, JobStorage storage) {
     this.history = history;
@@ -58,11 +70,15 @@ final class Job {
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
     retryBudget = new RetryBudget(image.getStrikesList());
+    suspension = image.hasSuspension() ? image.getSuspension() : null;
   }
 
   JobImage.Builder image() {
-    return history
-        .image()
+    JobImage.Builder image = history.image();
+    if (suspension != null) {
+      image.setSuspension(suspension);
+    }
+    return image
         .setSpec(spec)
         .setInputTraits(agreement.traits())
         .setSliceBytes(splits.sliceBytes())
@@ -85,6 +101,10 @@ final class Job {
 
   /** The chunks of code that the job keeps alive. */
   Stream<Chunk> code() {
+    return code(spec);
+  }
+
+  static Stream<Chunk> code(SubmitJob spec) {
     return spec.getShippedList().stream()
         .map(ShippedFile::getManifest)
         .flatMap(manifest -> manifest.getChunksList().stream());
@@ -178,7 +198,12 @@ final class Job {
     history.failed(setback, input(setback.getTask()));
     if (retryBudget.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
-      end(JobState.FAILED, failure.getMessage() + " (" + where + ")", time);
+      String why = failure.getMessage() + " (" + where + ")";
+      if (setback.getKeepMillis() > 0) {
+        suspend(why, setback.getKeepMillis(), time);
+      } else {
+        end(JobState.FAILED, why, time);
+      }
     }
   }
 
@@ -204,6 +229,7 @@ final class Job {
     }
     files.add(file("_SUCCESS", List.of()));
     storage.publish(spec.getOutput(), history.user(), files);
+    history.published(JobDigests.output(winners.parts()), splits.count());
     end(JobState.COMMITTED, "", time);
   }
 
@@ -211,11 +237,77 @@ final class Job {
     if (state != JobState.COMMITTED) {
       storage.unreserve(spec.getOutput());
     }
+    release();
+    history.ended(state, failure, time);
+  }
+
+  /**
+   * Fails, but keeps its input, its code and its winners. No attempt under way can win any more.
+   */
+  private void suspend(String failure, long keepMillis, long time) {
+    storage.unreserve(spec.getOutput());
+    leases.forEach(storage::closeLease);
+    leases.clear();
+    leaseHolder = 0;
+    var kept = Suspension.newBuilder().setExpires(storage.elapsedMillis() + keepMillis);
+    guardedPaths()
+        .forEach(path -> kept.addGuardedBuilder().setPath(path).setVersion(storage.version(path)));
+    suspension = kept.build();
+    history.ended(JobState.FAILED, failure, time);
+    history.suspended(time + keepMillis);
+  }
+
+  /** What the commit would replace, and so must be as the job left it. */
+  private List<String> guardedPaths() {
+    return List.of(spec.getOutput());
+  }
+
+  boolean suspended() {
+    return suspension != null;
+  }
+
+  boolean expired() {
+    return suspension != null && storage.elapsedMillis() >= suspension.getExpires();
+  }
+
+  void checkUnchanged() {
+    for (PathVersion guarded : requireNonNull(suspension).getGuardedList()) {
+      if (storage.version(guarded.getPath()) != guarded.getVersion()) {
+        throw new Refused(
+            Reason.INVALID,
+            "job %d can't be retried: %s has changed since it failed; submit it again"
+                .formatted(id(), guarded.getPath()));
+      }
+    }
+  }
+
+  /** Changes nothing if it is refused. */
+  void resume(JobResumption resumption, long time) {
+    checkUnchanged();
+    storage.reserve(resumption.getOutput().toBuilder().setJob(id()).build(), history.submitter());
+    suspension = null;
+    if (resumption.getMemoryBytes() > 0) {
+      SubmitJob.Builder changed = spec.toBuilder();
+      changed.getProgramBuilder().setMemoryBytes(resumption.getMemoryBytes());
+      spec = changed.build();
+    }
+    retryBudget.clear();
+    openLease(resumption.getLeader());
+    history.resumed(time);
+  }
+
+  /** Gives up the work of a suspended job. */
+  void abandon(String why) {
+    suspension = null;
+    release();
+    history.abandoned(why);
+  }
+
+  private void release() {
     storage.releaseInput(id());
     code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     winners.all().forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);
-    history.ended(state, failure, time);
   }
 
   /** Whether the output has its task's shape, and lies in three copies under this job's leases. */

@@ -269,6 +269,7 @@ final class JobExecution implements Winners.Listener {
               .setPeer(worker.name())
               .setAlone(context.hasOneWorker())
               .setNeedsSecondOpinion(true)
+              .setKeepMillis(Retries.KEEP_MILLIS)
               .setResult(done.getResult());
       append(JobRecord.newBuilder().setFailed(setback), () -> {});
       oustIfWrittenWrong(done.getResult().getFailure());

@@ -3,14 +3,20 @@ package org.deskfarm.core.jobs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.store.FileList;
+import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.JobStatusOrBuilder;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
@@ -25,13 +31,17 @@ final class JobHistory {
 
   private final JobStatus.Builder status;
   private final String token;
-  private final ByteString fingerprint;
+  private final JobRecipe recipe;
+  private final boolean byAdmin;
   private final List<AttemptLog> logs;
+  private ByteString fingerprint;
 
   JobHistory(JobImage image) {
     status = image.getStatus().toBuilder();
     token = image.getToken();
     fingerprint = image.getFingerprint();
+    recipe = image.getRecipe();
+    byAdmin = image.getByAdmin();
     logs = new ArrayList<>(image.getLogsList());
   }
 
@@ -40,6 +50,8 @@ final class JobHistory {
         .setStatus(status)
         .setToken(token)
         .setFingerprint(fingerprint)
+        .setRecipe(recipe)
+        .setByAdmin(byAdmin)
         .addAllLogs(logs);
   }
 
@@ -49,6 +61,18 @@ final class JobHistory {
 
   String user() {
     return status.getUser();
+  }
+
+  Identity submitter() {
+    return new Identity(byAdmin ? Identity.Role.ADMIN : Identity.Role.USER, user());
+  }
+
+  boolean belongsTo(Identity caller) {
+    return caller.role() == Identity.Role.ADMIN || caller.name().equals(user());
+  }
+
+  JobRecipe recipe() {
+    return recipe.toBuilder().setToken(token).build();
   }
 
   String token() {
@@ -68,6 +92,11 @@ final class JobHistory {
     return status.build();
   }
 
+  /** The status without a copy. It changes as the job does. */
+  JobStatusOrBuilder view() {
+    return status;
+  }
+
   long inputBytes() {
     return status.getInputBytes();
   }
@@ -84,6 +113,47 @@ final class JobHistory {
     return logs;
   }
 
+  void started(Admitted admitted, FileList input, long time) {
+    fingerprint = admitted.getFingerprint();
+    if (status.getWaiting()) {
+      status.getFiguresBuilder().setAfterMillis(time - status.getSubmittedMillis());
+    }
+    status
+        .setWaiting(false)
+        .setInputBytes(input.bytes())
+        .setInputFiles(input.count())
+        .addAllLeftOut(admitted.getLeftOutList())
+        .setLeftOutTotal(admitted.getLeftOutTotal())
+        .setReducers(admitted.getReducers())
+        .setRanges(admitted.getReducers());
+  }
+
+  void setPriority(int priority) {
+    status.setPriority(priority);
+  }
+
+  void suspended(long until) {
+    status.setRetryUntilMillis(until);
+  }
+
+  void abandoned(String why) {
+    status.clearRetryUntilMillis().setNotRetryable(why);
+  }
+
+  void resumed(long time) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    long failedAt = status.getSubmittedMillis() + status.getElapsedMillis();
+    figures.setSuspendedMillis(figures.getSuspendedMillis() + Math.max(0, time - failedAt));
+    figures.setRetries(figures.getRetries() + 1);
+    status.setState(JobState.RUNNING).clearFailure().clearRetryUntilMillis().clearLate();
+  }
+
+  /** To be called before {@link #ended}. The next run's forecast goes by the splits. */
+  void published(OptionalLong digest, int splits) {
+    digest.ifPresent(status::setOutputDigest);
+    status.setSplits(splits);
+  }
+
   void add(Tally tally) {
     JobFigures.Builder figures = status.getFiguresBuilder();
     figures
@@ -95,6 +165,7 @@ final class JobHistory {
             figures.getFinishedReducesRerun() + tally.getFinishedReducesRerun())
         .setWastedTaskMillis(figures.getWastedTaskMillis() + tally.getWastedTaskMillis())
         .setStalledMillis(figures.getStalledMillis() + tally.getStalledMillis())
+        .setQueuedMillis(figures.getQueuedMillis() + tally.getQueuedMillis())
         .setLargestRangeBytes(
             Math.max(figures.getLargestRangeBytes(), tally.getLargestRangeBytes()));
   }
@@ -165,6 +236,8 @@ final class JobHistory {
 
   void ended(JobState state, String failure, long time) {
     status.setState(state).setFailure(failure).setElapsedMillis(time - status.getSubmittedMillis());
+    status.clearWaiting();
+    status.setLate(status.getDeadlineMillis() != 0 && time > status.getDeadlineMillis());
     if (state == JobState.COMMITTED) {
       status.setProgress(1).setMappedBytes(status.getInputBytes());
     }

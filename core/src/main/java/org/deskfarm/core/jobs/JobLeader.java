@@ -3,6 +3,9 @@ package org.deskfarm.core.jobs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.deskfarm.core.access.PrincipalRegistry;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
@@ -13,7 +16,6 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.ObjectLocations;
 import org.deskfarm.format.wire.Cancellation;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobLogs;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobReply;
@@ -25,7 +27,10 @@ import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.RetryJob;
+import org.deskfarm.format.wire.SetPriority;
 import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
 
 /** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
@@ -39,11 +44,17 @@ public final class JobLeader implements SessionManager.Listener {
   private final JobTable jobs;
   private final Admission admission;
   private final Scheduler scheduler;
+  private final PrincipalRegistry principals;
+  private final Chains chains;
+  private final Retries retries;
+  private final Forecasts forecasts;
+  private final JobQueries queries;
   private final List<Held> held = new ArrayList<>();
 
   public JobLeader(
       Loop loop,
       JobTable jobs,
+      PrincipalRegistry principals,
       SessionManager sessionManager,
       ObjectLocations store,
       Replica.Log log) {
@@ -51,6 +62,11 @@ public final class JobLeader implements SessionManager.Listener {
     admission = new Admission(jobs);
     context = new SchedulerContext(loop, sessionManager, store, log);
     scheduler = new Scheduler(context, jobs, this::follow);
+    this.principals = principals;
+    chains = new Chains(jobs, admission, principals, context, this::follow);
+    retries = new Retries(jobs, principals, context);
+    forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
+    queries = new JobQueries(jobs, this::status);
   }
 
   public void handle(JobRequest request, Call call) {
@@ -59,10 +75,8 @@ public final class JobLeader implements SessionManager.Listener {
     }
     switch (request.getKindCase()) {
       case SUBMIT -> {
-        Submission.Builder submission =
-            admission
-                .decide(request.getSubmit(), call.caller(), context.slots())
-                .setLeader(context.mark);
+        Submission.Builder submission = decide(request.getSubmit(), call.caller());
+        retries.review(admission.takeMemoryWanted());
         call.change(LogRecord.newBuilder().setJob(JobRecord.newBuilder().setSubmit(submission)));
       }
       case CANCEL -> {
@@ -72,25 +86,42 @@ public final class JobLeader implements SessionManager.Listener {
                 .setCancel(Cancellation.getDefaultInstance());
         call.change(LogRecord.newBuilder().setJob(record));
       }
+      case RETRY -> {
+        RetryJob retry = request.getRetry();
+        change(
+            call, retry.getJob(), record -> record.setResume(retries.decide(retry, call.caller())));
+      }
+      case SET_PRIORITY -> {
+        SetPriority change = request.getSetPriority();
+        change(call, change.getJob(), record -> record.setPriority(allowed(change, call.caller())));
+      }
       case WATCH -> watch(request.getWatch(), call);
-      case LIST -> call.read(() -> reply(JobReply.newBuilder().setList(list())));
+      case LIST ->
+          call.read(
+              () ->
+                  reply(
+                      JobReply.newBuilder()
+                          .setList(queries.list(request.getList(), call.caller()))));
       case LOGS -> call.read(() -> reply(logs(request.getLogs(), call)));
       case TIMELINE -> call.answer(reply(timeline(request.getTimeline())));
       case MAP_OUTPUTS -> mapOutputs(request.getMapOutputs(), call);
-      case RETRY, SET_PRIORITY, KIND_NOT_SET ->
-          throw new Refused(Reason.INVALID, "the request is of an unknown kind");
+      case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of an unknown kind");
     }
   }
 
   /** To be called when a job's record has been applied. */
   public void follow() {
     scheduler.follow();
+    chains.startDue();
     answerHeld();
   }
 
   public void tick() {
     context.paceTrunk();
     scheduler.tick();
+    chains.startDue();
+    retries.review(admission.takeMemoryWanted());
+    forecasts.tick();
     answerHeld();
   }
 
@@ -127,21 +158,53 @@ public final class JobLeader implements SessionManager.Listener {
     scheduler.left(peer);
   }
 
+  private Submission.Builder decide(SubmitJob job, Identity user) {
+    try {
+      principals.checkPriority(user, job.getPriority());
+      return admission.decide(job, user, context.slots()).setLeader(context.mark);
+    } catch (Refused refused) {
+      return Admission.refuse(job, refused);
+    }
+  }
+
+  /** An owner may always lower a priority, even one that an administrator gave the job. */
+  private int allowed(SetPriority change, Identity caller) {
+    if (change.getPriority() > jobs.ownHistory(change.getJob(), caller).view().getPriority()) {
+      principals.checkPriority(caller, change.getPriority());
+    }
+    return change.getPriority();
+  }
+
+  /** Logs a decision, or its refusal. */
+  private static void change(Call call, long job, Consumer<JobRecord.Builder> decision) {
+    var record = JobRecord.newBuilder().setJob(job);
+    try {
+      decision.accept(record);
+    } catch (Refused refused) {
+      record.setRefusal(refused.toMessage());
+    }
+    call.change(LogRecord.newBuilder().setJob(record));
+  }
+
   private void watch(WatchJob watch, Call call) {
-    long id = watch.getJob();
     hold(
         Math.min(watch.getWaitMillis(), LONGEST_HOLD_MILLIS),
-        () -> jobs.running(id) == null,
-        () -> call.read(() -> reply(JobReply.newBuilder().setStatus(status(jobs.history(id))))));
+        () -> !jobs.unfinished(watch.getJob()),
+        () ->
+            call.read(
+                () ->
+                    reply(JobReply.newBuilder().setStatus(queries.status(watch, call.caller())))));
   }
 
   private JobStatus status(JobHistory history) {
+    if (!jobs.unfinished(history.id())) {
+      return history.status();
+    }
     JobExecution run = scheduler.run(history.id());
-    return run == null ? history.status() : JobStatusView.of(run, context);
-  }
-
-  private JobList.Builder list() {
-    return JobList.newBuilder().addAllJobs(jobs.histories().stream().map(this::status).toList());
+    JobStatus.Builder status =
+        run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
+    status.setElapsedMillis(Math.max(0, context.loop.wallClock() - status.getSubmittedMillis()));
+    return forecasts.describe(status).build();
   }
 
   private JobReply.Builder logs(long job, Call call) {

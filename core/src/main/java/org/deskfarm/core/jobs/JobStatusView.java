@@ -11,9 +11,6 @@ import org.deskfarm.format.wire.Stall;
 
 /** A running job's status: what the log says, with what the leader sees of its attempts. */
 final class JobStatusView {
-  /** The part of a job with reducers that its maps are taken to be. */
-  private static final double MAP_SHARE = 0.7;
-
   private static final int NAMED = 10;
 
   /** Long enough for extra copies and parity to have made way. */
@@ -21,19 +18,15 @@ final class JobStatusView {
 
   private JobStatusView() {}
 
-  static JobStatus of(JobExecution run, SchedulerContext context) {
+  static JobStatus.Builder of(JobExecution run, SchedulerContext context) {
     JobStatus.Builder status = run.job.history.status().toBuilder();
-    status
-        .setElapsedMillis(Math.max(0, context.loop.wallClock() - status.getSubmittedMillis()))
-        .setRunningAttempts(run.attempts().size())
-        .setProgress(progress(run))
-        .setTaskStatus(run.taskStatus());
+    status.setRunningAttempts(run.attempts().size()).setTaskStatus(run.taskStatus());
     Stall stall = stall(run, context.store).toBuilder().setObstacle(obstacle(run, context)).build();
     if ((stall.getChunks() > 0 || !stall.getObstacle().isEmpty())
         && context.sessionManager.settled()) {
       status.setStall(stall);
     }
-    return status.build();
+    return status;
   }
 
   /** What stops the job, other than absent input; empty if nothing does. */
@@ -56,28 +49,6 @@ final class JobStatusView {
                     each ->
                         each.stage == Stage.STORING && !each.reported && each.stageSince < since);
     return refused ? "its output can't be stored: " + refusal : "";
-  }
-
-  private static double progress(JobExecution run) {
-    Job job = run.job;
-    double splits = job.winners.mapped() * job.splits.count();
-    double ranges = job.winners.reduces().size();
-    for (Attempt attempt : run.attempts()) {
-      double part = run.planner.doubled(attempt.task) ? 0.5 : 1;
-      double done =
-          attempt.replaces == 0 && !attempt.task.getSample() ? part * attempt.computed() : 0;
-      splits +=
-          done
-              * attempt.task.getSplitsCount()
-              * Integer.bitCount(job.shuffle.bandsOf(attempt.task))
-              / job.shuffle.bands().size();
-      ranges += attempt.task.hasRange() ? done : 0;
-    }
-    double mapped = job.splits.count() == 0 ? 1 : splits / job.splits.count();
-    int reduces = job.shuffle.ranges().count();
-    double progress =
-        reduces == 0 ? mapped : MAP_SHARE * mapped + (1 - MAP_SHARE) * ranges / reduces;
-    return Math.min(progress, 0.999);
   }
 
   private static Stall stall(JobExecution run, ObjectLocations store) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.FileList;
@@ -12,8 +13,10 @@ import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobReply;
+import org.deskfarm.format.wire.JobStart;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
@@ -26,14 +29,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of all jobs. Only {@link #apply} changes it. */
 public final class JobTable {
-  private static final int ENDED_KEPT = 500;
-
   /** Job numbers that a history lost in a recovery may have used. */
   private static final long RECOVERY_GAP = 1_000_000;
 
   private final JobStorage storage;
-  private final NavigableMap<Long, JobHistory> histories = new TreeMap<>();
+  private final JobHistories histories = new JobHistories();
+  private final NavigableMap<Long, WaitingJob> waiting = new TreeMap<>();
   private final NavigableMap<Long, Job> running = new TreeMap<>();
+
+  /** Failed jobs that can be retried. */
+  private final NavigableMap<Long, Job> suspended = new TreeMap<>();
+
   private long lastJob;
 
   public JobTable(JobStorage storage, CoordinatorImage image) {
@@ -41,7 +47,10 @@ public final class JobTable {
     lastJob = image.getLastJob();
     Map<Long, List<NamedFile>> copies = new TreeMap<>();
     for (JobImage job : image.getJobsList()) {
-      if (job.getStatus().getState() == JobState.RUNNING && !job.getInputInCatalogue()) {
+      JobStatus status = job.getStatus();
+      if (status.getState() == JobState.RUNNING
+          && !status.getWaiting()
+          && !job.getInputInCatalogue()) {
         copies.put(job.getStatus().getJob(), job.getInputsList());
       }
     }
@@ -53,9 +62,14 @@ public final class JobTable {
 
   public void save(CoordinatorImage.Builder image) {
     image.setLastJob(lastJob);
-    for (JobHistory history : histories.values()) {
-      Job job = running.get(history.id());
-      image.addJobs(job == null ? history.image() : job.image().setInputInCatalogue(true));
+    image.addAllJobs(histories.archivedImages());
+    for (JobHistory history : histories.recent()) {
+      Job job = running.getOrDefault(history.id(), suspended.get(history.id()));
+      WaitingJob next = waiting.get(history.id());
+      image.addJobs(
+          job != null
+              ? job.image().setInputInCatalogue(true)
+              : next != null ? next.image() : history.image());
     }
   }
 
@@ -64,16 +78,36 @@ public final class JobTable {
     lastJob += RECOVERY_GAP;
     running.values().forEach(job -> job.end(JobState.FAILED, "the cluster was recovered", time));
     running.clear();
+    List.copyOf(waiting.values())
+        .forEach(job -> end(job, JobState.FAILED, "the cluster was recovered", time));
+    suspended.values().forEach(job -> job.abandon("the cluster was recovered"));
+    suspended.clear();
   }
 
   public Reply.Builder apply(JobRecord record, Identity user, long time) {
+    if (record.hasRefusal()) {
+      throw new Refused(record.getRefusal().getReason(), record.getRefusal().getMessage());
+    }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
     JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(id);
+    if (record.hasResume() && !suspended.containsKey(id)) {
+      throw Retries.refusal(history.status());
+    } else if (record.hasPriority() && !inUse(id)) {
+      throw new Refused(Reason.INVALID, "job " + id + " has already ended");
+    } else if (record.hasCancel() && history.state() == JobState.COMMITTED) {
+      throw new Refused(Reason.INVALID, "job " + id + " has already committed");
+    }
+    WaitingJob next = waiting.get(id);
+    if (next != null) {
+      advanceWaiting(next, record, user, time);
+    }
+    Job failed = suspended.get(id);
+    if (failed != null) {
+      advanceSuspended(failed, record, user, time);
+    }
     Job job = running.get(id);
     if (job != null) {
       advance(job, record, user, time);
-    } else if (record.hasCancel() && history.state() == JobState.COMMITTED) {
-      throw new Refused(Reason.INVALID, "job " + id + " has already committed");
     }
     return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(history.status()));
   }
@@ -81,6 +115,7 @@ public final class JobTable {
   /** Has all that a PC won for unfinished jobs done again. */
   public void discardWorkOf(String peer) {
     running.values().forEach(job -> job.discardWorkOf(peer));
+    suspended.values().forEach(job -> job.discardWorkOf(peer));
   }
 
   JobStorage storage() {
@@ -95,8 +130,30 @@ public final class JobTable {
     return running.get(id);
   }
 
-  Collection<JobHistory> histories() {
-    return histories.values();
+  Collection<WaitingJob> waiting() {
+    return waiting.values();
+  }
+
+  Collection<Job> suspended() {
+    return suspended.values();
+  }
+
+  @Nullable Job suspended(long id) {
+    return suspended.get(id);
+  }
+
+  boolean unfinished(long id) {
+    return running.containsKey(id) || waiting.containsKey(id);
+  }
+
+  List<JobStatus> unfinished() {
+    return Stream.concat(running.keySet().stream(), waiting.keySet().stream())
+        .map(id -> history(id).status())
+        .toList();
+  }
+
+  JobHistories histories() {
+    return histories;
   }
 
   JobHistory history(long id) {
@@ -109,7 +166,7 @@ public final class JobTable {
 
   JobHistory ownHistory(long id, Identity user) {
     JobHistory history = history(id);
-    if (user.role() != Identity.Role.ADMIN && !user.name().equals(history.user())) {
+    if (!history.belongsTo(user)) {
       throw new Refused(Reason.FORBIDDEN, "job " + id + " belongs to " + history.user());
     }
     return history;
@@ -131,25 +188,92 @@ public final class JobTable {
       case REVOKE -> job.revoke(record.getRevoke());
       case RESTART -> job.restart();
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
-      case SUBMIT, START, RESUME, PRIORITY, ABANDON, REFUSAL, KIND_NOT_SET -> {}
+      case PRIORITY -> setPriority(job, record.getPriority());
+      case PURITY, SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
     if (job.history.state() == JobState.RUNNING && job.ready()) {
       job.commit(time);
     }
     if (job.history.state() != JobState.RUNNING) {
       running.remove(job.id());
+      if (job.suspended()) {
+        suspended.put(job.id(), job);
+      }
+      failFollowers(job.history, time);
     }
+  }
+
+  private void advanceWaiting(WaitingJob job, JobRecord record, Identity user, long time) {
+    switch (record.getKindCase()) {
+      case START -> {
+        JobStart start = record.getStart();
+        FileList input = find(start.getAdmitted());
+        waiting.remove(job.history().id());
+        start(job.history(), job.spec(), start.getAdmitted(), input, start.getLeader(), time);
+      }
+      case PRIORITY -> {
+        job.history().setPriority(record.getPriority());
+        waiting.put(job.history().id(), job.withPriority(record.getPriority()));
+      }
+      case ABANDON -> end(job, JobState.FAILED, record.getAbandon(), time);
+      case CANCEL -> end(job, JobState.CANCELLED, "cancelled by " + user.name(), time);
+      default -> {}
+    }
+  }
+
+  private void advanceSuspended(Job job, JobRecord record, Identity user, long time) {
+    switch (record.getKindCase()) {
+      case RESUME -> {
+        job.resume(record.getResume(), time);
+        running.put(job.id(), job);
+      }
+      case PRIORITY -> setPriority(job, record.getPriority());
+      case ABANDON -> job.abandon(record.getAbandon());
+      case CANCEL -> job.abandon(user.name() + " gave its work up");
+      default -> {}
+    }
+    if (!job.suspended()) {
+      suspended.remove(job.id());
+    }
+  }
+
+  private static void setPriority(Job job, int priority) {
+    job.spec = job.spec.toBuilder().setPriority(priority).build();
+    job.history.setPriority(priority);
+  }
+
+  private void end(WaitingJob job, JobState state, String failure, long time) {
+    if (waiting.remove(job.history().id()) != null) {
+      storage.unreserve(job.spec().getOutput());
+      Job.code(job.spec()).forEach(chunk -> storage.unpin(chunk.getObject().getId()));
+      job.history().ended(state, failure, time);
+      failFollowers(job.history(), time);
+    }
+  }
+
+  private void failFollowers(JobHistory ended, long time) {
+    for (WaitingJob job : List.copyOf(waiting.values())) {
+      if (ended.state() != JobState.COMMITTED && job.spec().getAfterList().contains(ended.id())) {
+        String how = ended.state() == JobState.FAILED ? "failed" : "was cancelled";
+        end(job, JobState.FAILED, "job " + ended.id() + ", which it waited for, " + how, time);
+      }
+    }
+  }
+
+  private boolean inUse(long id) {
+    return unfinished(id) || suspended.containsKey(id);
   }
 
   private long submit(Submission submission, Identity user, long time) {
     return switch (submission.getOutcomeCase()) {
-      case ADMITTED, DEFERRED -> admitted(submission, user, time);
+      case ADMITTED -> admitted(submission, user, time);
+      case DEFERRED -> deferred(submission, user, time);
       case JOINS -> submission.getJoins();
       case REFUSAL ->
           throw new Refused(
               submission.getRefusal().getReason(), submission.getRefusal().getMessage());
       case OUTCOME_NOT_SET ->
-          LegacyAdmission.joined(submission.getJob(), user, histories.values())
+          LegacyAdmission.joined(submission.getJob(), user, histories.recent())
               .map(JobHistory::id)
               .orElseGet(() -> legacy(submission, user, time));
     };
@@ -157,17 +281,24 @@ public final class JobTable {
 
   private long admitted(Submission submission, Identity user, long time) {
     Admitted admitted = submission.getAdmitted();
-    FileList input = storage.find(admitted.getInput());
-    if (input == null) {
-      throw new Refused(Reason.CHANGED, "the input changed while the job was being submitted");
+    FileList input = find(admitted);
+    SubmitJob spec = withCode(submission.getJob()).build();
+    reserve(admitted, user);
+    JobHistory history = create(spec, submission, user, time);
+    start(history, spec, admitted, input, submission.getLeader(), time);
+    return numbered();
+  }
+
+  private long deferred(Submission submission, Identity user, long time) {
+    SubmitJob spec = withCode(submission.getJob()).build();
+    for (long earlier : spec.getAfterList()) {
+      if (!unfinished(earlier) && history(earlier).state() != JobState.COMMITTED) {
+        throw new Refused(Reason.CHANGED, "job " + earlier + " has just ended");
+      }
     }
-    SubmitJob.Builder spec = withCode(submission.getJob());
-    try {
-      storage.reserve(admitted.getOutput().toBuilder().setJob(lastJob + 1).build(), user);
-    } catch (Refused overtaken) {
-      throw new Refused(Reason.CHANGED, overtaken.toMessage().getMessage());
-    }
-    return start(spec, admitted, input, submission.getLeader(), user, time);
+    reserve(submission.getDeferred(), user);
+    waiting.put(lastJob + 1, new WaitingJob(create(spec, submission, user, time), spec));
+    return numbered();
   }
 
   private long legacy(Submission submission, Identity user, long time) {
@@ -176,7 +307,25 @@ public final class JobTable {
     SubmitJob.Builder spec = withCode(submission.getJob());
     spec.setOutput(storage.reserve(spec.getOutput(), user, spec.getReplace()));
     Admitted admitted = LegacyAdmission.size(submission, input);
-    return start(spec, admitted, input, submission.getLeader(), user, time);
+    JobHistory history = create(spec.build(), submission, user, time);
+    start(history, spec.build(), admitted, input, submission.getLeader(), time);
+    return numbered();
+  }
+
+  private FileList find(Admitted admitted) {
+    FileList input = storage.find(admitted.getInput());
+    if (input == null) {
+      throw new Refused(Reason.CHANGED, "the input changed while the job was being submitted");
+    }
+    return input;
+  }
+
+  private void reserve(Admitted admitted, Identity user) {
+    try {
+      storage.reserve(admitted.getOutput().toBuilder().setJob(lastJob + 1).build(), user);
+    } catch (Refused overtaken) {
+      throw new Refused(Reason.CHANGED, overtaken.toMessage().getMessage());
+    }
   }
 
   private SubmitJob.Builder withCode(SubmitJob job) {
@@ -185,57 +334,71 @@ public final class JobTable {
     return spec;
   }
 
-  private long start(
-      SubmitJob.Builder spec,
-      Admitted admitted,
-      FileList input,
-      long leader,
-      Identity user,
-      long time) {
-    lastJob++;
-    storage.freezeInput(lastJob, admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles());
+  /** Enters the history of the next job, and pins its code. */
+  private JobHistory create(SubmitJob spec, Submission submission, Identity user, long time) {
+    Job.code(spec).forEach(chunk -> storage.pin(chunk.getObject().getId()));
     var status =
         JobStatus.newBuilder()
-            .setJob(lastJob)
+            .setJob(lastJob + 1)
             .setName(spec.getName())
             .setUser(user.name())
             .setOutput(spec.getOutput())
             .setPriority(spec.getPriority())
             .setSubmittedMillis(time)
-            .setInputBytes(input.bytes())
-            .setInputFiles(input.count())
-            .addAllLeftOut(admitted.getLeftOutList())
-            .setLeftOutTotal(admitted.getLeftOutTotal())
-            .setReducers(admitted.getReducers())
-            .setRanges(admitted.getReducers());
-    enter(
+            .setDeadlineMillis(spec.getDeadlineMillis() == 0 ? 0 : time + spec.getDeadlineMillis())
+            .setCodeDigest(submission.getCodeDigest())
+            .addAllAfter(spec.getAfterList())
+            .setWaiting(submission.hasDeferred());
+    var recipe =
+        JobRecipe.newBuilder()
+            .addAllInputs(spec.getInputsList())
+            .putAllParameters(spec.getProgram().getParametersMap());
+    return histories.add(
         JobImage.newBuilder()
             .setStatus(status)
+            .setRecipe(recipe)
+            .setByAdmin(user.role() == Identity.Role.ADMIN)
             .setToken(spec.getToken())
-            .setFingerprint(admitted.getFingerprint())
-            .setSpec(spec.setReducers(admitted.getReducers()))
+            .setFingerprint(submission.getDeferred().getFingerprint())
+            .build());
+  }
+
+  /** Gives out the next job's number, once that job is in place. */
+  private long numbered() {
+    histories.forgetOldest(this::inUse, storage::storedOutputs);
+    return ++lastJob;
+  }
+
+  private void start(
+      JobHistory history,
+      SubmitJob spec,
+      Admitted admitted,
+      FileList input,
+      long leader,
+      long time) {
+    storage.freezeInput(
+        history.id(), admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles());
+    history.started(admitted, input, time);
+    var image =
+        JobImage.newBuilder()
+            .setSpec(spec.toBuilder().setReducers(admitted.getReducers()))
             .setSliceBytes(admitted.getSliceBytes())
             .setShuffle(
                 ShuffleImage.newBuilder()
                     .setWantedRanges(admitted.getWantedRanges())
-                    .setBanded(admitted.getBanded()))
-            .build());
-    Job job = running.lastEntry().getValue();
-    job.code().forEach(chunk -> storage.pin(chunk.getObject().getId()));
+                    .setBanded(admitted.getBanded()));
+    var job = new Job(image.build(), history, storage);
+    running.put(job.id(), job);
     job.openLease(leader);
-    if (histories.size() - running.size() > ENDED_KEPT) {
-      histories.keySet().stream()
-          .filter(id -> !running.containsKey(id))
-          .findFirst()
-          .ifPresent(histories::remove);
-    }
-    return lastJob;
   }
 
   private void enter(JobImage image) {
-    var history = new JobHistory(image);
-    histories.put(history.id(), history);
-    if (history.state() == JobState.RUNNING) {
+    JobHistory history = histories.add(image);
+    if (image.getStatus().getWaiting()) {
+      waiting.put(history.id(), new WaitingJob(history, image.getSpec()));
+    } else if (image.hasSuspension()) {
+      suspended.put(history.id(), new Job(image, history, storage));
+    } else if (history.state() == JobState.RUNNING) {
       running.put(history.id(), new Job(image, history, storage));
     }
   }

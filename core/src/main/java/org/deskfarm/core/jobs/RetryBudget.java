@@ -18,6 +18,10 @@ final class RetryBudget {
     image.forEach(strike -> of(strike.getTask()).put(strike.getPeer(), strike.getWeight()));
   }
 
+  void clear() {
+    byTask.clear();
+  }
+
   List<Strike> image() {
     List<Strike> image = new ArrayList<>();
     byTask.forEach(

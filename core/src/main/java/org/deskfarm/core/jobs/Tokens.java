@@ -1,13 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Message;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.Optional;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -15,6 +9,7 @@ import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
 
 /** A token stands for one job on one frozen input, for as long as that job's output is in place. */
@@ -23,39 +18,44 @@ final class Tokens {
 
   /** A digest of the input and of all in the job that can bear on its output. */
   static ByteString fingerprint(SubmitJob job, ChosenFiles input) {
+    return JobDigests.sha256(essence(job).clearInputs().clearAfter().build(), input);
+  }
+
+  /** The same for a job that waits, whose input is only names and the jobs that it follows. */
+  static ByteString fingerprintWaiting(SubmitJob job) {
+    return JobDigests.sha256(essence(job).build());
+  }
+
+  private static SubmitJob.Builder essence(SubmitJob job) {
     SubmitJob.Builder essence =
-        job.toBuilder().clearName().clearKey().clearPriority().clearReplace().clearInputs();
+        job.toBuilder()
+            .clearName()
+            .clearKey()
+            .clearPriority()
+            .clearReplace()
+            .clearDeadlineMillis()
+            .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
-    try {
-      var digest = MessageDigest.getInstance("SHA-256");
-      var out =
-          CodedOutputStream.newInstance(
-              new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-      // Parameters are a map, whose order is otherwise as it was typed.
-      out.useDeterministicSerialization();
-      for (Message part : new Message[] {essence.build(), input}) {
-        out.writeMessageNoTag(part);
-      }
-      out.flush();
-      return ByteString.copyFrom(digest.digest());
-    } catch (IOException | NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    essence.getShippedBuilderList().forEach(ShippedFile.Builder::clearManifest);
+    return essence;
   }
 
   /** The job that this submit repeats, if it is running or its output is as it left it. */
   static Optional<JobHistory> repeated(
       SubmitJob job, ByteString fingerprint, Identity user, JobTable jobs, JobStorage storage) {
-    for (JobHistory earlier : jobs.histories()) {
-      if (!earlier.token().equals(job.getToken()) || !earlier.user().equals(user.name())) {
-        continue;
-      }
+    List<JobHistory> namesakes =
+        jobs.histories()
+            .all()
+            .filter(each -> each.token().equals(job.getToken()) && each.user().equals(user.name()))
+            .toList();
+    for (JobHistory earlier : namesakes) {
       String output = earlier.status().getOutput();
       boolean running = earlier.state() == JobState.RUNNING;
       if (!running && !storage.holdsOutput(output, earlier.id())) {
         continue;
       }
-      if (earlier.fingerprint().equals(fingerprint)) {
+      boolean waiting = earlier.view().getWaiting();
+      if (earlier.fingerprint().equals(waiting ? fingerprintWaiting(job) : fingerprint)) {
         return Optional.of(earlier);
       }
       String belongs = "that token belongs to job " + earlier.id();

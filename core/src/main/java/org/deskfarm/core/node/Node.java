@@ -2,6 +2,7 @@ package org.deskfarm.core.node;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -15,6 +16,7 @@ import org.deskfarm.core.seats.Seats;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.StoreEvent;
 
 /** Everything that one peer decides, put together the same way in the product and the simulator. */
@@ -44,6 +46,7 @@ public final class Node implements Network.Receiver {
       Ports ports,
       UnaryOperator<Replica> observer) {
     Loop loop = ports.loop;
+    Release release = self.hasRelease() ? self.getRelease() : Releases.own();
     seats =
         new Seats(
             loop,
@@ -51,7 +54,7 @@ public final class Node implements Network.Receiver {
             self,
             ports.seatDisk,
             ports.copyShelf,
-            () -> observer.apply(new Coordinator(loop, ports.network.notary())),
+            () -> observer.apply(new Coordinator(loop, ports.network.notary(), release)),
             directory);
     sessionClient =
         new SessionClient(loop, ports.network, directory, self, ports.storage, ports.work);

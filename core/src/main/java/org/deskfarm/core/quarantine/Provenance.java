@@ -60,7 +60,11 @@ final class Provenance {
           committed.pollFirstEntry();
         }
       }
-      default -> running.remove(job.getJob());
+      default -> {
+        if (job.getRetryUntilMillis() == 0) {
+          running.remove(job.getJob());
+        }
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -223,6 +224,26 @@ public final class Catalogue implements JobStorage {
   @Override
   public boolean holdsOutput(String path, long job) {
     return outputs.holds(path, job);
+  }
+
+  @Override
+  public long writerOf(String path) {
+    return outputs.writerOf(path);
+  }
+
+  @Override
+  public LongSet storedOutputs() {
+    return outputs.stored(trash.within(Paths.ROOT));
+  }
+
+  @Override
+  public long version(String path) {
+    return outputs.version(path);
+  }
+
+  @Override
+  public long elapsedMillis() {
+    return clock.elapsed;
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Reliance;
 
 /** Takes peers out of the store for good. */
@@ -19,6 +20,11 @@ public final class Departures {
 
   public boolean knows(String name) {
     return catalogue.peers.named(name) != null;
+  }
+
+  /** The peers that are present, or are expected back. */
+  public Stream<PeerInfo> members() {
+    return catalogue.peers.all().stream().filter(peer -> !peer.lost).map(peer -> peer.info);
   }
 
   public boolean isDraining(String name) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Identity;
@@ -68,6 +69,18 @@ public interface JobStorage {
 
   /** Whether this job's output is at this path, with the files that the job gave it. */
   boolean holdsOutput(String path, long job);
+
+  /** The job whose output the folder at this tidy path is, or began as; 0 if none is known. */
+  long writerOf(String path);
+
+  /** The jobs whose outputs are in the tree or the trash. Walks both. */
+  LongSet storedOutputs();
+
+  /** Changes whenever a file at or under this tidy path is added, removed or replaced. */
+  long version(String path);
+
+  /** The store's clock, on which things expire. */
+  long elapsedMillis();
 
   void unreserve(String path);
 

@@ -3,9 +3,12 @@ package org.deskfarm.core.store;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Reservation;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +82,44 @@ final class Outputs {
   boolean holds(String path, long job) {
     Inode node = names.find(path);
     return node != null && new Inode.Origin(job, false).equals(node.origin);
+  }
+
+  long writerOf(String path) {
+    Inode node = names.find(path);
+    return node == null || node.origin == null ? 0 : node.origin.job();
+  }
+
+  LongSet stored(List<Trash.Item> trashed) {
+    var jobs = new LongOpenHashSet();
+    addWriters(names.get(Paths.ROOT), jobs);
+    trashed.forEach(item -> addWriters(item.node(), jobs));
+    return jobs;
+  }
+
+  /** 0 if nothing is there. Jobs' snapshots hold these numbers, so the rule may not change. */
+  long version(String path) {
+    Inode node = names.find(path);
+    return node == null ? 0 : version(node);
+  }
+
+  private static long version(Inode node) {
+    long version = ObjectIds.hash(node.createdMillis + node.owner.hashCode());
+    if (!node.isFolder() && node.packed().chunkCount() > 0) {
+      version += node.packed().start();
+    }
+    for (var child : node.children().entrySet()) {
+      version = ObjectIds.hash(version + child.getKey().hashCode()) + version(child.getValue());
+    }
+    return version;
+  }
+
+  private static void addWriters(Inode node, LongSet jobs) {
+    if (node.origin != null) {
+      jobs.add(node.origin.job());
+    }
+    node.children().values().stream()
+        .filter(Inode::isFolder)
+        .forEach(child -> addWriters(child, jobs));
   }
 
   private void checkWritable(String path, Identity user, boolean replace) {

@@ -9,6 +9,8 @@ record Code(Kind kind, long taskMillis) {
   /** The counter of records that maps have read. */
   static final String COUNTER = "mapped";
 
+  static final long AMPLE_MEMORY = 2_000_000_000;
+
   private static final int KEYS = 40;
   private static final int RECORDS_PER_FICKLE_ONE = 50;
 
@@ -20,13 +22,20 @@ record Code(Kind kind, long taskMillis) {
     /** Draws afresh for a rare record only, so that most runs of a map agree. */
     FICKLE,
     /** Its first map always throws. */
-    BROKEN
+    BROKEN,
+    /** Its first map fails, unless the job has been retried with {@link #AMPLE_MEMORY}. */
+    HUNGRY
   }
 
   static Code of(Program program) {
     return new Code(
         Kind.valueOf(program.getParametersOrThrow("kind")),
         Long.parseLong(program.getParametersOrThrow("millis")));
+  }
+
+  static boolean fails(Program program) {
+    Kind kind = of(program).kind;
+    return kind == Kind.BROKEN || (kind == Kind.HUNGRY && program.getMemoryBytes() < AMPLE_MEMORY);
   }
 
   Program toProgram() {

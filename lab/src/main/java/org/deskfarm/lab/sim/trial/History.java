@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LogRecord;
@@ -38,7 +39,7 @@ final class History {
   History(Office office) {
     this.office = office;
     idle = new VirtualLoop(office.timeline);
-    spare = new Coordinator(idle);
+    spare = new Coordinator(idle, Notary.NONE, Upgrade.NEXT);
   }
 
   LogRecord lastRecord() {
@@ -105,12 +106,13 @@ final class History {
     List<ByteString> state = null;
     if (steps.size() % RECORDS_BETWEEN_CHECKS == 0) {
       state = spare.snapshot();
-      spare = new Coordinator(idle);
+      spare = new Coordinator(idle, Notary.NONE, Upgrade.NEXT);
       spare.restore(state);
       office.trace.require(state.equals(spare.snapshot()), "a snapshot changed the state");
     }
     steps.add(new Step(record, reply, state));
     office.ledger.committed(record, reply);
+    office.upgrade.committed(record);
     office.fences.requireStanding(record.getJob().getJob(), incumbents);
   }
 }

@@ -3,21 +3,16 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.JobFigures;
-import org.deskfarm.format.wire.JobRecord;
-import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Move;
@@ -25,7 +20,6 @@ import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.StoreRecord;
-import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
@@ -36,29 +30,22 @@ final class Ledger {
 
   private record Put(BeginPut request, List<Long> chunks) {}
 
-  private record Job(SubmitJob spec, List<Long> input) {}
-
   final Names names;
+  final JobLedger jobs;
   private final Office office;
   private final Trace trace;
   private final Contents contents;
   private final Map<RequestId, Reply> answers = new HashMap<>();
   private final Map<Integer, Put> puts = new TreeMap<>();
 
-  /**
-   * The lists of chunks that jobs committed, by identity: a moved or restored name keeps its list.
-   */
-  private final Set<List<Long>> outputs = Collections.newSetFromMap(new IdentityHashMap<>());
-
   private final List<Long> code = new ArrayList<>();
-  private final Map<Long, Job> running = new TreeMap<>();
-  private final Map<Long, JobStatus> ended = new TreeMap<>();
 
   Ledger(Office office) {
     this.office = office;
     trace = office.trace;
     contents = office.contents;
     names = new Names(office.history);
+    jobs = new JobLedger(office, names, this::commit);
   }
 
   List<Integer> openPuts() {
@@ -66,17 +53,16 @@ final class Ledger {
   }
 
   List<Long> runningJobs() {
-    return List.copyOf(running.keySet());
+    return jobs.unfinished();
   }
 
   @Nullable JobStatus outcome(long job) {
-    return ended.get(job);
+    return jobs.outcome(job);
   }
 
   /** The chunks that must stay readable: of files, the trash, code and running jobs' input. */
   Stream<Long> promised() {
-    Stream<Long> pinned = running.values().stream().flatMap(job -> job.input.stream());
-    return Stream.concat(Stream.concat(names.kept(), code.stream()), pinned);
+    return Stream.concat(Stream.concat(names.kept(), code.stream()), jobs.pinned());
   }
 
   void committed(LogRecord record, Reply reply) {
@@ -86,7 +72,9 @@ final class Ledger {
     } else if (record.hasStore()) {
       store(record.getStore(), reply);
     } else if (record.hasJob()) {
-      job(record.getJob(), reply);
+      jobs.follow(record, reply);
+    } else if (!reply.hasRefusal()) {
+      access(record.getAccess());
     }
   }
 
@@ -99,7 +87,7 @@ final class Ledger {
   boolean needs(long object) {
     long job = contents.job(object);
     return promised().anyMatch(id -> id == object)
-        || (running.containsKey(job)
+        || (jobs.keeps(job)
             && office.history.books().winners(job).stream()
                 .anyMatch(winner -> Books.objects(winner).contains(object)));
   }
@@ -158,80 +146,24 @@ final class Ledger {
     }
   }
 
-  private void job(JobRecord record, Reply reply) {
-    JobStatus status = reply.getJob().getStatus();
-    if (record.hasSubmit()) {
-      submit(record.getSubmit(), reply);
+  private void access(AccessRequest change) {
+    if (change.hasGrantPriority()) {
+      jobs.grants.granted(change.getGrantPriority().getPriority());
+    } else if (change.hasQuarantine()) {
+      jobs.setAside.add(change.getQuarantine().getPeer());
     }
-    Job job = running.get(status.getJob());
-    if (job == null) {
-      JobStatus earlier = ended.get(status.getJob());
-      trace.require(earlier == null || earlier.equals(status), "an ended job changed:", status);
-      return;
-    }
-    trace.require(
-        job.spec.getPureMap() || record.getWon().getAttempt().getTask().getBands() == 0,
-        "a map that is not declared pure ran for some bands only:",
-        record);
-    if (status.getState() == JobState.RUNNING) {
-      return;
-    }
-    trace.note("job", status.getJob(), "is", status.getState(), status.getFailure());
-    running.remove(status.getJob());
-    names.reservationChanged(status.getOutput());
-    ended.put(status.getJob(), status);
-    if (status.getState() == JobState.COMMITTED) {
-      commit(job, status);
-    } else {
-      boolean broken = Code.of(job.spec.getProgram()).kind() == Code.Kind.BROKEN;
-      trace.require(broken || record.hasCancel(), "a sound job failed:", status.getFailure());
-    }
-  }
-
-  /** The leader decided some time ago, so it may have refused what would be allowed by now. */
-  private void submit(Submission submission, Reply reply) {
-    SubmitJob spec = submission.getJob();
-    String output = spec.getOutput();
-    int askedAt = Integer.parseInt(spec.getName());
-    boolean overtaken =
-        Stream.concat(spec.getInputsList().stream(), Stream.of(output))
-            .anyMatch(name -> names.touchedSince(askedAt, name));
-    if (overtaken && reply.hasRefusal()) {
-      return;
-    }
-    List<String> read =
-        spec.getInputsList().stream()
-            .distinct()
-            .filter(name -> !readAsEmpty(submission, name, askedAt))
-            .toList();
-    boolean replaceable = spec.getReplace() && outputs.contains(names.chunks(output));
-    boolean free = !reserved(output) && (replaceable || !names.exists(output));
-    boolean apart = !spec.getInputsList().contains(output);
-    if (granted(reply, free && apart && read.stream().allMatch(names::exists))) {
-      List<Long> input = read.stream().flatMap(name -> names.chunks(name).stream()).toList();
-      running.put(reply.getJob().getStatus().getJob(), new Job(spec, input));
-      names.reservationChanged(output);
-    }
-  }
-
-  /** Whether the leader rightly found no files in a folder, whatever has been put there since. */
-  private boolean readAsEmpty(Submission submission, String name, int askedAt) {
-    return submission.hasAdmitted()
-        && names.heldSince(askedAt, name, Optional.of(List.of()))
-        && submission.getAdmitted().getInput().getFoldersList().stream()
-            .noneMatch(run -> run.getFolder().equals(name) || name.equals("/" + run.getFirst()));
   }
 
   /** Promises 2 and 5. Promise 3 follows, since the model's name changes here and nowhere else. */
-  private void commit(Job job, JobStatus status) {
-    String name = job.spec.getOutput();
+  private List<Long> commit(SubmitJob spec, List<Long> input, JobStatus status) {
+    String name = spec.getOutput();
     List<List<Long>> parts = office.history.books().files.getOrDefault(name, List.of());
     List<Long> chunks = new ArrayList<>();
     parts.forEach(chunks::addAll);
     List<Long> expected =
-        job.spec.getInputsCount() > 0
-            ? contents.records(job.input)
-            : IntStream.range(0, job.spec.getMaps()).mapToObj(Code::generated).sorted().toList();
+        spec.getInputsCount() > 0
+            ? contents.records(input)
+            : IntStream.range(0, spec.getMaps()).mapToObj(Code::generated).sorted().toList();
     List<Long> actual = contents.records(chunks);
     trace.require(actual.equals(expected), "promise 2:", name, "has", actual, "and not", expected);
     trace.require(
@@ -248,7 +180,7 @@ final class Ledger {
         figures);
     requireSafe("promise 1: the output " + name, chunks);
     names.create(name, chunks);
-    outputs.add(chunks);
+    return chunks;
   }
 
   /** Whether each part file, after {@code _SUCCESS}, has just its partition's keys, in order. */
@@ -272,11 +204,7 @@ final class Ledger {
   }
 
   private boolean vacant(String name) {
-    return !names.exists(name) && !reserved(name);
-  }
-
-  private boolean reserved(String name) {
-    return running.values().stream().anyMatch(job -> job.spec.getOutput().equals(name));
+    return !names.exists(name) && !jobs.reserved(name);
   }
 
   /** A change is made if, and only if, the model allows it. */

@@ -135,7 +135,7 @@ final class ModelAttempt {
       fail(TaskFailure.Blame.HOST, "this PC has no interpreter");
     } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
       fail(TaskFailure.Blame.PROGRAM, "this PC is broken");
-    } else if (code.kind() == Code.Kind.BROKEN
+    } else if (Code.fails(task.getProgram())
         && flip == BitFlip.NONE
         && name.getSplitsList().contains(0)) {
       fail(TaskFailure.Blame.PROGRAM, "the code is broken");

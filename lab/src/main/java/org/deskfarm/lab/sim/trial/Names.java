@@ -34,6 +34,10 @@ final class Names {
     return versionsOf(name).lastEntry().getValue().isPresent();
   }
 
+  Optional<List<Long>> held(String name) {
+    return versionsOf(name).lastEntry().getValue();
+  }
+
   String lastChanged() {
     return versions.keySet().stream()
         .max(Comparator.comparing(name -> versionsOf(name).lastKey()))

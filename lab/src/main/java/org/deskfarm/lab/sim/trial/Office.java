@@ -23,6 +23,7 @@ final class Office {
   final Ledger ledger;
   final Fences fences = new Fences(this);
   final History history;
+  final Upgrade upgrade = new Upgrade(this);
   final List<Pc> pcs = new ArrayList<>();
 
   /** The peers that every process is configured with. */
@@ -52,6 +53,7 @@ final class Office {
               .setMachine(contact.getName())
               .setSwitchName("switch" + number / 4)
               .setSlots(plan.slots)
+              .setRelease(Upgrade.OLD)
               .setTrunkBitsPerSecond(plan.trunkBitsPerSecond)
               .setMayHoldSeat(true);
       var disk = new ObjectDisk(timeline.random().nextLong());

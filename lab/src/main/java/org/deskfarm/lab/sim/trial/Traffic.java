@@ -36,6 +36,8 @@ final class Traffic {
       pause(new User(office));
     }
     poll(new User(office));
+    office.upgrade.rollOut(random.nextInt(3) == 0 ? 0.6 : 0);
+    var _ = new Administrator(office, () -> stopped);
   }
 
   void stop() {
@@ -66,7 +68,7 @@ final class Traffic {
     Consumer<Reply> done = _ -> pause(user);
     var request = StoreRequest.newBuilder();
     List<Long> jobs = office.ledger.runningJobs();
-    switch (random.nextInt(banded ? 40 : 20)) {
+    switch (random.nextInt(banded ? 44 : 24)) {
       case 0, 1, 2, 3 -> user.put(name(), random.nextInt(banded ? MOST_INPUT_CHUNKS : 12), done);
       case 4, 5, 6 -> user.read(usedName(), done);
       case 7 ->
@@ -85,6 +87,15 @@ final class Traffic {
           user.watch(pick(jobs), status -> user.read(status.getOutput(), done));
         }
       }
+      case 15, 16, 17 -> {
+        List<Long> failed = office.ledger.jobs.suspended();
+        if (failed.isEmpty()) {
+          act(user);
+        } else {
+          user.retry(pick(failed), random.nextInt(4) == 0 ? 0 : Code.AMPLE_MEMORY, done);
+        }
+      }
+      case 18 -> user.setPriority(jobs.isEmpty() ? 1 : pick(jobs), random.nextInt(3) - 1, done);
       default -> {
         if (jobs.size() < MOST_JOBS) {
           user.submit(banded && random.nextInt(5) > 0 ? pureJob() : job(), done);
@@ -99,13 +110,16 @@ final class Traffic {
     Code.Kind kind =
         random.nextInt(15) == 0
             ? Code.Kind.BROKEN
-            : pick(List.of(Code.Kind.STEADY, Code.Kind.RANDOM));
+            : random.nextInt(5) == 0
+                ? Code.Kind.HUNGRY
+                : pick(List.of(Code.Kind.STEADY, Code.Kind.RANDOM));
     var job =
         SubmitJob.newBuilder()
             .setProgram(new Code(kind, pick(List.of(40, 300, 300, 1_500, 4_000))).toProgram())
             .setIndependentKeys(random.nextInt(3) > 0)
             .setPureMap(random.nextInt(3) > 0)
             .setOutput(name())
+            .setCurrentInput(random.nextInt(3) > 0)
             .setReplace(random.nextInt(4) > 0)
             .setPriority(random.nextInt(4) == 0 ? 1 : 0);
     if (random.nextInt(8) > 0) {
@@ -115,6 +129,14 @@ final class Traffic {
         .limit(pick(List.of(0, 1, 1, 1, 2, 2)))
         .filter(name -> office.ledger.names.chunks(name).size() <= MOST_INPUT_CHUNKS)
         .forEach(job::addInputs);
+    List<Long> unfinished = office.ledger.runningJobs();
+    if (!unfinished.isEmpty() && random.nextInt(3) == 0) {
+      long earlier = pick(unfinished);
+      job.addAfter(earlier).setCurrentInput(random.nextInt(4) == 0);
+      if (office.ledger.jobs.spec(earlier).getInputsCount() < 2) {
+        job.clearInputs().addInputs(office.ledger.jobs.spec(earlier).getOutput());
+      }
+    }
     if (job.getInputsCount() == 0 || random.nextInt(3) == 0) {
       job.setMaps(1 + random.nextInt(16));
     }

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
@@ -24,6 +25,8 @@ import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RetryJob;
+import org.deskfarm.format.wire.SetPriority;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
@@ -31,7 +34,7 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /** A simulated client. Each operation ends by calling back, whether or not it was refused. */
 final class User {
-  private static final String NAME = "analyst";
+  static final String NAME = "analyst";
   private static final String CODE_PATH = "/.code/" + NAME + "/job.jar";
   private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
   private static final long RETRY_MILLIS = 500;
@@ -40,12 +43,16 @@ final class User {
   private final Office office;
 
   User(Office office) {
+    this(office, new Identity(Identity.Role.USER, NAME));
+  }
+
+  User(Office office, Identity identity) {
     this.office = office;
     station =
         new Station(
             office,
             "client" + office.wiring.desks().size(),
-            new Identity(Identity.Role.USER, NAME),
+            identity,
             new VirtualSeatDisk(office.timeline, false));
     station.port.receiveWith(station.directory, station.caller);
   }
@@ -101,17 +108,33 @@ final class User {
     change(Request.newBuilder().setJob(JobRequest.newBuilder().setCancel(job)), done);
   }
 
+  void retry(long job, long memoryBytes, Consumer<Reply> done) {
+    var retry = RetryJob.newBuilder().setJob(job).setMemoryBytes(memoryBytes);
+    change(Request.newBuilder().setJob(JobRequest.newBuilder().setRetry(retry)), done);
+  }
+
+  void setPriority(long job, int priority, Consumer<Reply> done) {
+    var change = SetPriority.newBuilder().setJob(job).setPriority(priority);
+    change(Request.newBuilder().setJob(JobRequest.newBuilder().setSetPriority(change)), done);
+  }
+
+  void change(AccessRequest.Builder request, Consumer<Reply> done) {
+    change(Request.newBuilder().setAccess(request), done);
+  }
+
   void watch(long job, Consumer<JobStatus> done) {
     var watch = WatchJob.newBuilder().setJob(job).setWaitMillis(1_000);
-    JobStatus before = office.ledger.outcome(job);
+    List<Optional<JobStatus>> outcomes = office.ledger.jobs.outcomes(job);
+    int before = outcomes.size() - 1;
     ask(
         Request.newBuilder().setJob(JobRequest.newBuilder().setWatch(watch)),
         reply -> {
           JobStatus status = reply.getJob().getStatus();
+          Optional<JobStatus> seen =
+              Optional.of(status.toBuilder().clearRecipe().build())
+                  .filter(each -> each.getState() != JobState.RUNNING);
           office.trace.require(
-              status.getState() == JobState.RUNNING
-                  ? before == null && status.getJob() == job
-                  : status.equals(office.ledger.outcome(job)),
+              status.getJob() == job && outcomes.subList(before, outcomes.size()).contains(seen),
               "the log contradicts",
               reply);
           done.accept(status);

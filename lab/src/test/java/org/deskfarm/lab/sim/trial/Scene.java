@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -29,7 +30,7 @@ final class Scene {
 
   Scene(long seed, Office.Plan plan, int chunks) {
     office = new Office(seed, plan, null);
-    user = new User(office);
+    user = new User(office, new Identity(Identity.Role.ADMIN, User.NAME));
     user.await("the code is put", user::putCode);
     user.<Reply>await("the input is put", done -> user.put(INPUT, chunks, done));
     office.runFor(5_000);

@@ -1,0 +1,176 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Forecasts one phase of a job: its maps, or its reduces. Amounts of work are shares of the phase.
+ * The phase's cost is how long it would take one slot. journal/forecast.md has the measured errors.
+ */
+final class PhaseForecast {
+  /**
+   * An attempt under way.
+   *
+   * @param millis how long it has computed
+   * @param expectedMillis how long it will in all, by its own progress; 0 if that tells nothing
+   */
+  record Running(double share, double millis, double expectedMillis, boolean computed) {}
+
+  /**
+   * What is known of the phase now.
+   *
+   * @param grain the share of the smallest task that it can be cut into
+   * @param priorCost from an earlier run or a usual price; 0 if there is none
+   */
+  record State(
+      double doneShare,
+      double doneMillis,
+      int doneTasks,
+      List<Running> running,
+      double grain,
+      double priorCost) {
+    double pendingShare() {
+      return Math.max(0, 1 - doneShare - running.stream().mapToDouble(Running::share).sum());
+    }
+
+    long pendingTasks() {
+      return Math.round(pendingShare() / grain);
+    }
+  }
+
+  /**
+   * @param millis until the phase has computed; only a lower bound unless {@code known}
+   * @param done from 0 to 1
+   */
+  record Estimate(double millis, double cost, double done, boolean known) {}
+
+  private record Sample(long time, double slotMillis, double done) {}
+
+  /** The prior counts for less and less until this share of the phase has been seen. */
+  private static final double PRIOR_SHARE = 0.15;
+
+  /** An attempt that is overdue is taken to need this much longer. */
+  private static final double OVERDUE = 0.15;
+
+  /** After so many tasks for each slot, the phase's recent pace is the best guide. */
+  private static final int STEADY_WAVES = 2;
+
+  private static final long LONGEST_WINDOW_MILLIS = 600_000;
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long begunAt;
+  private double slotMillis;
+
+  /** Notes how far the phase has got, and forecasts the rest on this many slots. */
+  Estimate update(State state, int slots, long now) {
+    double cost = cost(state);
+    boolean known = cost > 0;
+    double done = state.doneShare;
+    for (Running attempt : state.running) {
+      double left = millisLeft(attempt, cost);
+      double part = attempt.computed ? 1 : attempt.millis / Math.max(1, attempt.millis + left);
+      done += known ? attempt.share * part : 0;
+    }
+    double paced = pacedCost(state, Math.min(1, done), slots, now);
+    double pendingCost = paced > 0 ? paced : known ? cost : leastCost(state);
+    double[] busy =
+        state.running.stream().mapToDouble(attempt -> millisLeft(attempt, cost)).toArray();
+    double millis = makespan(busy, slots, state.pendingTasks(), state.grain * pendingCost);
+    return new Estimate(millis, pendingCost, Math.min(1, done), known);
+  }
+
+  /** When the last of so many equal tasks ends, if each goes to the first slot that is free. */
+  static double makespan(double[] busy, int slots, long tasks, double taskMillis) {
+    double last = 0;
+    double excess = 0;
+    for (int i = 0; i < busy.length; i++) {
+      last = Math.max(last, busy[i]);
+      excess += i < slots ? 0 : busy[i];
+    }
+    if (tasks == 0 || taskMillis <= 0) {
+      return last;
+    }
+    double queued = excess / slots;
+    double low = 0;
+    double high = last + queued + taskMillis * Math.ceilDiv(tasks, slots);
+    while (high - low > 0.002 * high) {
+      double end = (low + high) / 2;
+      long fit = Math.max(0, slots - busy.length) * (long) (end / taskMillis);
+      for (int i = 0; i < Math.min(slots, busy.length); i++) {
+        fit += Math.max(0, (long) ((end - queued - busy[i]) / taskMillis));
+      }
+      if (fit >= tasks) {
+        high = end;
+      } else {
+        low = end;
+      }
+    }
+    return Math.max(last, high);
+  }
+
+  /** 0 if there is nothing to go by. */
+  private static double cost(State state) {
+    double millis = state.doneMillis;
+    double share = state.doneShare;
+    for (Running attempt : state.running) {
+      if (attempt.expectedMillis > 0) {
+        millis += attempt.millis;
+        share += attempt.share * Math.min(1, attempt.millis / attempt.expectedMillis);
+      }
+    }
+    if (state.priorCost > 0 && share < PRIOR_SHARE) {
+      millis += state.priorCost * (PRIOR_SHARE - share);
+      share = PRIOR_SHARE;
+    }
+    if (share <= 0) {
+      return 0;
+    }
+    // The first tasks to finish are the quickest, so those that are overdue count as well.
+    double usual = millis / share;
+    for (Running attempt : state.running) {
+      if (attempt.expectedMillis == 0 && attempt.millis > attempt.share * usual) {
+        millis += attempt.millis * (1 + OVERDUE);
+        share += attempt.share;
+      }
+    }
+    return Math.max(1, millis / share);
+  }
+
+  private static double leastCost(State state) {
+    return state.running.stream().mapToDouble(each -> each.millis / each.share).min().orElse(0);
+  }
+
+  private static double millisLeft(Running attempt, double cost) {
+    if (attempt.computed) {
+      return 0;
+    } else if (attempt.expectedMillis > attempt.millis) {
+      return attempt.expectedMillis - attempt.millis;
+    }
+    double usual = attempt.expectedMillis > 0 ? 0 : attempt.share * cost;
+    return Math.max(usual - attempt.millis, Math.min(OVERDUE * attempt.millis, usual + 1_000));
+  }
+
+  /**
+   * The cost at the pace of the later half of the phase so far, or 0 if it is too soon to tell. It
+   * leaves out cold workers, and takes in slots that stood idle for the network or the leader.
+   */
+  private double pacedCost(State state, double done, int slots, long now) {
+    if (state.doneTasks == 0 && state.running.isEmpty()) {
+      return 0;
+    }
+    if (samples.isEmpty()) {
+      begunAt = now;
+    } else {
+      slotMillis += (double) slots * (now - samples.getLast().time);
+    }
+    samples.addLast(new Sample(now, slotMillis, done));
+    long window = Math.min((now - begunAt) / 2, LONGEST_WINDOW_MILLIS);
+    while (samples.getFirst().time < now - window) {
+      samples.removeFirst();
+    }
+    Sample first = samples.getFirst();
+    boolean steady = state.doneTasks >= (long) STEADY_WAVES * slots && done > first.done;
+    return steady ? (slotMillis - first.slotMillis) / (done - first.done) : 0;
+  }
+}

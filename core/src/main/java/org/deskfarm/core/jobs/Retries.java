@@ -1,0 +1,128 @@
+package org.deskfarm.core.jobs;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.access.PrincipalRegistry;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobResumption;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.RetryJob;
+
+/** The leader's side of {@code job retry}: who may, and when a failed job's work is given up. */
+final class Retries {
+  /** From a failure in the evening until someone is at a desk. */
+  static final long KEEP_MILLIS = Duration.ofHours(16).toMillis();
+
+  private static final int MOST_SUSPENDED = 50;
+
+  /** Of a disk. The store starts to give up parity a little below this, and that matters more. */
+  private static final double LEAST_FREE = 0.12;
+
+  /** Long enough for the disks to report the room that the last job gave up. */
+  private static final long ROOM_REVIEW_MILLIS = 2_000;
+
+  private final JobTable jobs;
+  private final PrincipalRegistry principals;
+  private final SchedulerContext context;
+  private boolean awaitingLog;
+  private long roomReviewAt;
+
+  Retries(JobTable jobs, PrincipalRegistry principals, SchedulerContext context) {
+    this.jobs = jobs;
+    this.principals = principals;
+    this.context = context;
+    roomReviewAt = context.now();
+  }
+
+  JobResumption.Builder decide(RetryJob request, Identity caller) {
+    JobHistory history = jobs.ownHistory(request.getJob(), caller);
+    Job job = jobs.suspended(history.id());
+    if (job == null) {
+      throw refusal(history.status());
+    }
+    job.checkUnchanged();
+    Identity owner = history.submitter();
+    if (principals.isRevoked(owner)) {
+      throw new Refused(Reason.FORBIDDEN, owner.name() + ", whose job it is, has been revoked");
+    }
+    if (caller.role() != Identity.Role.ADMIN) {
+      principals.checkPriority(owner, job.spec.getPriority());
+    }
+    return JobResumption.newBuilder()
+        .setOutput(jobs.storage().planOutput(job.spec.getOutput(), owner, job.spec.getReplace()))
+        .setMemoryBytes(Math.max(0, request.getMemoryBytes()))
+        .setLeader(context.mark);
+  }
+
+  /** Why a job that isn't suspended can't be retried. */
+  static Refused refusal(JobStatus job) {
+    String why =
+        job.getState() != JobState.FAILED
+            ? "it is " + JobStates.word(job) + ", and only a failed job can be"
+            : (job.getNotRetryable().isEmpty()
+                    ? "none of its work was kept"
+                    : job.getNotRetryable())
+                + "; submit it again";
+    return new Refused(Reason.INVALID, "job " + job.getJob() + " can't be retried: " + why);
+  }
+
+  /** {@code memoryWanted}: a job was refused for want of the memory that suspended jobs take. */
+  void review(boolean memoryWanted) {
+    if (awaitingLog || jobs.suspended().isEmpty()) {
+      return;
+    }
+    boolean disksFull = false;
+    if (context.now() >= roomReviewAt) {
+      roomReviewAt = context.now() + ROOM_REVIEW_MILLIS;
+      disksFull = disksFull();
+    }
+    if (memoryWanted || disksFull || jobs.suspended().size() > MOST_SUSPENDED) {
+      abandon(leastMissed(), "its work was given up to make room");
+    } else {
+      jobs.suspended().stream()
+          .filter(Job::expired)
+          .findFirst()
+          .ifPresent(job -> abandon(job, "its work was kept for 16 hours, which have passed"));
+    }
+  }
+
+  private boolean disksFull() {
+    List<Session> present = List.copyOf(context.sessionManager.present());
+    long full =
+        present.stream()
+            .map(Session::disk)
+            .filter(
+                disk ->
+                    disk.getFreeBytes() < LEAST_FREE * (disk.getFreeBytes() + disk.getUsedBytes()))
+            .count();
+    return !context.store.writeRefusal().isEmpty() || 2 * full > present.size();
+  }
+
+  /** The oldest of the user who has most, so that one user's failures don't push out another's. */
+  private Job leastMissed() {
+    Map<String, Long> counts =
+        jobs.suspended().stream().collect(groupingBy(job -> job.history.user(), counting()));
+    return jobs.suspended().stream()
+        .min(
+            Comparator.<Job>comparingLong(job -> -counts.getOrDefault(job.history.user(), 0L))
+                .thenComparingInt(job -> job.spec.getPriority())
+                .thenComparingLong(Job::id))
+        .orElseThrow();
+  }
+
+  private void abandon(Job job, String why) {
+    awaitingLog = true;
+    context.records.append(
+        JobRecord.newBuilder().setJob(job.id()).setAbandon(why), false, _ -> awaitingLog = false);
+  }
+}

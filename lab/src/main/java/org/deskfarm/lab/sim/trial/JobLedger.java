@@ -1,0 +1,352 @@
+package org.deskfarm.lab.sim.trial;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/** The model of jobs' lives: which may be submitted, when each may start, fail and be retried. */
+final class JobLedger {
+  /** Checks a committed job's output, and returns its chunks. */
+  interface Committer {
+    List<Long> commit(SubmitJob spec, List<Long> input, JobStatus status);
+  }
+
+  private enum Phase {
+    WAITING,
+    RUNNING,
+    SUSPENDED,
+    OVER
+  }
+
+  private static final class Job {
+    SubmitJob spec;
+    Phase phase = Phase.WAITING;
+    List<Long> input = List.of();
+    List<Long> output = List.of();
+
+    /** The log's length when its phase last changed. */
+    int changedAt;
+
+    // As of its last failure.
+    Optional<List<Long>> replaced = Optional.empty();
+    List<Winner> winners = List.of();
+
+    /**
+     * Each status that it has ended with, and an empty one for each time that it was unfinished.
+     */
+    final List<Optional<JobStatus>> outcomes = new ArrayList<>(List.of(Optional.empty()));
+
+    Job(SubmitJob spec) {
+      this.spec = spec;
+    }
+
+    boolean unfinished() {
+      return phase == Phase.WAITING || phase == Phase.RUNNING;
+    }
+
+    boolean committed() {
+      return outcomes.getLast().filter(end -> end.getState() == JobState.COMMITTED).isPresent();
+    }
+  }
+
+  final Grants grants;
+  final Set<String> setAside = new HashSet<>();
+  private final Office office;
+  private final Trace trace;
+  private final Names names;
+  private final Committer committer;
+  private final Map<Long, Job> jobs = new HashMap<>();
+  private final Map<Long, Job> live = new TreeMap<>();
+
+  JobLedger(Office office, Names names, Committer committer) {
+    this.office = office;
+    this.names = names;
+    this.committer = committer;
+    trace = office.trace;
+    grants = new Grants(office.history);
+  }
+
+  List<Long> unfinished() {
+    return live.keySet().stream().filter(id -> job(id).unfinished()).toList();
+  }
+
+  List<Long> suspended() {
+    return live.keySet().stream().filter(id -> job(id).phase == Phase.SUSPENDED).toList();
+  }
+
+  /** Whether its input and its winners must be kept. */
+  boolean keeps(long job) {
+    return live.containsKey(job);
+  }
+
+  Stream<Long> pinned() {
+    return live.values().stream().flatMap(job -> job.input.stream());
+  }
+
+  boolean reserved(String name) {
+    return live.values().stream()
+        .anyMatch(job -> job.unfinished() && job.spec.getOutput().equals(name));
+  }
+
+  SubmitJob spec(long job) {
+    return job(job).spec;
+  }
+
+  /** It grows as the job goes on. */
+  List<Optional<JobStatus>> outcomes(long job) {
+    return job(job).outcomes;
+  }
+
+  @Nullable JobStatus outcome(long job) {
+    return jobs.containsKey(job) ? outcomes(job).getLast().orElse(null) : null;
+  }
+
+  void follow(LogRecord logged, Reply reply) {
+    JobRecord record = logged.getJob();
+    JobStatus status = reply.getJob().getStatus();
+    if (record.hasSubmit()) {
+      submit(logged, reply);
+    }
+    Job job = jobs.get(status.getJob());
+    if (job == null) {
+      return;
+    }
+    if (record.hasPriority()) {
+      prioritise(job, logged, status);
+    }
+    if (job.phase == Phase.WAITING && record.hasStart()) {
+      start(job, record.getStart().getAdmitted());
+    } else if (job.phase == Phase.SUSPENDED && record.hasResume()) {
+      resume(job, record);
+    } else if (job.phase == Phase.SUSPENDED && (record.hasAbandon() || record.hasCancel())) {
+      end(job, status);
+    }
+    if (job.unfinished()) {
+      advance(job, record, status);
+    } else {
+      trace.require(status.equals(outcome(status.getJob())), "an ended job changed:", status);
+    }
+  }
+
+  private void advance(Job job, JobRecord record, JobStatus status) {
+    trace.require(
+        job.spec.getPureMap() || record.getWon().getAttempt().getTask().getBands() == 0,
+        "a map that is not declared pure ran for some bands only:",
+        record);
+    if (status.getState() == JobState.RUNNING) {
+      trace.require(status.getWaiting() == (job.phase == Phase.WAITING), "out of turn:", status);
+      return;
+    }
+    if (status.getState() == JobState.COMMITTED) {
+      trace.require(job.phase == Phase.RUNNING, "a job committed before its turn:", status);
+      job.output = committer.commit(job.spec, job.input, status);
+    } else {
+      boolean excused =
+          job.phase == Phase.WAITING ? cannotStart(job) : Code.fails(job.spec.getProgram());
+      trace.require(excused || record.hasCancel(), "a sound job failed:", status.getFailure());
+    }
+    end(job, status);
+  }
+
+  private void end(Job job, JobStatus status) {
+    long id = status.getJob();
+    trace.note("job", id, "is", status.getState(), status.getFailure());
+    names.reservationChanged(job.spec.getOutput());
+    job.outcomes.add(Optional.of(status));
+    enter(job, status.getRetryUntilMillis() == 0 ? Phase.OVER : Phase.SUSPENDED);
+    if (job.phase == Phase.SUSPENDED) {
+      job.replaced = names.held(job.spec.getOutput());
+      job.winners = office.history.books().winners(id);
+    } else {
+      live.remove(id);
+    }
+    for (long next : job.committed() ? List.<Long>of() : unfinished()) {
+      if (job(next).phase == Phase.WAITING && job(next).spec.getAfterList().contains(id)) {
+        JobStatus seen = requireNonNull(office.history.books().jobs.get(next)).getStatus();
+        trace.require(seen.getState() == JobState.FAILED, "it outlived job", id, seen);
+        end(job(next), seen);
+      }
+    }
+  }
+
+  /** The leader decided some time ago, so it may have refused what would be allowed by now. */
+  private void submit(LogRecord logged, Reply reply) {
+    Submission submission = logged.getJob().getSubmit();
+    SubmitJob spec = submission.getJob();
+    String output = spec.getOutput();
+    int askedAt = Integer.parseInt(spec.getName());
+    List<Job> earlier = spec.getAfterList().stream().map(this::job).toList();
+    boolean overtaken =
+        Stream.concat(spec.getInputsList().stream(), Stream.of(output))
+                .anyMatch(name -> names.touchedSince(askedAt, name))
+            || earlier.stream().anyMatch(job -> job.changedAt >= askedAt)
+            || grants.everForbidden(logged, spec.getPriority(), askedAt);
+    if (overtaken && reply.hasRefusal()) {
+      return;
+    }
+    boolean deferred = submission.hasDeferred() || earlier.stream().anyMatch(Job::unfinished);
+    List<String> read = read(spec, submission.getAdmitted(), submission.hasAdmitted(), askedAt);
+    boolean replaceable =
+        spec.getReplace() && jobs.values().stream().anyMatch(job -> wrote(job, output));
+    boolean allowed =
+        !reserved(output)
+            && (replaceable || !names.exists(output))
+            && !spec.getInputsList().contains(output)
+            && grants.everAllowed(logged, spec.getPriority(), askedAt)
+            && earlier.stream().allMatch(job -> job.unfinished() || job.committed())
+            && spec.getInputsList().stream().noneMatch(name -> ambiguous(spec, name, askedAt))
+            && (deferred || (read.stream().allMatch(names::exists) && !stale(spec, askedAt)));
+    trace.require(allowed != reply.hasRefusal(), "the model disagrees with the answer", reply);
+    if (!reply.hasRefusal()) {
+      var job = new Job(spec);
+      job.input = deferred ? List.of() : chunks(read);
+      enter(job, deferred ? Phase.WAITING : Phase.RUNNING);
+      jobs.put(reply.getJob().getStatus().getJob(), job);
+      live.put(reply.getJob().getStatus().getJob(), job);
+      names.reservationChanged(output);
+    }
+  }
+
+  private void start(Job job, Admitted admitted) {
+    trace.require(
+        job.spec.getAfterList().stream().map(this::job).allMatch(Job::committed)
+            && !stale(job.spec, dueAt(job)),
+        "a job started without the output that it waited for:",
+        job.spec);
+    job.input = chunks(read(job.spec, admitted, true, dueAt(job)));
+    enter(job, Phase.RUNNING);
+  }
+
+  private void resume(Job job, JobRecord record) {
+    String output = job.spec.getOutput();
+    trace.require(
+        !reserved(output) && names.held(output).equals(job.replaced),
+        "a job was retried, though its output has changed:",
+        record);
+    trace.require(
+        office.history.books().winners(record.getJob()).containsAll(trusted(job.winners)),
+        "a retry lost finished tasks:",
+        record);
+    if (record.getResume().getMemoryBytes() > 0) {
+      SubmitJob.Builder spec = job.spec.toBuilder();
+      spec.getProgramBuilder().setMemoryBytes(record.getResume().getMemoryBytes());
+      job.spec = spec.build();
+    }
+    job.outcomes.add(Optional.empty());
+    names.reservationChanged(output);
+    enter(job, Phase.RUNNING);
+  }
+
+  /** All of them, unless a PC that did one has been set aside, which may void others too. */
+  private List<Winner> trusted(List<Winner> winners) {
+    boolean sound = winners.stream().noneMatch(winner -> setAside.contains(winner.getPeer()));
+    return sound ? winners : List.of();
+  }
+
+  private void prioritise(Job job, LogRecord logged, JobStatus status) {
+    int priority = logged.getJob().getPriority();
+    trace.require(
+        status.getPriority() == priority
+            && (priority <= 0 || grants.everAllowed(logged, priority, 0)),
+        "a priority was not granted, or not given:",
+        status);
+    if (job.phase == Phase.SUSPENDED) {
+      job.outcomes.add(Optional.of(status));
+    }
+  }
+
+  /** When the last of the jobs that it waits for committed. */
+  private int dueAt(Job job) {
+    return job.spec.getAfterList().stream().mapToInt(id -> job(id).changedAt).max().orElse(0);
+  }
+
+  private boolean cannotStart(Job job) {
+    int since = dueAt(job);
+    return job.spec.getInputsList().stream()
+            .anyMatch(name -> !names.exists(name) || names.touchedSince(since + 1, name))
+        || stale(job.spec, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Whether another job has long been about to replace an input, and this one doesn't say which.
+   */
+  private boolean ambiguous(SubmitJob spec, String name, int askedAt) {
+    return !spec.getCurrentInput()
+        && reserved(name)
+        && !names.touchedSince(askedAt, name)
+        && awaited(spec).noneMatch(job -> job.spec.getOutput().equals(name));
+  }
+
+  private Stream<Job> awaited(SubmitJob spec) {
+    return spec.getAfterList().stream()
+        .map(this::job)
+        .filter(Job::unfinished)
+        .flatMap(job -> Stream.concat(Stream.of(job), awaited(job.spec)));
+  }
+
+  /** Whether an input has long been other than what the job that this one follows wrote there. */
+  private boolean stale(SubmitJob spec, int decidedAfter) {
+    return !spec.getCurrentInput()
+        && spec.getAfterList().stream()
+            .map(this::job)
+            .anyMatch(
+                job -> {
+                  String name = job.spec.getOutput();
+                  return spec.getInputsList().contains(name)
+                      && !names.touchedSince(decidedAfter, name)
+                      && !wrote(job, name);
+                });
+  }
+
+  /** By identity: a moved or restored name keeps its list. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean wrote(Job job, String name) {
+    return job.committed() && names.exists(name) && names.chunks(name) == job.output;
+  }
+
+  /** Leaves out a folder in which the leader rightly found no files, whatever came since. */
+  private List<String> read(SubmitJob spec, Admitted admitted, boolean chosen, int askedAt) {
+    return spec.getInputsList().stream()
+        .distinct()
+        .filter(
+            name ->
+                !chosen
+                    || !names.heldSince(askedAt, name, Optional.of(List.of()))
+                    || admitted.getInput().getFoldersList().stream()
+                        .anyMatch(
+                            run ->
+                                run.getFolder().equals(name) || name.equals("/" + run.getFirst())))
+        .toList();
+  }
+
+  private List<Long> chunks(List<String> read) {
+    return read.stream().flatMap(name -> names.chunks(name).stream()).toList();
+  }
+
+  private void enter(Job job, Phase phase) {
+    job.phase = phase;
+    job.changedAt = office.history.length();
+  }
+
+  private Job job(long id) {
+    return requireNonNull(jobs.get(id));
+  }
+}
