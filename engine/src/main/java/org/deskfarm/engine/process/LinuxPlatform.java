@@ -66,6 +66,18 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public List<String> threadPriorityFlags() {
+    // Java's priorities do nothing here without this policy. Its warning is about raising them.
+    List<String> flags =
+        new ArrayList<>(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-PrintWarnings"));
+    for (int priority = Thread.MIN_PRIORITY; priority <= Thread.MAX_PRIORITY; priority++) {
+      int nice = priority == Thread.MIN_PRIORITY ? 19 : 10;
+      flags.add("-XX:JavaPriority" + priority + "_To_OSPriority=" + nice);
+    }
+    return flags;
+  }
+
+  @Override
   public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
     return new LinuxPipe(reader);
   }

@@ -42,6 +42,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public List<String> threadPriorityFlags() {
+    return List.of();
+  }
+
+  @Override
   public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
     return WINDOWS ? new WindowsPipe(reader) : new InputPipe() {};
   }

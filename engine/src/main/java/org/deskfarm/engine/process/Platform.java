@@ -33,6 +33,12 @@ public interface Platform {
   /** Flags that make a worker's JVM faster here. */
   List<String> jvmFlags();
 
+  /**
+   * For a JVM that runs {@link #atLowPriority}: flags that make its threads of the least priority
+   * give way to its compilers.
+   */
+  List<String> threadPriorityFlags();
+
   /** The standard input of a process that is about to be started. */
   InputPipe pipeInto(ProcessBuilder reader) throws IOException;
 

@@ -38,6 +38,7 @@ final class WorkerCommand {
             "-XX:Tier4CompileThreshold=200000",
             "-XX:Tier4BackEdgeThreshold=400000");
     ProcessBuilder builder = TaskJvm.of(folder, tuning, WorkerMain.class);
+    builder.command().addAll(1, Platform.CURRENT.threadPriorityFlags());
     builder.command().add(Long.toString(nurseryBytes));
     return builder.command(Platform.CURRENT.atLowPriority(builder.command()));
   }

@@ -93,7 +93,11 @@ public final class WorkerMain {
     heapCap.allow(running.size() * workload.getTask().getProgram().getMemoryBytes());
     alone = Tenant.needsOwnWorker(workload.getTask());
     // A new thread has no earlier task's thread-local values, name or interrupt.
-    Thread.ofPlatform().name("task").start(() -> run(workload.getTask().getJob(), attempt, task));
+    // With a task on every core, the compilers would wait while the tasks ran slow code.
+    Thread.ofPlatform()
+        .name("task")
+        .priority(Thread.MIN_PRIORITY)
+        .start(() -> run(workload.getTask().getJob(), attempt, task));
   }
 
   private void run(long job, long attempt, RunningTask task) {
