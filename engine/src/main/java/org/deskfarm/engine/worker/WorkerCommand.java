@@ -34,9 +34,13 @@ final class WorkerCommand {
             "-XX:InlineSmallCode=600",
             // Optimises only what runs for each record: nothing else repays the compiler's time.
             "-XX:Tier4InvocationThreshold=60000",
-            "-XX:Tier4MinInvocationThreshold=200",
             "-XX:Tier4CompileThreshold=200000",
-            "-XX:Tier4BackEdgeThreshold=400000");
+            // The engine's loops are called seldom, for thousands of records. They are compiled
+            // for their next call, and not a second time for the call that is running.
+            "-XX:Tier3MinInvocationThreshold=2",
+            "-XX:Tier3CompileThreshold=4000",
+            "-XX:Tier4MinInvocationThreshold=10",
+            "-XX:Tier4BackEdgeThreshold=3000000");
     ProcessBuilder builder = TaskJvm.of(folder, tuning, WorkerMain.class);
     builder.command().addAll(1, Platform.CURRENT.threadPriorityFlags());
     builder.command().add(Long.toString(nurseryBytes));
