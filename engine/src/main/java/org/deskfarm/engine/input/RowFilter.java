@@ -80,12 +80,7 @@ final class RowFilter {
     if (!prefixes.isEmpty()) {
       return false;
     }
-    for (int column = 0; column < table.columnCount(); column++) {
-      if (table.column(column).holdsOnlyFigures() && !anyNameIsFigure()) {
-        return true;
-      }
-    }
-    return !hasRowOfNames(table);
+    return (table.hasColumnOfFigures() && !anyNameIsFigure()) || !hasRowOfNames(table);
   }
 
   private boolean hasRowOfNames(Table table) {

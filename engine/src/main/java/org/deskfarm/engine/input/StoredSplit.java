@@ -104,7 +104,7 @@ final class StoredSplit {
     if (extent == null) {
       throw new TaskException(Blame.NOBODY, "The task wasn't given object " + ObjectIds.name(id));
     }
-    return files.open(extent, split.getKey().toByteArray(), section);
+    return files.openChunk(extent, split.getKey().toByteArray(), section);
   }
 
   /** Unchecked, so that no layer above takes it for the end of the input, as gzip would. */
@@ -146,6 +146,8 @@ final class StoredSplit {
 
     @Override
     public boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+      into.failWith(
+          e -> e instanceof DamagedObjectException bad ? damaged(bad) : TaskException.of(e));
       try {
         if (left == 0
             || !current()

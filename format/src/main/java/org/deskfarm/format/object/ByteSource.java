@@ -9,6 +9,9 @@ public interface ByteSource {
   /** Returns how many bytes it read: fewer than {@code length} only at the end of the source. */
   int read(long position, byte[] into, int offset, int length) throws IOException;
 
+  /** A hint that these bytes will be read, and that those after them may not be. */
+  default void willRead(long position, long length) throws IOException {}
+
   /** Reads bytes of the object {@code id}, which is damaged if they aren't all there. */
   default void readFully(long id, long position, byte[] into, int offset, int length)
       throws IOException {

@@ -2,7 +2,10 @@ package org.deskfarm.format.object;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -11,6 +14,9 @@ import org.deskfarm.format.wire.Extent;
 /** Opens readers on any number of extents, which share a few open files. One serves one task. */
 public final class ExtentFiles implements Closeable {
   private static final int MOST_OPEN = 64;
+
+  /** Linux cuts a request to fetch bytes short, at the disk's largest transfer. */
+  private static final int MOST_CACHED_AT_ONCE = 1 << 20;
 
   /** The least recently used comes first. */
   private final LinkedHashMap<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
@@ -23,8 +29,50 @@ public final class ExtentFiles implements Closeable {
         extent.getObject(), key, section, source, extent.getPosition(), extent.getLength());
   }
 
+  /** As {@link #open}, for a reader that may leave some of a chunk's columns on the disk. */
+  public SectionReader openChunk(Extent extent, byte[] key, int section) {
+    var source =
+        new ByteSource() {
+          @Override
+          public int read(long position, byte[] into, int offset, int length) throws IOException {
+            return ExtentFiles.this.read(extent, position, into, offset, length);
+          }
+
+          @Override
+          public void willRead(long position, long length) throws IOException {
+            cache(extent, position, length);
+          }
+        };
+    return new SectionReader(
+        extent.getObject(), key, section, source, extent.getPosition(), extent.getLength());
+  }
+
   private synchronized int read(Extent extent, long position, byte[] into, int offset, int length)
       throws IOException {
+    return ByteSource.of(file(extent)).read(position, into, offset, length);
+  }
+
+  /**
+   * Has the system fetch just these bytes. A plain read of uncached bytes makes it read ahead, by
+   * megabytes on some disks.
+   */
+  private synchronized void cache(Extent extent, long position, long length) throws IOException {
+    FileChannel file = file(extent);
+    long end = Math.min(position + length, file.size());
+    for (long from = position; from < end; from += MOST_CACHED_AT_ONCE) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment bytes =
+            file.map(MapMode.READ_ONLY, from, Math.min(MOST_CACHED_AT_ONCE, end - from), arena);
+        if (!bytes.isLoaded()) {
+          bytes.load();
+        }
+      } catch (InternalError unreadable) {
+        throw new IOException("can't read " + extent.getFile(), unreadable);
+      }
+    }
+  }
+
+  private FileChannel file(Extent extent) throws IOException {
     FileChannel file = open.get(extent.getFile());
     if (file == null) {
       if (open.size() == MOST_OPEN) {
@@ -37,7 +85,7 @@ public final class ExtentFiles implements Closeable {
       }
       open.put(extent.getFile(), file);
     }
-    return ByteSource.of(file).read(position, into, offset, length);
+    return file;
   }
 
   @Override

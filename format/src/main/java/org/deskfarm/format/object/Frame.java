@@ -23,6 +23,12 @@ record Frame(int flags, int storedLength, int plainLength, int section) {
   /** The body is a {@code Table} of the bytes that the writer gave. */
   static final int TABLE = 8;
 
+  /** The frame starts a group of tables: see {@link GroupLayout}. */
+  static final int DIRECTORY = 16;
+
+  /** The frame holds one part of some of a group's tables. */
+  static final int PARTS = 32;
+
   static Frame parse(long id, byte[] bytes, int offset) throws DamagedObjectException {
     ByteBuffer header = ByteBuffer.wrap(bytes, offset, HEADER_BYTES);
     int first = header.getInt();

@@ -35,6 +35,7 @@ public final class ObjectWriter {
   private final @Nullable SecretKey key;
   private final WritableByteChannel out;
   private final ObjectIndex.Builder index = new ObjectIndex.Builder();
+  private final GroupWriter tables = new GroupWriter(this::addUncompressed);
   private boolean compress = true;
   private boolean finished;
 
@@ -140,9 +141,7 @@ public final class ObjectWriter {
   public void writeTable(byte[] table, int size, int textLength) throws IOException {
     requireUnfinished();
     addGathered();
-    int body = startFrame(size);
-    System.arraycopy(table, 0, output, body, size);
-    hold(Frame.TABLE, size, textLength);
+    tables.add(table, size, textLength);
   }
 
   /** What a frame of these bytes would shrink to. */
@@ -161,7 +160,9 @@ public final class ObjectWriter {
       throw new IllegalStateException("an object has at most " + MAX_SECTIONS + " sections");
     }
     addGathered();
-    if (pending == null) {
+    tables.flush();
+    // A reader may skip a frame of parts, so that can't be the one that ends the section.
+    if (pending == null || pending.has(Frame.PARTS)) {
       addFrame(gathered, 0, 0);
     }
     sealPending(Frame.LAST);
@@ -172,7 +173,7 @@ public final class ObjectWriter {
   /** Writes the index. Every section must have been ended. */
   public ObjectRef finish() throws IOException {
     requireUnfinished();
-    if (pending != null || gatheredLength > 0) {
+    if (pending != null || gatheredLength > 0 || !tables.isEmpty()) {
       throw new IllegalStateException("the last section was not ended");
     }
     if (given.getValue() != framed.getValue()) {
@@ -200,7 +201,14 @@ public final class ObjectWriter {
     }
   }
 
+  private ByteBuffer addUncompressed(int flags, int length, int plainLength) throws IOException {
+    int body = startFrame(length);
+    hold(flags, length, plainLength);
+    return ByteBuffer.wrap(output, body, length);
+  }
+
   private void addFrame(byte[] bytes, int offset, int length) throws IOException {
+    tables.flush();
     boolean tryCompressing = compress && length >= SMALLEST_COMPRESSED;
     int room = tryCompressing ? (int) Zstd.compressBound(length) : length;
     int body = startFrame(room);

@@ -2,6 +2,7 @@ package org.deskfarm.format.object;
 
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * so thousands may be open, and it needs no closing. See {@link ExtentFiles} to read from files.
  */
 public final class SectionReader {
+  /** After so many frames that lead to no group, the system may read ahead as it likes. */
+  private static final int EXACTLY_READ_FRAMES = 4;
+
   private final long id;
   private final @Nullable SecretKey key;
   private final int section;
@@ -32,6 +36,12 @@ public final class SectionReader {
   private @Nullable Frame next;
 
   private boolean ended;
+
+  /** Its tables come before the next frame. */
+  private @Nullable GroupReader group;
+
+  /** Since the start, or since the last group. */
+  private int framesPassed;
 
   /**
    * Reads {@code section} out of consecutive sections that lie in {@code source}.
@@ -65,11 +75,17 @@ public final class SectionReader {
   /** How much room the next {@link #read} needs: at least 1, or -1 at the end of the section. */
   public int nextLength() throws IOException {
     while (!ended) {
-      Frame frame = nextFrame();
-      if (frame.plainLength() > 0) {
-        return frame.plainLength();
+      if (group != null) {
+        return textLength(group);
       }
-      decode(frame, new byte[0], 0);
+      Frame frame = nextFrame();
+      if (frame.has(Frame.DIRECTORY)) {
+        startGroup(frame);
+      } else if (frame.plainLength() > 0) {
+        return frame.plainLength();
+      } else {
+        decode(frame, new byte[0], 0);
+      }
     }
     return -1;
   }
@@ -77,7 +93,18 @@ public final class SectionReader {
   /** Reads the next frame, and returns its length: at least 1, or -1 at the end of the section. */
   public int read(byte[] into, int offset) throws IOException {
     int length = nextLength();
-    if (length > 0) {
+    if (group != null) {
+      Objects.checkFromIndexSize(offset, length, into.length);
+      try (Workspace workspace = Workspace.borrow()) {
+        readFromGroup(
+            group,
+            workspace.table,
+            table -> {
+              table.spell(into, offset);
+              return true;
+            });
+      }
+    } else if (length > 0) {
       decode(nextFrame(), into, offset);
     }
     return length;
@@ -102,7 +129,11 @@ public final class SectionReader {
   }
 
   boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
-    if (nextLength() < 0 || !nextFrame().has(Frame.TABLE)) {
+    if (nextLength() < 0) {
+      return false;
+    } else if (group != null) {
+      return readFromGroup(group, into, wanted);
+    } else if (!nextFrame().has(Frame.TABLE)) {
       return false;
     }
     Frame frame = nextFrame();
@@ -119,11 +150,54 @@ public final class SectionReader {
     }
   }
 
+  /** Passes the directory and the frames of parts, which are then read as they are needed. */
+  private void startGroup(Frame frame) throws IOException {
+    byte[] directory = new byte[frame.plainLength()];
+    decode(frame, directory, 0);
+    GroupLayout layout;
+    try {
+      MalformedException.unless(!ended && key != null, "a group of tables is out of place");
+      layout = GroupLayout.read(directory);
+    } catch (MalformedException e) {
+      throw malformed(e);
+    }
+    group = new GroupReader(layout, new Stripes(position, frameNumber));
+    position += layout.bytes();
+    frameNumber += layout.frames();
+    next = null;
+    framesPassed = 0;
+    requireWithin(0);
+  }
+
+  private int textLength(GroupReader tables) throws IOException {
+    try {
+      return Table.textLength(tables.table());
+    } catch (MalformedException e) {
+      throw malformed(e);
+    }
+  }
+
+  private boolean readFromGroup(GroupReader tables, Table into, Predicate<Table> wanted)
+      throws IOException {
+    try {
+      into.load(tables.table());
+      if (!wanted.test(into)) {
+        return false;
+      }
+      group = tables.next() ? tables : null;
+      return true;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (MalformedException e) {
+      throw malformed(e);
+    }
+  }
+
   private Frame nextFrame() throws IOException {
     while (next == null) {
       byte[] header = new byte[Frame.HEADER_BYTES];
       requireWithin(header.length);
-      source.readFully(id, position, header, 0, header.length);
+      readAtPosition(header, header.length);
       Frame frame = Frame.parse(id, header, 0);
       if (frameNumber == 0 && frame.section() < section) {
         position += frame.totalLength();
@@ -132,6 +206,13 @@ public final class SectionReader {
       }
     }
     return next;
+  }
+
+  private void readAtPosition(byte[] into, int length) throws IOException {
+    if (framesPassed < EXACTLY_READ_FRAMES) {
+      source.willRead(position, length);
+    }
+    source.readFully(id, position, into, 0, length);
   }
 
   private void requireWithin(int length) throws DamagedObjectException {
@@ -165,9 +246,17 @@ public final class SectionReader {
     requireWithin(length);
     int wanted = readsAhead(frame) ? length + Frame.HEADER_BYTES : length;
     byte[] bytes = workspace.buffer(wanted);
-    source.readFully(id, position, bytes, 0, wanted);
-    int checksum = ByteBuffer.wrap(bytes).getInt(length - Frame.CHECKSUM_BYTES);
-    if (checksum != frame.checksum(id, frameNumber, bytes, 0)) {
+    readAtPosition(bytes, wanted);
+    if (frame.has(Frame.PARTS)) {
+      throw damaged("is not where it should be");
+    }
+    check(frame, frameNumber, bytes);
+    return bytes;
+  }
+
+  private void check(Frame frame, int number, byte[] bytes) throws DamagedObjectException {
+    int checksum = ByteBuffer.wrap(bytes).getInt(frame.totalLength() - Frame.CHECKSUM_BYTES);
+    if (checksum != frame.checksum(id, number, bytes, 0)) {
       throw damaged("fails its checksum");
     }
     if (frame.section() != section
@@ -179,7 +268,6 @@ public final class SectionReader {
     if (frame.has(Frame.COMPRESSED | Frame.TABLE) ? packed < 0 : packed != frame.plainLength()) {
       throw damaged("has a frame of the wrong length");
     }
-    return bytes;
   }
 
   /** The following header comes along with a frame, which halves the number of reads. */
@@ -192,6 +280,7 @@ public final class SectionReader {
     next = readsAhead(frame) ? Frame.parse(id, bytes, frame.totalLength()) : null;
     position += frame.totalLength();
     frameNumber++;
+    framesPassed++;
     ended = frame.has(Frame.LAST);
   }
 
@@ -201,9 +290,15 @@ public final class SectionReader {
 
   private void open(Workspace workspace, Frame frame, byte[] bytes, byte[] into, int offset)
       throws DamagedObjectException {
+    open(workspace, frame, frameNumber, bytes, into, offset);
+  }
+
+  private void open(
+      Workspace workspace, Frame frame, int number, byte[] bytes, byte[] into, int offset)
+      throws DamagedObjectException {
     if (key == null) {
       System.arraycopy(bytes, Frame.HEADER_BYTES, into, offset, packedLength(frame));
-    } else if (!workspace.cipher.open(key, frame, frameNumber, bytes, into, offset)) {
+    } else if (!workspace.cipher.open(key, frame, number, bytes, into, offset)) {
       throw damaged("was altered, or sealed under another key");
     }
   }
@@ -235,5 +330,32 @@ public final class SectionReader {
 
   private DamagedObjectException damaged(String problem) {
     return new DamagedObjectException(id, "section " + section + " " + problem);
+  }
+
+  /** A group's frames of parts. */
+  private final class Stripes implements GroupReader.Frames {
+    private final long start;
+    private final int firstNumber;
+
+    Stripes(long start, int firstNumber) {
+      this.start = start;
+      this.firstNumber = firstNumber;
+    }
+
+    @Override
+    public void willRead(long offset, long length) throws IOException {
+      source.willRead(start + offset, length);
+    }
+
+    @Override
+    public void read(GroupLayout.Stripe stripe, byte[] into) throws IOException {
+      var frame = new Frame(Frame.PARTS, stripe.storedLength(), stripe.length(), section);
+      try (Workspace workspace = Workspace.borrow()) {
+        byte[] bytes = workspace.buffer(frame.totalLength());
+        source.readFully(id, start + stripe.offset(), bytes, 0, frame.totalLength());
+        check(frame, firstNumber + stripe.number(), bytes);
+        open(workspace, frame, firstNumber + stripe.number(), bytes, into, 0);
+      }
+    }
   }
 }

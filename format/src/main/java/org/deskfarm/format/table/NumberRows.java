@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class NumberRows {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final long LIMIT = Digits.WORD_LIMIT * Digits.WORD_LIMIT;
-  private static final int FLAGS_AT = 2;
   private static final byte FLAGS = Table.NO_QUOTES | Table.NO_QUOTED_ROWS;
 
   /** More than the table's header, or a column's size, kind and numeral, take. */
@@ -106,7 +105,7 @@ public final class NumberRows {
   /** Decodes a stored table, and gives what {@link #digest} did if it has the same rows. */
   public static long digest(Table table) {
     int rows = table.rows();
-    long digest = mix(table.delimiter(), table.buffer(0)[FLAGS_AT]);
+    long digest = mix(table.delimiter(), table.flags());
     digest = mix(mix(digest, rows), table.textLength());
     digest = mix(mix(digest, table.lines()), table.linesBefore(rows - 1));
     for (int column = 0; column < table.columnCount(); column++) {

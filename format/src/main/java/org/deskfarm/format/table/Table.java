@@ -1,11 +1,18 @@
 package org.deskfarm.format.table;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
+import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whole rows of delimited text, stored by column. A job decodes only the columns that it asks for,
@@ -27,6 +34,12 @@ public final class Table {
   static final String WRONG_LENGTH = "a table's rows are not as long as its frame says";
   private static final int HEADER_BYTES = 3 + 3 * Integer.BYTES;
 
+  // The parts. The head is the header, the text's length, and whether a column is all figures.
+  private static final int HEAD = 0;
+  private static final int INNER_LINES = 1;
+  private static final int FIRST_COLUMN = 2;
+  private static final int HEAD_BYTES = HEADER_BYTES + Integer.BYTES + 1;
+
   private final List<TableColumn> columns = new ArrayList<>();
   private byte[] stored = {};
   private int storedSize;
@@ -45,6 +58,18 @@ public final class Table {
   /** What the columns that are still to be decoded may hold between them. */
   private int textLeft;
 
+  /** Null if the table was loaded whole. */
+  private @Nullable TableParts parts;
+
+  private final BitSet fetched = new BitSet();
+  private boolean hasFigures;
+  private Function<IOException, RuntimeException> unchecked = UncheckedIOException::new;
+
+  /**
+   * Kept, since a job's code lies between a column's first use and the task, and may swallow it.
+   */
+  private @Nullable RuntimeException failure;
+
   /** Where to put a stored table of this size, before {@link #load}. */
   public byte[] buffer(int size) {
     if (stored.length < size + ColumnCodec.SLACK) {
@@ -56,8 +81,65 @@ public final class Table {
   public void load(int size, int textLength) {
     storedSize = size;
     storedChecksum = checksum();
+    parts = null;
     ByteBuffer in = ByteBuffer.wrap(stored, 0, size);
-    MalformedException.unless(size >= HEADER_BYTES, CUT_SHORT);
+    readHeader(in, textLength);
+    innerLines = nextPart(in);
+    hasFigures = false;
+    for (int column = 0; column < columnCount; column++) {
+      slot(column).load(nextPart(in), rows);
+      hasFigures |= slot(column).holdsOnlyFigures();
+    }
+  }
+
+  /** Fetches only the head, and each column when it is first asked for. */
+  public void load(TableParts parts) throws IOException {
+    this.parts = parts;
+    fetched.clear();
+    int length = textLength(parts);
+    ByteBuffer head = parts.get(HEAD);
+    readHeader(head, length);
+    hasFigures = head.get(head.limit() - 1) != 0;
+    MalformedException.unless(parts.count() == FIRST_COLUMN + columnCount, CUT_SHORT);
+    if (!parts.isIntact(HEAD)) {
+      throw new CorruptionException("a table");
+    }
+  }
+
+  /** Says what to throw when a column can't be fetched. */
+  public void failWith(Function<IOException, RuntimeException> unchecked) {
+    this.unchecked = unchecked;
+  }
+
+  /** Loads a stored table, and gives its head, its line ends and each column, as views of it. */
+  public List<ByteBuffer> parts(byte[] table, int textLength) {
+    System.arraycopy(table, 0, buffer(table.length), 0, table.length);
+    load(table.length, textLength);
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES).put(table, 0, HEADER_BYTES);
+    List<ByteBuffer> all = new ArrayList<>();
+    all.add(head.putInt(textLength).put((byte) (hasFigures ? 1 : 0)).flip());
+    ByteBuffer in = ByteBuffer.wrap(table).position(HEADER_BYTES);
+    while (all.size() < FIRST_COLUMN + columnCount) {
+      all.add(nextPart(in));
+    }
+    return all;
+  }
+
+  public static int textLength(TableParts parts) throws IOException {
+    ByteBuffer head = parts.get(HEAD);
+    MalformedException.unless(head.remaining() == HEAD_BYTES, CUT_SHORT);
+    int length = head.getInt(head.position() + HEADER_BYTES);
+    MalformedException.unless(length > 0 && length <= MOST_TEXT_BYTES, WRONG_LENGTH);
+    return length;
+  }
+
+  /** Of a stored table. */
+  public static int columnCount(byte[] table) {
+    return ByteBuffer.wrap(table).getInt(HEADER_BYTES - 3 * Integer.BYTES);
+  }
+
+  private void readHeader(ByteBuffer in, int textLength) {
+    MalformedException.unless(in.remaining() >= HEADER_BYTES, CUT_SHORT);
     byte version = in.get();
     if (version < 1 || version > VERSION) {
       throw new MalformedException("a table has format " + version + ", not " + VERSION);
@@ -78,18 +160,16 @@ public final class Table {
             && Math.max(lines, (long) columnCount * rows) <= textLength
             && textLength <= MOST_TEXT_BYTES,
         "a table has impossible counts of columns, rows or bytes");
-    innerLines = nextPart(in);
     hasLineOffsets = false;
-    for (int column = 0; column < columnCount; column++) {
-      if (column == columns.size()) {
-        columns.add(new TableColumn(this));
-      }
-      columns.get(column).load(nextPart(in), rows);
-    }
+    failure = null;
   }
 
   public byte delimiter() {
     return delimiter;
+  }
+
+  byte flags() {
+    return flags;
   }
 
   public int columnCount() {
@@ -119,14 +199,23 @@ public final class Table {
   }
 
   public TableColumn column(int index) {
+    if (parts != null && !fetched.get(FIRST_COLUMN + index)) {
+      slot(index).load(fetch(parts, FIRST_COLUMN + Objects.checkIndex(index, columnCount)), rows);
+      fetched.set(FIRST_COLUMN + index);
+    }
     return columns.get(index);
+  }
+
+  /** Whether every field of some column starts with a digit or a minus, quotes aside. */
+  public boolean hasColumnOfFigures() {
+    return hasFigures;
   }
 
   /** How many of the table's lines come before a row. */
   public long linesBefore(int row) {
     if (!hasLineOffsets) {
       lineOffsets = new long[rows];
-      ColumnCodec.read(innerLines, rows, lineOffsets);
+      ColumnCodec.read(parts == null ? innerLines : fetch(parts, INNER_LINES), rows, lineOffsets);
       long line = 0;
       for (int i = 0; i < rows; i++) {
         long inner = lineOffsets[i];
@@ -140,6 +229,10 @@ public final class Table {
 
   /** Writes the rows as they were: {@link #textLength} bytes. */
   public void spell(byte[] into, int offset) {
+    if (parts != null) {
+      // The text doesn't need them, but whoever reads all of a table must find any damage to it.
+      var _ = fetch(parts, INNER_LINES);
+    }
     new RowSpeller(this, returns).spell(into, offset);
   }
 
@@ -148,11 +241,38 @@ public final class Table {
    * job's code can reach neither, so only the PC's memory can have changed them.
    */
   public boolean isIntact() {
-    boolean intact = storedChecksum == checksum();
+    if (failure != null) {
+      throw failure;
+    }
+    boolean intact =
+        parts == null
+            ? storedChecksum == checksum()
+            : !hasLineOffsets || parts.isIntact(INNER_LINES);
     for (int column = 0; column < columnCount; column++) {
-      intact &= columns.get(column).isIntact();
+      if (parts == null) {
+        intact &= columns.get(column).isIntact();
+      } else if (fetched.get(FIRST_COLUMN + column)) {
+        intact &= parts.isIntact(FIRST_COLUMN + column) && columns.get(column).isIntact();
+      }
     }
     return intact;
+  }
+
+  private TableColumn slot(int column) {
+    while (columns.size() <= column) {
+      columns.add(new TableColumn(this));
+    }
+    return columns.get(column);
+  }
+
+  private ByteBuffer fetch(TableParts from, int part) {
+    try {
+      return from.get(part);
+    } catch (IOException e) {
+      RuntimeException thrown = unchecked.apply(e);
+      failure = thrown;
+      throw thrown;
+    }
   }
 
   private int checksum() {
