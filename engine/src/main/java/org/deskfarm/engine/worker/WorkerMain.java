@@ -86,6 +86,7 @@ public final class WorkerMain {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void start(Workload workload) {
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
