@@ -53,9 +53,9 @@ public final class BulkStream implements Closeable {
 
   /**
    * Each frame wakes several threads at both ends, which costs more than the bytes of a small one.
-   * With its header, it fills a whole number of TLS records.
+   * A power of two, so that what a holder writes fills whole runs of pages.
    */
-  public static final int BODY_BYTES = (512 << 10) - BulkConnection.HEADER_BYTES;
+  public static final int BODY_BYTES = 512 << 10;
 
   /** A reader gives credit for this much at once. What is left still holds a frame. */
   private static final int CREDIT_BYTES = WINDOW_BYTES / 2;

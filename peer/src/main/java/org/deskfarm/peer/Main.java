@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.deskfarm.net.PeerConfig;
+import org.deskfarm.peer.tasks.PieceMemory;
 
 /** The peer's process. It is built to be killed: a signal only adds a moment's notice. */
 public final class Main {
@@ -76,6 +77,7 @@ public final class Main {
   private static void giveNotice(Peer peer) {
     try {
       peer.giveNotice();
+      PieceMemory.freeOwn();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -24,6 +24,7 @@ import org.deskfarm.net.Transport;
 import org.deskfarm.peer.disk.PeerStorage;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
+import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.TaskHost;
 import org.deskfarm.peer.tasks.Tools;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class Peer implements Closeable {
             storage.transfers(requests),
             storage,
             workers,
+            PieceMemory.ofThisPc(limits.memoryBytes()),
             folder.resolve("scratch"));
     var copy = new CopyFile(folder.resolve("seat"), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));

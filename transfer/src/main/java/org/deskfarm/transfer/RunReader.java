@@ -12,18 +12,27 @@ import java.util.function.LongConsumer;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Extent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings pieces of sorted runs into scratch files, from the holders that its caller chooses.
  * Several threads may read at once. Interrupting one of them closes the files.
  */
 public final class RunReader implements Closeable {
+  /** Files that don't take room on the disk. */
+  public interface Memory {
+    Memory NONE = (_, _) -> null;
+
+    /** The file to append a piece to, or null if it must go to the disk. */
+    @Nullable Path take(Piece piece, long length);
+  }
+
   private final Holders holders;
   private final ScratchDestination files;
 
-  RunReader(Holders holders, Function<Piece, Path> fileOf) {
+  RunReader(Holders holders, Function<Piece, Path> fileOf, Memory memory) {
     this.holders = holders;
-    files = new ScratchDestination(fileOf, holders.local());
+    files = new ScratchDestination(fileOf, memory, holders.local());
   }
 
   /**

@@ -33,11 +33,18 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   private record Tail(FileChannel channel, long start, AtomicLong end) {}
 
   private final Function<Piece, Path> fileOf;
+  private final RunReader.Memory memory;
   private final @Nullable LocalStore local;
   private final Map<Path, Tail> tails = new HashMap<>();
   private boolean kept;
 
   ScratchDestination(Function<Piece, Path> fileOf, @Nullable LocalStore local) {
+    this(fileOf, RunReader.Memory.NONE, local);
+  }
+
+  ScratchDestination(
+      Function<Piece, Path> fileOf, RunReader.Memory memory, @Nullable LocalStore local) {
+    this.memory = memory;
     this.fileOf = fileOf;
     this.local = local;
   }
@@ -59,8 +66,11 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
 
   @Override
   public Extent receive(Piece piece, long length, Bytes bytes) throws IOException {
-    requireRoom(length);
-    Path file = fileOf.apply(piece);
+    Path file = memory.take(piece, length);
+    if (file == null) {
+      requireRoom(length);
+      file = fileOf.apply(piece);
+    }
     Tail tail = tail(file);
     long start = tail.end.getAndAdd(length);
     write(bytes, tail.channel, start);

@@ -97,9 +97,11 @@ public final class Transfers {
     return fetch(pieces, known, new MemoryDestination(), progress);
   }
 
-  /** For the shuffle. {@code fileOf} gives the scratch file to append a piece to. */
-  public RunReader runReader(Function<Piece, Path> fileOf) {
-    return new RunReader(holders, fileOf);
+  /**
+   * For the shuffle. {@code fileOf} gives the scratch file for a piece that {@code memory} refuses.
+   */
+  public RunReader runReader(Function<Piece, Path> fileOf, RunReader.Memory memory) {
+    return new RunReader(holders, fileOf, memory);
   }
 
   /** Adds one answer about locations to others. */

@@ -52,6 +52,9 @@ public final class FetchPlanner<P> {
   /** While no reduce waits, a slow read costs nothing and a second one does. */
   private static final int LEISURE = 5;
 
+  private static final Comparator<ListedRun> MAP_ORDER =
+      Comparator.comparingInt(ListedRun::getMap).thenComparingLong(ListedRun::getObject);
+
   /** Some ranges of one run. */
   public record Want(long digest, long object, List<Integer> ranges) {}
 
@@ -114,6 +117,10 @@ public final class FetchPlanner<P> {
 
   private final Set<Holder> queued = new LinkedHashSet<>();
   private final List<Read> reads = new ArrayList<>();
+
+  /** The runs' digests, until a run comes or goes. */
+  private @Nullable List<Long> inOrder;
+
   private boolean complete;
   private double usualGapMillis;
 
@@ -185,11 +192,15 @@ public final class FetchPlanner<P> {
   /** Of a range that is whole, in the order of the maps' first splits. */
   public List<P> pieces(int range) {
     Map<Long, P> pieces = requireNonNull(held.get(range));
-    return runs.values().stream()
-        .map(run -> run.listed)
-        .sorted(Comparator.comparingInt(ListedRun::getMap).thenComparingLong(ListedRun::getObject))
-        .map(run -> requireNonNull(pieces.get(run.getDigest())))
-        .toList();
+    if (inOrder == null) {
+      inOrder =
+          runs.values().stream()
+              .map(run -> run.listed)
+              .sorted(MAP_ORDER)
+              .map(ListedRun::getDigest)
+              .toList();
+    }
+    return inOrder.stream().map(digest -> requireNonNull(pieces.get(digest))).toList();
   }
 
   /**
@@ -302,6 +313,7 @@ public final class FetchPlanner<P> {
   }
 
   private void forget(long digest) {
+    inOrder = null;
     Run run = runs.remove(digest);
     if (run != null) {
       settle(run);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.deskfarm.net.PrivateFiles;
+import org.deskfarm.peer.tasks.PieceMemory;
 
 /**
  * A local peer and its tasks, as Linux sees them. Process ids are reused, so the id on file counts
@@ -86,6 +87,7 @@ final class ProcessGroup {
         throw new IOException("peer " + peer + " (process group " + group + ") won't end");
       }
     }
+    PieceMemory.freeAbandoned();
     Files.deleteIfExists(layout.pid(peer));
   }
 

@@ -15,6 +15,7 @@ import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.peer.Main;
 import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.owner.Lookout.Duty;
+import org.deskfarm.peer.tasks.PieceMemory;
 
 /**
  * One stay of the peer, as a process of its own, so that its end gives back all its memory. It
@@ -58,5 +59,6 @@ public final class Shift {
       ProcessTree.kill(shift.toHandle());
       shift.waitFor();
     }
+    PieceMemory.freeAbandoned();
   }
 }

@@ -21,7 +21,6 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.FetchPlanner;
@@ -56,6 +55,7 @@ final class Gathering implements AutoCloseable {
   private final Band band;
   private final Requests requests;
   private final Path folder;
+  private final PieceMemory.Folder memory;
   private final RunReader reader;
   private final AtomicLong fetchedBytes = new AtomicLong();
   private final List<PooledThread> threads;
@@ -66,24 +66,35 @@ final class Gathering implements AutoCloseable {
 
   // Guarded by lock.
   private final FetchPlanner<Extent> planner;
-  private final Set<Path> files = new HashSet<>();
+  private final Set<Integer> files = new HashSet<>();
 
   /** By attempt, the range that it reduces. */
   private final Map<Long, Integer> inUse = new HashMap<>();
 
   private List<Integer> ordered = List.of();
   private final Map<FetchPlanner.Read, PooledThread> reads = new HashMap<>();
+  private boolean rangesChanged;
   private boolean closed;
   private int waiting;
   private @Nullable IOException failure;
 
   Gathering(
-      long job, Band band, Contact self, Requests requests, Transfers transfers, Path folder) {
+      long job,
+      Band band,
+      Contact self,
+      Requests requests,
+      Transfers transfers,
+      Path folder,
+      PieceMemory pieceMemory) {
+    memory = pieceMemory.newFolder();
     this.band = band;
     this.requests = requests;
     this.folder = folder;
     planner = new FetchPlanner<>(job, band.getNumber(), self, new SplittableRandom());
-    reader = transfers.runReader(piece -> fileOf(band.getFirstRange() + piece.first()));
+    reader =
+        transfers.runReader(
+            piece -> onDisk(fileNumber(piece)),
+            (piece, length) -> memory.take(fileNumber(piece), length));
     threads = List.of(PooledThread.start(this::follow), PooledThread.start(this::supervise));
   }
 
@@ -154,6 +165,7 @@ final class Gathering implements AutoCloseable {
     Set<Integer> ranges = new TreeSet<>(ordered);
     ranges.addAll(inUse.values());
     planner.gather(ranges);
+    rangesChanged = true;
   }
 
   private void follow() {
@@ -182,6 +194,7 @@ final class Gathering implements AutoCloseable {
     lock.lock();
     try {
       while (true) {
+        rangesChanged = true;
         dispatch();
         var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
       }
@@ -198,6 +211,7 @@ final class Gathering implements AutoCloseable {
     } catch (IOException e) {
       // What is left of the files goes with their folder.
     }
+    memory.delete();
     Folders.delete(folder);
   }
 
@@ -206,21 +220,35 @@ final class Gathering implements AutoCloseable {
       return;
     }
     try {
-      Set<Path> needed =
-          planner.rangesInUse().stream().map(this::fileOf).collect(Collectors.toSet());
-      for (Path spent : files.stream().filter(file -> !needed.contains(file)).toList()) {
-        files.remove(spent);
-        reader.delete(spent);
-      }
-      if (files.addAll(needed)) {
-        Files.createDirectories(folder);
+      if (rangesChanged) {
+        rangesChanged = false;
+        matchFilesToRanges();
       }
       for (FetchPlanner.Read read : planner.plan(now(), waiting > 0)) {
         reads.put(read, PooledThread.start(() -> read(read)));
       }
     } catch (IOException | RuntimeException e) {
-      files.clear();
+      rangesChanged = true;
       fail(e);
+    }
+  }
+
+  private void matchFilesToRanges() throws IOException {
+    Set<Integer> needed = new HashSet<>();
+    planner.rangesInUse().forEach(range -> needed.add(range % MOST_FILES));
+    for (int spent : List.copyOf(files)) {
+      if (!needed.contains(spent)) {
+        files.remove(spent);
+        Path inMemory = memory.giveBack(spent);
+        if (inMemory != null) {
+          reader.delete(inMemory);
+        }
+        reader.delete(onDisk(spent));
+      }
+    }
+    if (!files.containsAll(needed)) {
+      Files.createDirectories(folder);
+      files.addAll(needed);
     }
   }
 
@@ -289,8 +317,12 @@ final class Gathering implements AutoCloseable {
         });
   }
 
-  private Path fileOf(int range) {
-    return folder.resolve(Integer.toString(range % MOST_FILES));
+  private int fileNumber(Piece piece) {
+    return (band.getFirstRange() + piece.first()) % MOST_FILES;
+  }
+
+  private Path onDisk(int fileNumber) {
+    return folder.resolve(Integer.toString(fileNumber));
   }
 
   /** Makes a change that may leave something to fetch, or complete a range. */

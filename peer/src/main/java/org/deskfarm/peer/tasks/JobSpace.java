@@ -126,7 +126,8 @@ final class JobSpace {
                     tools.self(),
                     tools.requests(),
                     tools.transfers(),
-                    tools.newFolder("pieces")));
+                    tools.newFolder("pieces"),
+                    tools.pieceMemory()));
     if (closed) {
       gathering.close();
     }

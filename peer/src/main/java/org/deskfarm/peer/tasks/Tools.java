@@ -21,6 +21,7 @@ public record Tools(
     Transfers transfers,
     PeerStorage storage,
     Workers workers,
+    PieceMemory pieceMemory,
     Path scratch) {
   private static final AtomicLong FOLDERS = new AtomicLong();
 

@@ -103,7 +103,8 @@ class ReadingTest extends OfficeTest {
     wanted.put(told.id(), List.of(told.piece(0)));
     Map<Piece, Extent> found = new HashMap<>();
 
-    try (RunReader reader = peer(3).storage.transfers(office).runReader(_ -> file)) {
+    try (RunReader reader =
+        peer(3).storage.transfers(office).runReader(_ -> file, RunReader.Memory.NONE)) {
       reader.read(peer(2).contact, wanted, _ -> {}, (_, pieces) -> found.putAll(pieces));
 
       assertThat(found).containsOnlyKeys(told.piece(0));

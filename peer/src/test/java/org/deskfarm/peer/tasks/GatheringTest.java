@@ -45,7 +45,13 @@ class GatheringTest {
         var transport = new Transport(credentials, loop);
         var gathering =
             new Gathering(
-                1, BAND, SELF, noMaps, new Transfers(transport.streams(), noMaps, ""), folder)) {
+                1,
+                BAND,
+                SELF,
+                noMaps,
+                new Transfers(transport.streams(), noMaps, ""),
+                folder,
+                noMemory())) {
       gathering.order(List.of(0));
       for (int range = 0; range < 3; range++) {
         gathering.await(range, range, _ -> {});
@@ -98,7 +104,8 @@ class GatheringTest {
                 SELF,
                 oneRun,
                 new Transfers(new Holders(transport.streams(), "", brokenDisk), oneRun),
-                folder.resolve("pieces"))) {
+                folder.resolve("pieces"),
+                noMemory())) {
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
@@ -121,12 +128,17 @@ class GatheringTest {
                 SELF,
                 broken,
                 new Transfers(transport.streams(), broken, ""),
-                folder.resolve("pieces"))) {
+                folder.resolve("pieces"),
+                noMemory())) {
       assertThatThrownBy(() -> gathering.await(0, 0, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("unforeseen");
     }
     awaitRemoval(folder.resolve("pieces"));
+  }
+
+  private PieceMemory noMemory() {
+    return new PieceMemory(folder, 0, () -> false);
   }
 
   /** A gathering deletes on its own thread, also once it is closed. */
