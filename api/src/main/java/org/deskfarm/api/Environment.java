@@ -1,12 +1,18 @@
 package org.deskfarm.api;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The engine's side of a job. A job reaches it through {@link Job}'s own methods. */
 public abstract class Environment {
   protected Environment() {}
 
   protected abstract Map<String, String> parameters();
+
+  /** Null if it was not given. */
+  protected @Nullable String parameter(String name) {
+    return parameters().get(name);
+  }
 
   /** Shows that the task is not hung, and what it is doing. */
   protected abstract void status(String line);

@@ -2,6 +2,7 @@ package org.deskfarm.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,18 @@ public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
    * parameter is refused before the job starts. Parameters can be read from here on.
    */
   public void setUp() throws Exception {}
+
+  /**
+   * The parameters that only the reduce reads, such as a valuation date. Kept state stays good when
+   * they change. So {@link #setUp}, the map and the combiner fail if they ask for one: read them
+   * from {@link #setUpReduce} on. Called before {@code setUp}; none by default.
+   */
+  public Set<String> reduceParameters() {
+    return Set.of();
+  }
+
+  /** Called after {@link #setUp} in each reduce, and on the submitting machine. */
+  public void setUpReduce() throws Exception {}
 
   /** Called for each group, in key order. By default it writes each record as a line, with tabs. */
   public void reduce(Group group, Output out) throws Exception {
@@ -83,13 +96,22 @@ public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
     return new Fields(schema, Schema.Role.VALUE);
   }
 
+  /**
+   * Declares a value that only the combiner sets, such as how many records it has folded in. The
+   * job's records are then folded only in kept state, and other runs pay nothing for the combiner.
+   * That suits a job whose keys seldom repeat within one map.
+   */
+  protected final CombinerField combinerField() {
+    return schema.addCombinerField();
+  }
+
   protected final Counter counter(String name) {
     return counters.computeIfAbsent(name, unused -> new Counter());
   }
 
   /** A parameter that must be given. */
   protected final String parameter(String name) {
-    String value = environment().parameters().get(name);
+    String value = environment().parameter(name);
     if (value == null) {
       throw new IllegalArgumentException("The job needs the parameter '" + name + "'.");
     }
@@ -97,7 +119,8 @@ public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
   }
 
   protected final String parameter(String name, String otherwise) {
-    return environment().parameters().getOrDefault(name, otherwise);
+    String value = environment().parameter(name);
+    return value == null ? otherwise : value;
   }
 
   protected final long longParameter(String name, long otherwise) {

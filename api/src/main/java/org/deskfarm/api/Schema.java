@@ -17,25 +17,50 @@ public final class Schema {
 
   private final List<Field> fields = new ArrayList<>();
   private final List<Role> roles = new ArrayList<>();
+  private final List<CombinerField> combinerFields = new ArrayList<>();
   private boolean closed;
   boolean readsLines;
 
   Schema() {}
 
   <F extends Field> F add(Role role, F field) {
-    if (closed) {
-      throw new IllegalStateException("Declare fields when the job is constructed, or in setUp.");
-    }
+    requireRoom();
     if (!roles.isEmpty() && role.compareTo(roles.get(roles.size() - 1)) < 0) {
       throw new IllegalStateException(
           "Declare fields in this order: partitionBy, groupBy, sortBy, value.");
     }
-    if (fields.size() == MAX_FIELDS) {
-      throw new IllegalStateException("A job may declare " + MAX_FIELDS + " fields at most.");
-    }
+
     fields.add(field);
     roles.add(role);
     return field;
+  }
+
+  CombinerField addCombinerField() {
+    requireRoom();
+    var field = new CombinerField();
+    combinerFields.add(field);
+    return field;
+  }
+
+  private void requireRoom() {
+    if (closed) {
+      throw new IllegalStateException("Declare fields when the job is constructed, or in setUp.");
+    }
+    if (fields.size() + combinerFields.size() == MAX_FIELDS) {
+      throw new IllegalStateException("A job may declare " + MAX_FIELDS + " fields at most.");
+    }
+  }
+
+  /** How many values only the combiner sets. {@link #size} leaves them out. */
+  public int combinerFields() {
+    return combinerFields.size();
+  }
+
+  /** Says that the records have those values too, as numbers that follow all the other fields. */
+  public void includeCombinerFields() {
+    for (int i = 0; i < combinerFields.size(); i++) {
+      combinerFields.get(i).index = fields.size() + i;
+    }
   }
 
   void close() {

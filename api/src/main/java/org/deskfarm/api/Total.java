@@ -16,6 +16,10 @@ public abstract class Total extends Tuple {
     setNumber(field.index, value);
   }
 
+  public final void set(CombinerField field, long value) {
+    setNumber(field.index, value);
+  }
+
   public final void set(DoubleField field, double value) {
     setNumber(field.index, Field.ordered(Double.doubleToLongBits(value)));
   }
@@ -27,6 +31,11 @@ public abstract class Total extends Tuple {
 
   public final void set(DateField field, LocalDate value) {
     setNumber(field.index, value.toEpochDay());
+  }
+
+  /** Sets a date from its days since 1970-01-01. */
+  public final void setEpochDay(DateField field, long epochDay) {
+    setNumber(field.index, epochDay);
   }
 
   public final void set(TextField field, Text value) {

@@ -15,6 +15,10 @@ public abstract class Tuple {
     return number(field.index) ^ field.flip;
   }
 
+  public final long get(CombinerField field) {
+    return field.index < 0 ? 0 : number(field.index);
+  }
+
   public final double get(DoubleField field) {
     return Double.longBitsToDouble(Field.ordered(number(field.index) ^ field.flip));
   }

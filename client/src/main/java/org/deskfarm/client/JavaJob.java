@@ -61,7 +61,8 @@ public record JavaJob(
         .getProgramBuilder()
         .setJava(inspection.toProgram(className))
         .setRecords(shape().records())
-        .putAllParameters(parameters);
+        .putAllParameters(parameters)
+        .addAllReduceParameters(shape().reduceParameters());
     if (!shape().hasReducer()) {
       return submit.setReducers(0);
     }

@@ -15,7 +15,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 public final class TaskContext {
   private static final int MAX_TEXT_LENGTH = 256;
 
-  private final long memoryBytes;
+  private volatile long memoryBytes;
   private final Map<String, Long> counters = new TreeMap<>();
   private final CounterLimits limits = new CounterLimits();
   private final AtomicBoolean showedLife = new AtomicBoolean();
@@ -32,6 +32,11 @@ public final class TaskContext {
   /** What the engine may spend on this task's buffers. The job's own share is already taken off. */
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  /** For a task that both reads and writes sorted runs, each with a half. */
+  public void halveMemory() {
+    memoryBytes = memoryBytes() / 2;
   }
 
   /**

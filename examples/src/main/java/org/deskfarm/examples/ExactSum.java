@@ -21,11 +21,19 @@ final class ExactSum {
   }
 
   void add(long term) {
+    wraps += wraps(sum, term);
+    sum += term;
+  }
+
+  /** For a term that is itself a sum, and has wrapped so often. */
+  void addWraps(long count) {
+    wraps += count;
+  }
+
+  /** 1 if adding these passes the upper limit, -1 if it passes the lower, and otherwise 0. */
+  static int wraps(long sum, long term) {
     long next = sum + term;
-    if (((sum ^ next) & (term ^ next)) < 0) {
-      wraps += Long.signum(term);
-    }
-    sum = next;
+    return ((sum ^ next) & (term ^ next)) < 0 ? Long.signum(term) : 0;
   }
 
   long value() {

@@ -5,6 +5,8 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Batch;
 import org.deskfarm.api.BatchJob;
 import org.deskfarm.api.Column;
+import org.deskfarm.api.Combiner;
+import org.deskfarm.api.CombinerField;
 import org.deskfarm.api.DateField;
 import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Group;
@@ -14,6 +16,8 @@ import org.deskfarm.api.Longs;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Serial;
+import org.deskfarm.api.Total;
+import org.deskfarm.api.Tuple;
 
 /**
  * The nightly risk job. From claim transactions, it writes one line for each policy and loss year.
@@ -21,7 +25,7 @@ import org.deskfarm.api.Serial;
  * <p>A claim's reserve is that of its latest transaction, by date and then by id. Its incurred
  * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
  */
-public final class RiskJob extends BatchJob implements IndependentKeys, PureMap {
+public final class RiskJob extends BatchJob implements Combiner, IndependentKeys, PureMap {
   private static final long RETENTION_CENTS = 5_000_000;
   private static final long LAYER_CENTS = 95_000_000;
   private static final int POLICY_DIGITS = 10;
@@ -41,6 +45,11 @@ public final class RiskJob extends BatchJob implements IndependentKeys, PureMap 
   private final LongField transaction = value().longField();
   private final LongField paid = value().longField();
   private final LongField reserve = value().longField();
+
+  // A folded record is a claim's latest transaction, with all that was paid, and these of the rest.
+  private final CombinerField earlier = combinerField();
+  private final CombinerField earlierIdSum = combinerField();
+  private final CombinerField paidWraps = combinerField();
 
   // The totals of the policy and year at hand.
   private final ExactSum totalPaid = new ExactSum("the sum of paid_cents");
@@ -81,6 +90,24 @@ public final class RiskJob extends BatchJob implements IndependentKeys, PureMap 
   }
 
   @Override
+  public void combine(Total total, Tuple next) {
+    long sum = total.get(paid);
+    total.set(
+        paidWraps,
+        total.get(paidWraps) + next.get(paidWraps) + ExactSum.wraps(sum, next.get(paid)));
+    total.set(paid, sum + next.get(paid));
+    total.set(earlier, total.get(earlier) + next.get(earlier) + 1);
+    long earlierId = next.get(transaction);
+    if (isLater(next.epochDay(date), earlierId, total.epochDay(date), total.get(transaction))) {
+      earlierId = total.get(transaction);
+      total.setEpochDay(date, next.epochDay(date));
+      total.set(transaction, next.get(transaction));
+      total.set(reserve, next.get(reserve));
+    }
+    total.set(earlierIdSum, total.get(earlierIdSum) + next.get(earlierIdSum) + earlierId);
+  }
+
+  @Override
   public void reduce(Group group, Output out) {
     resetTotals();
     boolean more = group.next();
@@ -111,7 +138,7 @@ public final class RiskJob extends BatchJob implements IndependentKeys, PureMap 
     do {
       long day = group.epochDay(date);
       long id = group.get(transaction);
-      if (day > latestDay || (day == latestDay && id > latestId)) {
+      if (isLater(day, id, latestDay, latestId)) {
         latestDay = day;
         latestId = id;
         latestReserve = group.get(reserve);
@@ -121,6 +148,9 @@ public final class RiskJob extends BatchJob implements IndependentKeys, PureMap 
       totalPaid.add(cents);
       transactions++;
       transactionIdSum += id;
+      if (group.get(earlier) != 0) {
+        addEarlier(group);
+      }
       more = group.next();
     } while (more && group.get(claim) == claimId);
 
@@ -131,6 +161,17 @@ public final class RiskJob extends BatchJob implements IndependentKeys, PureMap 
     ceded += Math.min(Math.max(incurred, RETENTION_CENTS) - RETENTION_CENTS, LAYER_CENTS);
     claims++;
     return more;
+  }
+
+  private void addEarlier(Tuple folded) {
+    transactions += folded.get(earlier);
+    transactionIdSum += folded.get(earlierIdSum);
+    claimIncurred.addWraps(folded.get(paidWraps));
+    totalPaid.addWraps(folded.get(paidWraps));
+  }
+
+  private static boolean isLater(long day, long id, long otherDay, long otherId) {
+    return day > otherDay || (day == otherDay && id > otherId);
   }
 
   private void writeTotals(Group group, Output out) {

@@ -66,9 +66,9 @@ final class Admission {
   }
 
   /** The rest of the decision on a job whose wait is over. */
-  Admitted.Builder start(SubmitJob job, int slots) {
+  Admitted.Builder start(SubmitJob job, Identity user, int slots) {
     Selection.Input input = select(job);
-    return size(job, choose(job, input), input.files(), slots);
+    return size(job, user, choose(job, input), input.files(), slots);
   }
 
   /** Whether, since this was last asked, a job has lacked memory that a failed one is keeping. */
@@ -99,7 +99,7 @@ final class Admission {
     admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
     return input == null
         ? submission.setDeferred(admitted)
-        : submission.setAdmitted(size(job, admitted, input.files(), slots));
+        : submission.setAdmitted(size(job, user, admitted, input.files(), slots));
   }
 
   private static Admitted.Builder defer(SubmitJob job) {
@@ -127,18 +127,20 @@ final class Admission {
   }
 
   private Admitted.Builder size(
-      SubmitJob job, Admitted.Builder admitted, FileList files, int slots) {
+      SubmitJob job, Identity user, Admitted.Builder admitted, FileList files, int slots) {
     checkRoom(files);
     var sizing =
         new Sizing(job.getInputsCount() > 0, files.bytes(), job.getMaps(), Math.max(1, slots));
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
     boolean even = job.getEvenPartitions() && sizing.evenEnough(reducers);
     boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
-    return admitted
+    admitted
         .setBanded(true)
         .setReducers(reducers)
         .setSliceBytes(sizing.sliceBytes())
         .setWantedRanges(splittable ? sizing.ranges() : 0);
+    ReusePlanner.plan(job, user, files, admitted, storage.states());
+    return admitted;
   }
 
   /** Failed jobs give way, so the job is worth deciding on again for as long as there are any. */

@@ -55,7 +55,7 @@ final class Chains {
       }
       record.setStart(
           JobStart.newBuilder()
-              .setAdmitted(admission.start(job.spec(), context.slots()))
+              .setAdmitted(admission.start(job.spec(), job.history().submitter(), context.slots()))
               .setLeader(context.mark));
     } catch (Refused refused) {
       if (refused.reason() == Reason.CHANGED) {

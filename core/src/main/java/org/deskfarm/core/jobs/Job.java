@@ -21,8 +21,10 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PathVersion;
+import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.ReusePlan;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.SubmitJob;
@@ -45,6 +47,7 @@ final class Job {
   final Shuffle shuffle;
   final Winners winners;
   final JobHistory history;
+  final KeptWork kept;
 
   private final JobStorage storage;
   private final List<Integer> leases;
@@ -70,6 +73,7 @@ final class Job {
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
     retryBudget = new RetryBudget(image.getStrikesList());
+    kept = new KeptWork(this, storage, image.getKept());
     suspension = image.hasSuspension() ? image.getSuspension() : null;
   }
 
@@ -80,6 +84,7 @@ final class Job {
     }
     return image
         .setSpec(spec)
+        .setKept(kept.image())
         .setInputTraits(agreement.traits())
         .setSliceBytes(splits.sliceBytes())
         .addAllLeases(leases)
@@ -131,7 +136,26 @@ final class Job {
             .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
       }
     }
+    kept.instruct(task, name);
     return task.build();
+  }
+
+  /** Enters the kept runs that the leader has chosen for a new job. */
+  void reuse(ReusePlan plan) {
+    for (Winner winner : kept.begin(plan)) {
+      var _ = agreement.add(winner.getOutput().getInputTraits());
+      var _ = winners.add(winner);
+      var _ = kept.entered(winner);
+      history.count(winner, mappedBytes(winner), share(winner), 1);
+    }
+    kept.report();
+    history.tasksChanged(winners);
+  }
+
+  void judge(PurityVerdict verdict) {
+    if (!kept.judge(verdict)) {
+      dropKeptRuns();
+    }
   }
 
   void openLease(long leader) {
@@ -142,8 +166,8 @@ final class Job {
   /** Names the attempt its task's winner, unless it is late, stale or short of copies. */
   void win(TaskWon won, long time) {
     AttemptDone done = won.getAttempt();
-    Winner winner = asWinner(won);
-    if (!stored(winner, done) || !winners.admits(winner, won.getReplaces())) {
+    Winner winner = kept.forLedger(asWinner(won), done.getResult().getOutput().getInputTraits());
+    if (winner == null || !stored(winner, done) || !winners.admits(winner, won.getReplaces())) {
       history.discarded(done.getTimes().getRunMillis());
       return;
     }
@@ -158,8 +182,12 @@ final class Job {
     if (done.getResult().getOutput().hasMap()) {
       shuffle.legacyMapWon(done.getResult().getOutput().getMap(), winners.mapped());
     }
+    boolean pure = kept.entered(winner);
     history.count(winner, mappedBytes(winner), share(winner), 1);
     history.won(done, won.getPeer(), input(done.getTask()), winners, time);
+    if (!pure) {
+      dropKeptRuns();
+    }
   }
 
   void layOut(ShuffleLayout layout) {
@@ -170,6 +198,8 @@ final class Job {
   void revoke(Ousting ousting) {
     if (ousting.getMapOnce()) {
       shuffle.mapOnce();
+      kept.impure("two floors' maps of one split gave different records");
+      dropKeptRuns();
     }
     revoke(
         winner ->
@@ -189,7 +219,11 @@ final class Job {
 
   /** Has all that a PC won done again. */
   void discardWorkOf(String peer) {
-    revoke(winner -> winner.getPeer().equals(peer));
+    if (winners.maps().stream()
+        .anyMatch(map -> map.getKeptFrom() != 0 && kept.isWorkOf(map, peer))) {
+      kept.note("PC " + peer + " made kept runs, and was then put in quarantine");
+    }
+    revoke(winner -> kept.isWorkOf(winner, peer));
   }
 
   void fail(TaskFailed setback, long time) {
@@ -209,7 +243,7 @@ final class Job {
 
   /** Whether every task has a winner, and every object of the output still has three copies. */
   boolean ready() {
-    return winners.complete() && winners.parts().stream().allMatch(this::safe);
+    return winners.complete() && !kept.unchecked() && winners.parts().stream().allMatch(this::safe);
   }
 
   boolean safe(Winner part) {
@@ -218,7 +252,7 @@ final class Job {
 
   /** Publishes the whole output in this one step. */
   void commit(long time) {
-    if (!winners.audit()) {
+    if (!winners.audit() || !kept.audit()) {
       end(JobState.FAILED, "the winning tasks don't account for each record exactly once", time);
       return;
     }
@@ -230,12 +264,14 @@ final class Job {
     files.add(file("_SUCCESS", List.of()));
     storage.publish(spec.getOutput(), history.user(), files);
     history.published(JobDigests.output(winners.parts()), splits.count());
+    kept.publish();
     end(JobState.COMMITTED, "", time);
   }
 
   void end(JobState state, String failure, long time) {
     if (state != JobState.COMMITTED) {
       storage.unreserve(spec.getOutput());
+      kept.unreserve();
     }
     release();
     history.ended(state, failure, time);
@@ -246,20 +282,23 @@ final class Job {
    */
   private void suspend(String failure, long keepMillis, long time) {
     storage.unreserve(spec.getOutput());
+    kept.unreserve();
     leases.forEach(storage::closeLease);
     leases.clear();
     leaseHolder = 0;
-    var kept = Suspension.newBuilder().setExpires(storage.elapsedMillis() + keepMillis);
+    var held = Suspension.newBuilder().setExpires(storage.elapsedMillis() + keepMillis);
     guardedPaths()
-        .forEach(path -> kept.addGuardedBuilder().setPath(path).setVersion(storage.version(path)));
-    suspension = kept.build();
+        .forEach(path -> held.addGuardedBuilder().setPath(path).setVersion(storage.version(path)));
+    suspension = held.build();
     history.ended(JobState.FAILED, failure, time);
     history.suspended(time + keepMillis);
   }
 
   /** What the commit would replace, and so must be as the job left it. */
   private List<String> guardedPaths() {
-    return List.of(spec.getOutput());
+    return kept.active()
+        ? List.of(spec.getOutput(), kept.plan().getPath())
+        : List.of(spec.getOutput());
   }
 
   boolean suspended() {
@@ -284,7 +323,11 @@ final class Job {
   /** Changes nothing if it is refused. */
   void resume(JobResumption resumption, long time) {
     checkUnchanged();
+    if (kept.active()) {
+      storage.states().check(kept.plan().getPath(), history.submitter());
+    }
     storage.reserve(resumption.getOutput().toBuilder().setJob(id()).build(), history.submitter());
+    kept.reserve();
     suspension = null;
     if (resumption.getMemoryBytes() > 0) {
       SubmitJob.Builder changed = spec.toBuilder();
@@ -305,6 +348,7 @@ final class Job {
 
   private void release() {
     storage.releaseInput(id());
+    kept.release();
     code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     winners.all().forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
     leases.forEach(storage::closeLease);
@@ -333,6 +377,10 @@ final class Job {
         .build();
   }
 
+  private void dropKeptRuns() {
+    revoke(winner -> winner.getKeptFrom() != 0);
+  }
+
   private void revoke(Predicate<Winner> doubted) {
     oust(winners.revoke(doubted), TaskName.getDefaultInstance());
     history.tasksChanged(winners);
@@ -342,7 +390,13 @@ final class Job {
     for (Winner winner : ousted) {
       Tasks.objects(winner.getOutput()).forEach(storage::release);
       history.count(winner, mappedBytes(winner), share(winner), -1);
-      history.ousted(winner, !winner.getTask().equals(replaced));
+      kept.ousted(winner);
+      if (winner.getKeptFrom() == 0) {
+        history.ousted(winner, !winner.getTask().equals(replaced));
+      }
+    }
+    if (ousted.stream().anyMatch(winner -> winner.getKeptFrom() != 0)) {
+      kept.report();
     }
   }
 

@@ -174,13 +174,26 @@ final class JobHistory {
     add(Tally.newBuilder().setDiscardedAttempts(1).setWastedTaskMillis(millis).build());
   }
 
+  void keeps(String state, String note) {
+    status.setKeptState(state).setReuseNote(note);
+  }
+
+  void reused(long inputBytes, int maps) {
+    status.getFiguresBuilder().setReusedInputBytes(inputBytes).setReusedMaps(maps);
+  }
+
+  /** Counts runs that are no map's. */
+  void shuffled(long bytes) {
+    status.getFiguresBuilder().setShuffleBytes(shuffleBytes() + bytes);
+  }
+
   void leaderChanged() {
     status.getFiguresBuilder().setLeaderChanges(status.getFigures().getLeaderChanges() + 1);
   }
 
   void tasksChanged(Winners winners) {
     status
-        .setMapsDone(winners.maps().size())
+        .setMapsDone(winners.maps().size() - status.getFiguresOrBuilder().getReusedMaps())
         .setReducersDone(winners.partitionsDone())
         .setRanges(winners.reduceTasks())
         .setRangesDone(winners.reduces().size());

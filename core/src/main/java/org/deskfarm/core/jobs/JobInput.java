@@ -72,6 +72,16 @@ final class JobInput {
     return generators + fileStarts[files.count()];
   }
 
+  /** Its place among the files. */
+  int file(int split) {
+    return runOf(split, fileStarts);
+  }
+
+  /** Past the last file, the number of splits. */
+  int firstSplit(int file) {
+    return fileStarts[file];
+  }
+
   String path(int split) {
     return generators > 0 ? "" : files.path(runOf(split, fileStarts));
   }
@@ -164,7 +174,7 @@ final class JobInput {
   }
 
   /** The last run that starts at or before a position. Empty runs make equal starts. */
-  private static int runOf(int position, int[] starts) {
+  static int runOf(int position, int[] starts) {
     int low = 0;
     int high = starts.length - 1;
     while (high - low > 1) {

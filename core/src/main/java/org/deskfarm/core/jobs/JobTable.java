@@ -116,6 +116,7 @@ public final class JobTable {
   public void discardWorkOf(String peer) {
     running.values().forEach(job -> job.discardWorkOf(peer));
     suspended.values().forEach(job -> job.discardWorkOf(peer));
+    storage.states().dropWorkOf(peer);
   }
 
   JobStorage storage() {
@@ -187,9 +188,10 @@ public final class JobTable {
       case MOVE -> job.shuffle.move(record.getMove());
       case REVOKE -> job.revoke(record.getRevoke());
       case RESTART -> job.restart();
+      case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case PRIORITY -> setPriority(job, record.getPriority());
-      case PURITY, SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
+      case SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
     if (job.history.state() == JobState.RUNNING && job.ready()) {
       job.commit(time);
@@ -207,7 +209,7 @@ public final class JobTable {
     switch (record.getKindCase()) {
       case START -> {
         JobStart start = record.getStart();
-        FileList input = find(start.getAdmitted());
+        FileList input = find(start.getAdmitted(), job.history().submitter());
         waiting.remove(job.history().id());
         start(job.history(), job.spec(), start.getAdmitted(), input, start.getLeader(), time);
       }
@@ -281,7 +283,7 @@ public final class JobTable {
 
   private long admitted(Submission submission, Identity user, long time) {
     Admitted admitted = submission.getAdmitted();
-    FileList input = find(admitted);
+    FileList input = find(admitted, user);
     SubmitJob spec = withCode(submission.getJob()).build();
     reserve(admitted, user);
     JobHistory history = create(spec, submission, user, time);
@@ -312,7 +314,9 @@ public final class JobTable {
     return numbered();
   }
 
-  private FileList find(Admitted admitted) {
+  /** Refuses if the log has overtaken the leader's choice of files, or of kept runs. */
+  private FileList find(Admitted admitted, Identity user) {
+    KeptWork.check(admitted.getReuse(), user, storage.states());
     FileList input = storage.find(admitted.getInput());
     if (input == null) {
       throw new Refused(Reason.CHANGED, "the input changed while the job was being submitted");
@@ -390,6 +394,7 @@ public final class JobTable {
     var job = new Job(image.build(), history, storage);
     running.put(job.id(), job);
     job.openLease(leader);
+    job.reuse(admitted.getReuse());
   }
 
   private void enter(JobImage image) {

@@ -3,7 +3,10 @@ package org.deskfarm.core.jobs;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
@@ -24,7 +27,7 @@ public final class Tasks {
     if (task.hasRange()) {
       return "reduce " + task.getRange();
     }
-    return (task.getSample() ? "sample " : "map ") + task.getSplits(0);
+    return (task.getCheck() ? "check " : task.getSample() ? "sample " : "map ") + task.getSplits(0);
   }
 
   /** The numbers of the bands in a mask. */
@@ -47,9 +50,13 @@ public final class Tasks {
 
   /** All that a task wrote. */
   public static List<Long> objects(TaskOutput output) {
-    return output.getRunsCount() > 0
-        ? output.getRunsList().stream().map(run -> run.getObject().getId()).toList()
-        : objects(output.getChunksList());
+    return Stream.of(
+            output.getRunsList().stream().map(MapOutput::getObject),
+            output.getChunksList().stream().map(Chunk::getObject),
+            output.getFold().getRunsList().stream().map(MapOutput::getObject))
+        .flatMap(objects -> objects)
+        .map(ObjectRef::getId)
+        .toList();
   }
 
   static List<Long> objects(List<Chunk> chunks) {

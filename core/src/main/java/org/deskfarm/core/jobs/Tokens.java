@@ -37,6 +37,9 @@ final class Tokens {
             .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
     essence.getShippedBuilderList().forEach(ShippedFile.Builder::clearManifest);
+    if (job.hasIncremental()) {
+      essence.getIncrementalBuilder().clearKey();
+    }
     return essence;
   }
 

@@ -32,6 +32,9 @@ public record OutputPlace(ObjectRef object, Place place, boolean crosses) {
     for (Chunk chunk : output.getChunksList()) {
       places.add(new OutputPlace(chunk.getObject(), part.build(), false));
     }
+    for (MapOutput run : output.getFold().getRunsList()) {
+      places.add(new OutputPlace(run.getObject(), part.setFloor(ownFloor).build(), false));
+    }
     return places;
   }
 }

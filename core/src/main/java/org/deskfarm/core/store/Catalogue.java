@@ -37,6 +37,7 @@ public final class Catalogue implements JobStorage {
   private final Trash trash = new Trash(clock, holdings, inputs);
   final Namespace names = new Namespace(clock, trash);
   private final Outputs outputs = new Outputs(clock, objects, holdings, names);
+  private final KeptStates states = new KeptStates(clock, objects, holdings, names);
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
   final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
 
@@ -54,6 +55,7 @@ public final class Catalogue implements JobStorage {
     catalogue.habits.load(in);
     catalogue.holdings.load(in);
     catalogue.names.load(in);
+    catalogue.states.index();
     catalogue.inputs.load(in);
     catalogue.code.load(in);
     catalogue.puts.load(in);
@@ -146,6 +148,11 @@ public final class Catalogue implements JobStorage {
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
+  }
+
+  @Override
+  public KeptStates states() {
+    return states;
   }
 
   @Override

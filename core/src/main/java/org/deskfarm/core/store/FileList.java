@@ -44,6 +44,11 @@ public final class FileList {
     return files[file].packed();
   }
 
+  /** When its put, or the job that wrote it, committed. */
+  public long createdMillis(int file) {
+    return files[file].createdMillis;
+  }
+
   public long bytes() {
     return Arrays.stream(files).mapToLong(file -> file.packed().size()).sum();
   }

@@ -37,6 +37,11 @@ final class Footprint {
         + (manifest == null ? 0 : ofManifest(manifest.serialised().size(), manifest.chunkCount()));
   }
 
+  /** It is there once more while a snapshot is written, and parsed while a job is admitted. */
+  static long ofKeptState(long bytes) {
+    return 4 * bytes;
+  }
+
   static long ofName(long length) {
     return 3 * length;
   }

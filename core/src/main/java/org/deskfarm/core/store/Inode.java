@@ -2,11 +2,13 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -36,7 +38,8 @@ final class Inode {
   /** Only means something while a snapshot is written. */
   int numberInSnapshot;
 
-  private final @Nullable PackedManifest manifest;
+  private @Nullable PackedManifest manifest;
+  private @Nullable ByteString keptState;
   private final NavigableMap<String, Inode> children;
   private long size;
   private long footprint;
@@ -60,6 +63,37 @@ final class Inode {
 
   boolean isFolder() {
     return manifest == null;
+  }
+
+  boolean isKeptState() {
+    return keptState != null;
+  }
+
+  /** Serialised. */
+  ByteString keptState() {
+    return requireNonNull(keptState);
+  }
+
+  /** For a file that has no name yet, or under {@link #rewriteStates}. */
+  void setKeptState(ByteString state, Manifest runs) {
+    keptState = state;
+    manifest = new PackedManifest(runs);
+    size = manifest.size();
+    footprint = Footprint.ofNode(manifest) + Footprint.ofKeptState(state.size());
+  }
+
+  /** Has each kept state here changed, and keeps the folders' totals right. */
+  void rewriteStates(Consumer<Inode> change) {
+    if (isKeptState()) {
+      change.accept(this);
+    }
+    for (Inode child : children.values()) {
+      size -= child.size;
+      footprint -= child.footprint;
+      child.rewriteStates(change);
+      size += child.size;
+      footprint += child.footprint;
+    }
   }
 
   Manifest manifest() {
@@ -193,6 +227,7 @@ final class Inode {
     return Entry.newBuilder()
         .setPath(path)
         .setFolder(isFolder())
+        .setKeptState(isKeptState())
         .setSize(size)
         .setStart(manifest == null ? 0 : manifest.start())
         .setOwner(owner)
@@ -215,6 +250,9 @@ final class Inode {
       fact.setManifest(manifest.serialised()).setSize(size);
       out.number(name, this);
     }
+    if (keptState != null) {
+      fact.setKeptState(keptState);
+    }
     if (origin != null) {
       fact.setJob(origin.job).setAltered(origin.altered);
     }
@@ -232,6 +270,10 @@ final class Inode {
             fact.getCreatedMillis(),
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest()) : null);
     node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
+    if (fact.hasKeptState()) {
+      node.setKeptState(
+          ByteString.copyFrom(fact.getKeptState().asReadOnlyByteBuffer()), node.manifest());
+    }
     if (fact.hasManifest()) {
       in.number(fact.getName(), node);
     }

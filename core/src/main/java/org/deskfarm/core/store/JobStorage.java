@@ -84,6 +84,8 @@ public interface JobStorage {
 
   void unreserve(String path);
 
+  KeptStates states();
+
   int openLease();
 
   /** Objects that were written under the lease but never added become garbage. */

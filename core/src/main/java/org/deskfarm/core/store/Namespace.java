@@ -7,6 +7,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -98,6 +99,19 @@ final class Namespace {
       trash.add(path, root.detach(Paths.names(path)), output);
     }
     root.attach(Paths.names(path), node, parentOwner, clock.date);
+  }
+
+  /** Gives up what has this name, if anything has, with no stay in the trash. */
+  void purge(String path) {
+    if (find(path) != null) {
+      trash.destroy(root.detach(Paths.names(path)));
+    }
+  }
+
+  /** Of the tree and the trash. */
+  void rewriteStates(Consumer<Inode> change) {
+    root.rewriteStates(change);
+    trash.rewriteStates(change);
   }
 
   void move(Move move, Identity user, boolean owned) {

@@ -107,6 +107,9 @@ final class Outputs {
     if (!node.isFolder() && node.packed().chunkCount() > 0) {
       version += node.packed().start();
     }
+    if (node.isKeptState()) {
+      version += node.keptState().size() + ObjectIds.hash(node.packed().size());
+    }
     for (var child : node.children().entrySet()) {
       version = ObjectIds.hash(version + child.getKey().hashCode()) + version(child.getValue());
     }

@@ -80,7 +80,7 @@ public final class PackedManifest {
     return ObjectIds.hash(first.getObject().getId()) + first.getBodyStart();
   }
 
-  long start() {
+  public long start() {
     return start;
   }
 

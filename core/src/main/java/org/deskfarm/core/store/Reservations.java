@@ -21,6 +21,11 @@ final class Reservations {
     return requireNonNull(byPath.remove(path));
   }
 
+  /** The job that has reserved just this name, or 0. */
+  long jobAt(String path) {
+    return byPath.getOrDefault(path, Reservation.getDefaultInstance()).getJob();
+  }
+
   boolean anyOf(long job) {
     return byPath.values().stream().anyMatch(each -> each.getJob() == job);
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TrashFact;
@@ -22,6 +23,7 @@ final class Trash {
   private final StoreClock clock;
   private final Holdings holdings;
   private final FrozenInputs inputs;
+  private Consumer<Inode> destroyed = _ -> {};
 
   /** Oldest first. */
   private final Set<Item> items = new LinkedHashSet<>();
@@ -79,6 +81,20 @@ final class Trash {
   void destroy(Inode node) {
     inputs.finishPinning();
     node.files().forEach(file -> file.packed().forEachObject(holdings::release));
+    destroyed.accept(node);
+  }
+
+  /** Says who is to hear of what is gone for good. */
+  void onDestroyed(Consumer<Inode> listener) {
+    destroyed = listener;
+  }
+
+  void rewriteStates(Consumer<Inode> change) {
+    for (Item item : items) {
+      footprint -= item.node.footprint();
+      item.node.rewriteStates(change);
+      footprint += item.node.footprint();
+    }
   }
 
   void expire() {

@@ -6,8 +6,13 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Refusal;
 
-/** Lists the files of a tree in the order of their whole paths, without building those paths. */
+/**
+ * Lists the files of a tree in the order of their whole paths, without building those paths. Kept
+ * states are passed over, and refused if they are named.
+ */
 final class TreeWalk {
   private final FileList.Builder files;
   private final BiPredicate<String, String> wanted;
@@ -42,6 +47,10 @@ final class TreeWalk {
   void add(String path, Inode node) {
     if (node.isFolder()) {
       addFolder(path, node);
+    } else if (node.isKeptState()) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          path + " is the kept state of an incremental job, which only that job can read");
     } else {
       files.add(Paths.parent(path), Paths.name(path), node);
     }
@@ -61,7 +70,7 @@ final class TreeWalk {
                 String next = waiting.remove();
                 addFolder(Paths.join(path, next), folder.child(next));
               }
-              if (!wanted.test(path, name)) {
+              if (child.isKeptState() || !wanted.test(path, name)) {
                 return;
               }
               if (child.isFolder()) {

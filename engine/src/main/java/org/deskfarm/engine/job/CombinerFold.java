@@ -30,7 +30,8 @@ final class CombinerFold implements RecordSink.Fold {
     }
   }
 
-  private static final class View extends Total {
+  /** Of row 0, until it is moved. */
+  static final class View extends Total {
     private final Rows rows;
     private final int keyFields;
     private final TextViews texts;

@@ -29,7 +29,9 @@ public final class JavaTasks {
     TaskOutput.Builder output =
         workload.getTask().hasMap()
             ? new MapRun(job, threads, workload, context).run()
-            : ReduceRun.run(job, threads, workload, context);
+            : workload.getTask().getReduce().getFolding()
+                ? FoldRun.run(job, workload, context)
+                : ReduceRun.run(job, threads, workload, context);
     // A pool that only seemed idle has woken by now, and waits in vain for its turn to write.
     threads.awaitIdle();
     job.reportCounters();
@@ -41,7 +43,15 @@ public final class JavaTasks {
     String name = program.getJava().getClassName();
     LoadedJob job;
     try {
-      job = LoadedJob.load(loader, name, program.getParametersMap(), context);
+      job =
+          LoadedJob.load(
+              loader, name, program.getParametersMap(), program.getReduceParametersList(), context);
+      if (!workload.getTask().getStateKey().isEmpty()) {
+        job.includeCombinerFields();
+      }
+      if (workload.getTask().hasReduce() && !workload.getTask().getReduce().getFolding()) {
+        job.setUpReduce();
+      }
     } catch (InvalidJobException e) {
       throw new TaskException(Blame.PROGRAM, String.valueOf(e.getMessage()), e);
     }

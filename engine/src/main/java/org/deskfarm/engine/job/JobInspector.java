@@ -77,6 +77,7 @@ public final class JobInspector {
       throws InvalidJobException {
     LoadedJob loaded = LoadedJob.load(loader, className, parameters, new TaskContext(0));
     Hooks.check(loaded.job.getClass());
+    loaded.setUpReduce();
     return loaded.shape();
   }
 

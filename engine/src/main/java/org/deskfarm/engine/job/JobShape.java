@@ -21,5 +21,7 @@ public record JobShape(
     boolean finishesReduces,
     boolean evenPartitions,
     boolean pureMap,
+    boolean combines,
+    List<String> reduceParameters,
     List<String> outputColumns)
     implements Serializable {}

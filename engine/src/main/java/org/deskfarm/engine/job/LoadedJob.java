@@ -2,8 +2,13 @@ package org.deskfarm.engine.job;
 
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.deskfarm.api.Combiner;
 import org.deskfarm.api.CsvJob;
 import org.deskfarm.api.Environment;
 import org.deskfarm.api.GeneratorJob;
@@ -16,6 +21,7 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.shuffle.Layout;
 import org.deskfarm.format.wire.RecordKind;
+import org.jspecify.annotations.Nullable;
 
 /** One task's instance of a job, set up and ready. */
 final class LoadedJob extends Environment {
@@ -25,7 +31,15 @@ final class LoadedJob extends Environment {
   private final Map<String, String> parameters;
   private final TaskContext context;
 
-  private LoadedJob(Job job, Map<String, String> parameters, TaskContext context) throws Exception {
+  private final Set<String> reduceParameters;
+  private boolean reducing;
+  private int combinerFields;
+
+  private LoadedJob(
+      Job job, Map<String, String> parameters, Collection<String> forReduces, TaskContext context)
+      throws Exception {
+    reduceParameters = new TreeSet<>(job.reduceParameters());
+    reduceParameters.addAll(forReduces);
     this.job = job;
     this.parameters = parameters;
     this.context = context;
@@ -35,14 +49,52 @@ final class LoadedJob extends Environment {
   static LoadedJob load(
       ClassLoader loader, String className, Map<String, String> parameters, TaskContext context)
       throws InvalidJobException {
+    return load(loader, className, parameters, List.of(), context);
+  }
+
+  /**
+   * {@code forReduces} names parameters that are the reduce's alone, besides those that the job
+   * does.
+   */
+  static LoadedJob load(
+      ClassLoader loader,
+      String className,
+      Map<String, String> parameters,
+      Collection<String> forReduces,
+      TaskContext context)
+      throws InvalidJobException {
     Job job = construct(loader, className);
     try {
-      return new LoadedJob(job, parameters, context);
+      return new LoadedJob(job, parameters, forReduces, context);
     } catch (TaskException e) {
       throw e;
     } catch (Exception | LinkageError e) {
       throw new InvalidJobException(className + ".setUp threw " + Thrown.describe(e), e);
     }
+  }
+
+  /** From here on the job may read every parameter. */
+  void setUpReduce() throws InvalidJobException {
+    reducing = true;
+    try {
+      job.setUpReduce();
+    } catch (TaskException e) {
+      throw e;
+    } catch (Exception | LinkageError e) {
+      throw new InvalidJobException(
+          job.getClass().getName() + ".setUpReduce threw " + Thrown.describe(e), e);
+    }
+  }
+
+  /** For records that are kept as state, where they may be folded. */
+  void includeCombinerFields() {
+    schema.includeCombinerFields();
+    combinerFields = schema.combinerFields();
+  }
+
+  /** Null unless maps are to fold what they emit. */
+  @Nullable Combiner mapCombiner() {
+    return job instanceof Combiner combiner && schema.combinerFields() == 0 ? combiner : null;
   }
 
   JobShape shape() {
@@ -54,6 +106,8 @@ final class LoadedJob extends Environment {
         finishesReduces(),
         schema.partitionFields() == schema.groupFields(),
         job instanceof PureMap,
+        job instanceof Combiner,
+        List.copyOf(reduceParameters),
         List.copyOf(job.outputColumns()));
   }
 
@@ -72,6 +126,7 @@ final class LoadedJob extends Environment {
     for (int index = 0; index < schema.size(); index++) {
       types.add(schema.isBytes(index) ? Layout.Type.TEXT : Layout.Type.NUMBER);
     }
+    types.addAll(Collections.nCopies(combinerFields, Layout.Type.NUMBER));
     return new Layout(types, schema.partitionFields(), schema.groupFields(), schema.sortFields());
   }
 
@@ -82,6 +137,18 @@ final class LoadedJob extends Environment {
   @Override
   protected Map<String, String> parameters() {
     return parameters;
+  }
+
+  @Override
+  protected @Nullable String parameter(String name) {
+    if (!reducing && reduceParameters.contains(name)) {
+      throw new IllegalStateException(
+          "The parameter '"
+              + name
+              + "' is the reduce's alone, so setUp, the map and the combiner can't read it. Read it"
+              + " in setUpReduce.");
+    }
+    return parameters.get(name);
   }
 
   @Override

@@ -72,8 +72,9 @@ final class MapRun {
   }
 
   private TaskOutput.Builder toShuffle() {
+    Combiner combiner = loaded.mapCombiner();
     ShuffleWriter shuffle =
-        loaded.job instanceof Combiner combiner
+        combiner != null
             ? ShuffleWriter.folding(
                 loaded.layout(),
                 workload,

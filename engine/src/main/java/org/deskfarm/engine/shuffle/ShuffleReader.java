@@ -1,5 +1,6 @@
 package org.deskfarm.engine.shuffle;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ReduceTask;
+import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
@@ -37,8 +39,10 @@ public final class ShuffleReader implements AutoCloseable {
     this.layout = layout;
     this.context = context;
     range = workload.getTask().getReduce();
+    Task task = workload.getTask();
+    ByteString key = task.getStateKey().isEmpty() ? task.getKey() : task.getStateKey();
     for (Extent extent : workload.getExtentsList()) {
-      pieces.add(new Piece(extent, workload.getTask().getKey(), extent.getSection()));
+      pieces.add(new Piece(extent, key, extent.getSection()));
     }
     spills = new Spills(layout, Path.of(workload.getScratch()), context);
   }

@@ -10,6 +10,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.shuffle.BaseWriter;
 import org.deskfarm.engine.shuffle.RecordCursor;
 import org.deskfarm.engine.shuffle.RecordSink;
 import org.deskfarm.engine.shuffle.ShuffleReader;
@@ -43,6 +44,9 @@ public final class StreamingTasks {
     TaskOutput.Builder output;
     if (task.hasMap() && task.getReducers() > 0) {
       output = run.mapIntoShuffle(run.portions());
+    } else if (task.getReduce().getFolding()) {
+      // A script's combiner may change keys, so its records are only merged.
+      output = BaseWriter.write(run.shuffled.layout(), workload, context, null);
     } else {
       PartWriter part = new PartWriter(workload);
       output = task.hasMap() ? run.mapOnly(run.portions(), part) : run.reduce(part);
@@ -77,7 +81,7 @@ public final class StreamingTasks {
     long records = 0;
     try {
       records =
-          writer.dropsRanges()
+          writer.dropsRanges() || !task.getStateKey().isEmpty()
               ? mapper.mapEachSplit(scripts, output, writer.sink()::nextSplit)
               : mapper.map(scripts, output);
     } catch (TaskException e) {

@@ -71,10 +71,30 @@ class JobInspectorTest {
   void tellsAJobsShape() throws Exception {
     assertThat(inspect(jar, "acme.Jobs$Totals", Map.of()))
         .isEqualTo(
-            new JobShape(RecordKind.CSV_ROWS, true, true, true, false, true, false, List.of()));
+            new JobShape(
+                RecordKind.CSV_ROWS,
+                true,
+                true,
+                true,
+                false,
+                true,
+                false,
+                false,
+                List.of(),
+                List.of()));
     assertThat(inspect(jar, "acme.Jobs$Dice", Map.of()))
         .isEqualTo(
-            new JobShape(RecordKind.LINES, false, false, false, false, true, false, List.of()));
+            new JobShape(
+                RecordKind.LINES,
+                false,
+                false,
+                false,
+                false,
+                true,
+                false,
+                false,
+                List.of(),
+                List.of()));
   }
 
   @ParameterizedTest

@@ -119,9 +119,13 @@ final class AttemptRun implements Runnable {
 
   private List<Extent> input() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     if (task.hasReduce()) {
-      return space
-          .gathering(order.getBand())
-          .await(task.getAttempt(), name.getRange(), this::tellMoved);
+      List<Extent> extents =
+          KeptRuns.fetchBase(task.getReduce(), tools.chunks(), scratch, this::count);
+      extents.addAll(
+          space
+              .gathering(order.getBand())
+              .await(task.getAttempt(), name.getRange(), this::tellMoved));
+      return extents;
     }
     var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
     return tools.chunks().fetch(chunks, order.getRecipes(), scratch, this::count);
@@ -146,12 +150,12 @@ final class AttemptRun implements Runnable {
             });
   }
 
-  private TaskResult compute(Workload workload) throws InterruptedException {
+  private TaskResult compute(Workload workload) throws IOException, InterruptedException {
     var slot = new CountDownLatch(1);
     tools.loop().execute(() -> ticket.ready(slot::countDown));
     slot.await();
     lap();
-    TaskResult result = tools.workers().run(workload, this::tell);
+    TaskResult result = KeptRuns.run(name, workload, step -> tools.workers().run(step, this::tell));
     done.getTimesBuilder().setRunMillis(lap());
     if (task.hasMap()) {
       space.mapped(workload.getExtentsList());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Requests;
@@ -32,7 +33,19 @@ final class ChunkFetcher {
 
   List<Extent> fetch(Stream<Chunk> chunks, Locations recipes, Path folder, LongConsumer progress)
       throws IOException, InterruptedException, OutOfReach {
-    List<Long> lacking = chunks.map(chunk -> chunk.getObject().getId()).distinct().toList();
+    List<Long> objects = chunks.map(chunk -> chunk.getObject().getId()).distinct().toList();
+    return fetch(objects, Piece::ofChunk, recipes, folder, progress);
+  }
+
+  /** The same piece of each of any stored objects. */
+  List<Extent> fetch(
+      List<Long> objects,
+      Function<Long, Piece> pieceOf,
+      Locations recipes,
+      Path folder,
+      LongConsumer progress)
+      throws IOException, InterruptedException, OutOfReach {
+    List<Long> lacking = objects;
     List<Extent> extents = new ArrayList<>();
     for (int tries = 0; !lacking.isEmpty(); tries++) {
       if (tries == TRIES) {
@@ -43,7 +56,7 @@ final class ChunkFetcher {
       try {
         Fetched<Extent> fetched =
             transfers.fetchToFiles(
-                lacking.stream().map(Piece::ofChunk).toList(),
+                lacking.stream().map(pieceOf).toList(),
                 tries == 0 ? recipes : Locations.getDefaultInstance(),
                 _ -> folder.resolve("chunks"),
                 progress);
