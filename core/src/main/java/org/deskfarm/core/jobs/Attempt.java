@@ -73,7 +73,8 @@ final class Attempt {
   /** Whether it holds a slot or soon will. Waiting reducers don't, so they can't starve maps. */
   boolean needsSlot(long now) {
     return switch (stage) {
-      case FETCHING -> now - startedAt < PROMPT_FETCH_MILLIS;
+      // A map of local input is running by now, though the next heartbeat has yet to say so.
+      case FETCHING -> now - startedAt < PROMPT_FETCH_MILLIS || 2 * localBytes > weight;
       case QUEUED, COMPUTING -> true;
       case STORING, UNRECOGNIZED -> false;
     };

@@ -2,7 +2,9 @@ package org.deskfarm.core.jobs;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskTimes;
 
@@ -43,6 +45,9 @@ final class Crossings {
   /** From a crossing map's start until it has something to send. */
   private double leadSeconds = 1;
 
+  /** The same, going by those that are running, since the first to finish are the smallest. */
+  private double runningLeadSeconds;
+
   /**
    * Of the job's other maps. While they fill the slots, nothing new can be started for the trunk.
    */
@@ -54,6 +59,9 @@ final class Crossings {
   }
 
   void started(Attempt attempt) {
+    if (runningLeadSeconds == 0 && attempt.crossingBytes > 0) {
+      runningLeadSeconds = computingSeconds(List.of(attempt), _ -> true);
+    }
     waiting.merge(attempt.worker.session.floor(), attempt.crossingBytes, Long::sum);
   }
 
@@ -63,17 +71,8 @@ final class Crossings {
   }
 
   void review(Collection<Attempt> attempts) {
-    mapSeconds =
-        attempts.stream()
-            .filter(
-                each -> each.stage == Stage.COMPUTING && each.fraction > 0 && !each.task.hasRange())
-            .mapToDouble(
-                each ->
-                    Math.min(
-                        (context.now() - each.stageSince) / 1000.0 / each.fraction,
-                        LONGEST_MAP_SECONDS))
-            .average()
-            .orElse(0);
+    mapSeconds = computingSeconds(attempts, _ -> true);
+    runningLeadSeconds = computingSeconds(attempts, each -> each.crossingBytes > 0);
     waiting.clear();
     for (Attempt attempt : attempts) {
       boolean stuck = context.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
@@ -81,6 +80,22 @@ final class Crossings {
         started(attempt);
       }
     }
+  }
+
+  /** How long these maps will have computed for in all, on average. */
+  private double computingSeconds(Collection<Attempt> attempts, Predicate<Attempt> counted) {
+    long now = context.now();
+    return attempts.stream()
+        .filter(each -> each.stage != Stage.STORING && !each.task.hasRange())
+        .filter(counted)
+        .mapToDouble(
+            each ->
+                each.computed() > 0
+                    ? (now - each.stageSince) / 1000.0 / each.fraction
+                    : each.weight / MapSizer.USUAL_BYTES_PER_SECOND)
+        .map(seconds -> Math.min(seconds, LONGEST_MAP_SECONDS))
+        .average()
+        .orElse(0);
   }
 
   double seconds(double bytes) {
@@ -102,7 +117,9 @@ final class Crossings {
   }
 
   private double horizonSeconds(double secondsPerMap) {
-    return MAPS_AHEAD * leadSeconds + SECONDS_AHEAD + secondsPerMap / 2;
+    return MAPS_AHEAD * Math.max(leadSeconds, runningLeadSeconds)
+        + SECONDS_AHEAD
+        + secondsPerMap / 2;
   }
 
   /**

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -62,6 +64,10 @@ final class MapPlanner {
   /** A rebuild reads a whole parity group, so its maps are this much smaller. */
   private static final int REBUILD_COST = 8;
 
+  /** A map is topped up from neighbours to this part of the least size. */
+  private static final int TOP_UP_PART = 3;
+
+  private static final long MOST_REBUILT_BYTES = 300_000_000;
   private static final int MOST_REBUILD_TRIES = 100;
   private static final long SMALL_INPUT_BYTES = 16_000_000;
   private static final long SMALL_SPLIT_BYTES = 8_000_000;
@@ -120,18 +126,30 @@ final class MapPlanner {
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
     Outlook outlook = outlook(worker, backlog, 0, Reason.HELP);
     var offers = offers(index.heldBy(worker.name(), backlog).iterator(), outlook, backlog);
-    if (outlook.room && (offers.isEmpty() || offers.firstKey().reason != Reason.EXPORT)) {
-      TaskName urgent = urgent(worker, backlog);
+    if (outlook.room) {
+      boolean exports = !offers.isEmpty() && offers.firstKey().reason == Reason.EXPORT;
+      TaskName urgent = urgent(worker, backlog, exports);
       if (urgent != null) {
         return urgent;
       }
     }
-    if (job.spec.getMaps() > 0 && index.complete() && !offers.isEmpty()) {
-      // The job has asked for maps of one size, so what this peer holds may not be enough.
+    if (index.complete() && !offers.isEmpty()) {
+      // What this peer holds may be too little for a map, or for the size that the job asked for.
       Offer best = offers.firstKey();
       IntList held = requireNonNull(offers.get(best));
-      if (held.size() * backlog.meanWeight() < sizer.bytes(worker.session, backlog, 1)) {
-        held.addAll(offers(pending(backlog), outlook, backlog).getOrDefault(best, IntList.of()));
+      long wanted =
+          job.spec.getMaps() > 0
+              ? sizer.bytes(worker.session, backlog, 1)
+              : sizer.leastBytes(backlog) / TOP_UP_PART;
+      long lacking = wanted / backlog.meanWeight() - held.size();
+      if (lacking > 0) {
+        IntSet own = new IntOpenHashSet(held);
+        offers(pending(backlog), outlook, backlog)
+            .getOrDefault(best, IntList.of())
+            .intStream()
+            .filter(split -> !own.contains(split))
+            .limit(lacking)
+            .forEach(held::add);
       }
     }
     return best(offers, worker, outlook, backlog);
@@ -152,8 +170,12 @@ final class MapPlanner {
 
   /** Whether so much is left that peers may be handed maps before they have a slot for them. */
   boolean plentiful(Backlog backlog) {
+    return plentiful(backlog, backlog.meanWeight());
+  }
+
+  private boolean plentiful(Backlog backlog, long bytesPerSlot) {
     return Tasks.bands(job.shuffle.allBands())
-        .allMatch(band -> backlog.pendingWeight(band) > bands.slots(band) * backlog.meanWeight());
+        .allMatch(band -> backlog.pendingWeight(band) > bands.slots(band) * bytesPerSlot);
   }
 
   /** How long the slowest floor needs for its pending splits. */
@@ -166,10 +188,11 @@ final class MapPlanner {
   }
 
   /** Orphans take longest. Exports are fetched from neighbours if the trunk would else idle. */
-  private @Nullable TaskName urgent(WorkerState worker, Backlog backlog) {
+  private @Nullable TaskName urgent(WorkerState worker, Backlog backlog, boolean holdsExports) {
     double horizon = crossings.horizonSeconds();
     boolean idling =
-        crossings.waitingSeconds(worker.session.floor()) < horizon / 2
+        !holdsExports
+            && crossings.waitingSeconds(worker.session.floor()) < horizon / 2
             && exportSeconds(context.floorBit(worker.session.floor()), backlog) > horizon;
     if (!idling && index.count(reach -> reach >= 0 && (reach & bands.workingFloors()) == 0) == 0) {
       return null;
@@ -181,7 +204,7 @@ final class MapPlanner {
     var offers = search(outlook, backlog);
     offers.keySet().removeIf(offer -> offer.reason == Reason.EXPORT && !idling);
     TaskName task = best(offers, worker, outlook, backlog);
-    if (task == null && idling) {
+    if (task == null) {
       vain.add(outlook);
     }
     return task;
@@ -227,7 +250,9 @@ final class MapPlanner {
                     + NEGLIGIBLE_SECONDS,
         imports,
         mayRebuild,
-        mayRebuild && crossings.slowerThanRebuilding(importSeconds(floor, backlog), mapSeconds),
+        mayRebuild
+            && mapBytes / REBUILD_COST >= (double) sizer.leastBytes(backlog)
+            && crossings.slowerThanRebuilding(importSeconds(floor, backlog), mapSeconds),
         worst);
   }
 
@@ -342,8 +367,7 @@ final class MapPlanner {
       Offer offer = entry.getKey();
       long room = room(offer, worker, outlook, backlog);
       IntList candidates = entry.getValue();
-      if (!index.complete() && candidates.size() * backlog.meanWeight() < room) {
-        // The survey is about to find more, and a small map now would only be one more map.
+      if (candidates.size() < worthStarting(room, backlog) / backlog.meanWeight()) {
         continue;
       } else if (offer.reason == Reason.REBUILD) {
         candidates = candidates.subList(0, Math.min(candidates.size(), MOST_REBUILD_TRIES));
@@ -367,6 +391,15 @@ final class MapPlanner {
     return null;
   }
 
+  /** While more such splits may yet be found, a small map would only be one more map. */
+  private long worthStarting(long room, Backlog backlog) {
+    long least = sizer.leastBytes(backlog);
+    if (!index.complete()) {
+      return room + backlog.meanWeight() - 1;
+    }
+    return plentiful(backlog, least) ? Math.min(room, least / TOP_UP_PART) : 0;
+  }
+
   private boolean stillOffered(
       int split, Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
     return offer.equals(offer(index.check(split), backlog.pending(split), outlook))
@@ -378,8 +411,15 @@ final class MapPlanner {
     double room = sizer.bytes(worker.session, backlog, bands.share(offer.bands));
     double crossing = sizer.expansion() * bands.share(offer.bands & ~outlook.own);
     room = crossing > 0 ? Math.min(room, crossings.largestBytes() / crossing) : room;
+    if (offer.reason == Reason.EXPORT
+        && job.spec.getMaps() == 0
+        && exportSeconds(outlook.floor, backlog) > crossings.horizonSeconds()) {
+      // The trunk sets the job's time, so this map must be ready before the trunk runs dry.
+      double inHand = crossings.waitingSeconds(worker.session.floor());
+      room = Math.min(room, (double) sizer.promptBytes(backlog, inHand));
+    }
     boolean rebuilt = offer.reason == Reason.ORPHAN || offer.reason == Reason.REBUILD;
-    return (long) (rebuilt ? room / REBUILD_COST : room);
+    return (long) (rebuilt ? Math.min(room / REBUILD_COST, MOST_REBUILT_BYTES) : room);
   }
 
   private boolean full(Collection<Integer> splits, int next, long room, Backlog backlog) {

@@ -17,7 +17,7 @@ final class MapSizer {
   private static final int TAPER = 8;
 
   /** But no smaller than this part of the input, since every reader is told of every run. */
-  private static final int MOST_SMALL_MAPS = 13_000;
+  private static final int MOST_SMALL_MAPS = 11_000;
 
   private static final int COLD_SLOWDOWN = 3;
   private static final double LONGEST_SECONDS = 45;
@@ -27,7 +27,7 @@ final class MapSizer {
 
   // Until a sample or a map shows otherwise.
   private static final double USUAL_EXPANSION = 0.25;
-  private static final double USUAL_BYTES_PER_SECOND = 200e6;
+  static final double USUAL_BYTES_PER_SECOND = 200e6;
 
   private final Job job;
   private final SchedulerContext context;
@@ -85,6 +85,17 @@ final class MapSizer {
     return warmMillis == 0 ? USUAL_BYTES_PER_SECOND : 1000.0 * warmBytes / warmMillis;
   }
 
+  /** A smaller map would be news to every reader, for little progress. */
+  long leastBytes(Backlog backlog) {
+    return backlog.totalWeight() / MOST_SMALL_MAPS;
+  }
+
+  /** For a map that is wanted within so many seconds, as far as it can be made small. */
+  long promptBytes(Backlog backlog, double seconds) {
+    double smallest = Math.max(LEAST_USUAL_BYTES, leastBytes(backlog) / TAPER);
+    return (long) Math.max(smallest, seconds * bytesPerSecond() / 2);
+  }
+
   /** For a map that keeps {@code share} of what it emits. */
   long bytes(Session peer, Backlog backlog, double share) {
     if (job.spec.getMaps() > 0) {
@@ -92,7 +103,7 @@ final class MapSizer {
     }
     // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
     int slots = Math.max(1, share < 1 ? context.slots() / 2 : context.slots());
-    double least = (double) backlog.totalWeight() / MOST_SMALL_MAPS;
+    double least = leastBytes(backlog);
     double usual = Math.max(least, (double) usualBytes(backlog.totalWeight(), slots));
     double fits = RUN_SHARE * job.spec.getProgram().getMemoryBytes() / (expansion() * share);
     usual = fits > 0 ? Math.min(usual, fits) : usual;
@@ -103,6 +114,8 @@ final class MapSizer {
         Tasks.bands(job.shuffle.allBands()).mapToLong(backlog::pendingWeight).average().orElse(0);
     // Maps shrink as the backlog does, so that every slot has work until the end.
     double last = Math.max(usual / TAPER, pending / (3.0 * slots));
+    // First maps of one size would all end together, and leave the links idle between their waves.
+    least *= warm(peer) ? 1 : context.loop.random().nextDouble(1.0 / TAPER, 1);
     return (long) Math.min(usual, Math.max(least, Math.min(grown, last)));
   }
 }

@@ -37,10 +37,13 @@ final class Planner {
   /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
   private static final long SLOW_TASK_MILLIS = 3_000;
 
+  /** A peer that is fetching this much takes no range from another home. */
+  private static final long BUSY_PORT_BYTES = 100_000_000;
+
   private static final long SMALL_INPUT_BYTES = 16_000_000;
 
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
-  private static final int FIRST_SURVEY = 20_000;
+  private static final int FIRST_SURVEY = 5_000;
 
   private static final int LEAST_SURVEY = 500;
 
@@ -59,7 +62,7 @@ final class Planner {
   private final Crossings crossings;
   private final MapPlanner maps;
   private final PeerBlocklist blocklist = new PeerBlocklist();
-  private final WarmWorkers warmWorkers = new WarmWorkers();
+  private final TaskCosts costs;
   private final Speculator speculator;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
@@ -85,7 +88,8 @@ final class Planner {
     crossings = new Crossings(context);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
-    speculator = new Speculator(job, sizer, this::bytes);
+    costs = new TaskCosts(job, context, index, bands, blocklist);
+    speculator = new Speculator(sizer, this::bytes);
     startedAt = context.now();
     progressedAt = startedAt;
   }
@@ -125,6 +129,8 @@ final class Planner {
 
   /** Returns whether the peer was gathering an unfinished range. */
   boolean left(WorkerState worker) {
+    costs.left(worker);
+    speculator.peerLeft();
     return homes.left(worker, slackMillis());
   }
 
@@ -206,7 +212,7 @@ final class Planner {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
     }
     if (search == Search.LOCAL) {
-      TaskName urgent = urgent(worker, now);
+      TaskName urgent = urgent(worker);
       if (urgent != null) {
         return urgent;
       }
@@ -219,6 +225,9 @@ final class Planner {
             .filter(each -> each.job == job.id() && (reducing() || !each.task.hasRange()))
             .count();
     if (attempts >= (long) perSlot * worker.slots() || !trusted(worker, now)) {
+      return null;
+    }
+    if (search == Search.ANYWHERE && reducing() && fetchingBytes(worker) > BUSY_PORT_BYTES) {
       return null;
     }
     TaskName task = reducing() ? reduce(worker, search) : map(worker, search, now);
@@ -239,7 +248,7 @@ final class Planner {
     }
     attempt.weight = backlog.weight(task);
     attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, worker);
-    attempt.foreign = !near(worker, task);
+    attempt.foreign = !costs.near(worker, task);
     attempt.localBytes =
         task.getSplitsList().stream()
             .filter(split -> index.holders(split).contains(worker.session))
@@ -298,7 +307,9 @@ final class Planner {
 
   void succeeded(Attempt attempt, AttemptDone done) {
     TaskOutput output = done.getResult().getOutput();
-    if (!attempt.task.hasRange()) {
+    if (attempt.task.hasRange()) {
+      homes.reduced(attempt.task.getRange());
+    } else {
       long weight = attempt.weight;
       sizer.mapFinished(attempt.worker.session, weight, output, done.getTimes().getRunMillis());
       output.getRunsList().forEach(sizes::add);
@@ -308,7 +319,7 @@ final class Planner {
     }
     blocklist.succeeded(attempt.worker.name());
     sizer.finishedOn(attempt.worker.session);
-    warmWorkers.finished(attempt.worker, attempt.task);
+    costs.finished(attempt.worker, attempt.task);
     speculator.finished(attempt, done.getTimes());
     progressedAt = context.now();
   }
@@ -367,31 +378,24 @@ final class Planner {
     }
     reruns.clear();
     reruns.addAll(lost);
+    if (!reruns.isEmpty()) {
+      attempts.forEach(attempt -> reruns.remove(attempt.task));
+    }
     stragglers.clear();
-    speculator.review(
-        attempts.size(),
-        attempts.stream().filter(each -> doubled(each.task)).count() / 2,
-        context.sessionManager.crowded(),
-        context.workers().size());
-    boolean onOnePeer =
-        attempts.stream().map(attempt -> attempt.worker).distinct().limit(2).count() == 1;
-    for (Attempt attempt : attempts) {
-      reruns.remove(attempt.task);
-      boolean excused =
-          awaitingOutputs && attempt.task.hasRange() && attempt.stage == Stage.FETCHING;
-      boolean wanted = attempt.replaces == 0 || lost.contains(attempt.task);
-      if (wanted
-          && !attempt.task.getSample()
-          && !attempt.reported
-          && !doubled(attempt.task)
-          && speculator.late(attempt, onOnePeer, excused, now)) {
-        stragglers.add(attempt);
-      }
-    }
-    if (context.sessionManager.crowded()) {
-      warmWorkers.offer(
-          Stream.concat(reruns.stream(), stragglers.stream().map(late -> late.task)).toList(), now);
-    }
+    stragglers.addAll(
+        speculator.review(
+            attempts,
+            attempts.stream().filter(each -> doubled(each.task)).count() / 2,
+            each ->
+                (each.replaces == 0 || lost.contains(each.task))
+                    && !each.task.getSample()
+                    && !each.reported
+                    && !doubled(each.task),
+            each -> awaitingOutputs && each.task.hasRange() && each.stage == Stage.FETCHING,
+            context.workers().size(),
+            now));
+    costs.offer(
+        Stream.concat(reruns.stream(), stragglers.stream().map(late -> late.task)).toList());
   }
 
   /** The splits that the job needs and can't read. */
@@ -405,10 +409,9 @@ final class Planner {
     return stranded;
   }
 
-  private @Nullable TaskName urgent(WorkerState worker, long now) {
+  private @Nullable TaskName urgent(WorkerState worker) {
     return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
-        .filter(task -> warmWorkers.mayHave(worker, task, now))
-        .filter(task -> runnable(task) && leastDoubted(worker, task, now))
+        .filter(task -> costs.cheapest(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);
   }
@@ -422,34 +425,22 @@ final class Planner {
     return task.getSplitsList().stream().allMatch(index::readable);
   }
 
-  /** Whether no present peer has a better record for the task, or an equal one and its floor. */
-  private boolean leastDoubted(WorkerState worker, TaskName task, long now) {
-    int doubt = doubt(worker, task, now);
-    return doubt == 0 || context.workers().stream().allMatch(any -> doubt(any, task, now) >= doubt);
-  }
-
-  private int doubt(WorkerState worker, TaskName task, long now) {
-    return 4 * blocklist.doubt(Tasks.key(task), worker.name(), now)
-        + (near(worker, task) ? 0 : 2)
-        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(worker)) != 0 ? 0 : 1);
-  }
-
-  /** Whether the peer can have the task's input without the trunk. */
-  private boolean near(WorkerState worker, TaskName task) {
-    return task.hasRange()
-        ? bands.reads(worker, task.getRange())
-        : index.onFloor(task.getSplits(0), worker.session.floor());
-  }
-
   private long bytes(Attempt attempt) {
     return attempt.task.hasRange() ? sizes.bytes(attempt.task.getRange()) : attempt.weight;
+  }
+
+  private long fetchingBytes(WorkerState worker) {
+    return worker.attempts.stream()
+        .filter(each -> each.job == job.id() && each.stage == Stage.FETCHING)
+        .mapToLong(this::bytes)
+        .sum();
   }
 
   private long importedBytes(Attempt attempt) {
     boolean imports =
         attempt.task.hasRange()
             && attempt.stage == Stage.FETCHING
-            && !near(attempt.worker, attempt.task);
+            && !costs.near(attempt.worker, attempt.task);
     return imports ? bytes(attempt) : 0;
   }
 
@@ -477,7 +468,7 @@ final class Planner {
         switch (search) {
           case LOCAL -> homes.own(worker);
           case ANYWHERE ->
-              homes.spare(worker, slow, !context.sessionManager.crowded(), this::worthImporting);
+              homes.spare(worker, slow, !costs.warmerIdle(worker, true), this::worthImporting);
           case AHEAD -> null;
         };
     return range == null ? null : Tasks.reduce(range);
@@ -494,14 +485,14 @@ final class Planner {
     String floor = worker.session.floor();
     return floor.equals(late.worker.session.floor())
         || Double.isInfinite(context.trunk.bytesPerSecond())
-        || (near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
+        || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
   }
 
   private @Nullable TaskName backup(WorkerState worker) {
     for (Attempt late : stragglers) {
       if (!late.worker.equals(worker)
           && !late.reported
-          && warmWorkers.mayHave(worker, late.task, context.now())
+          && !costs.waitsForWarmer(worker, late.task)
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
           && (job.history.inputBytes() < SMALL_INPUT_BYTES || suits(worker, late))) {

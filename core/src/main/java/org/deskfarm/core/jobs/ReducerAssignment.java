@@ -1,17 +1,20 @@
 package org.deskfarm.core.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ToIntFunction;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * it. A peer's ranges are consecutive where they can be, so that one read fetches them, and lie in
  * its floor's band. A peer that leaves keeps its ranges for as long as gathering them again would
  * take, if the job can wait.
+ *
+ * <p>A range that is far larger than the others sets the job's time. So it gets its homes to
+ * itself, and has two if it is long to do again. Both reduce it.
  */
 final class ReducerAssignment {
   private static final long TINY_BYTES = 500_000;
@@ -32,7 +38,27 @@ final class ReducerAssignment {
 
   private static final double GATHERED_BYTES_PER_MILLI = 50_000;
 
+  /** A range of this many times the mean size is placed by itself. */
+  private static final int OUTSIZED = 2;
+
+  /** Gathering and reducing so much again takes about a minute. */
+  private static final long LONG_BYTES = 1_500_000_000;
+
   private record Absence(List<Integer> ranges, long until) {}
+
+  /** A peer that may be given ranges. Its load is in usual ranges. */
+  private static final class Candidate {
+    final WorkerState worker;
+    final int turn;
+    double load;
+    int usualRanges;
+
+    Candidate(WorkerState worker, int turn, double load) {
+      this.worker = worker;
+      this.turn = turn;
+      this.load = load;
+    }
+  }
 
   private final Job job;
   private final SchedulerContext context;
@@ -42,6 +68,9 @@ final class ReducerAssignment {
   private final Map<Integer, Integer> claims = new HashMap<>();
   private final NavigableSet<Integer> homeless = new TreeSet<>();
   private final Map<WorkerState, NavigableSet<Integer>> homes = new LinkedHashMap<>();
+
+  /** The ranges that get two homes, and two attempts. */
+  private final Set<Integer> doubled = new HashSet<>();
 
   /** By floor. Hundreds of idle peers may ask at once, and the answer is the same for all. */
   private final Map<String, Long> noneSpareAt = new HashMap<>();
@@ -83,8 +112,10 @@ final class ReducerAssignment {
         tell(home.getKey());
       }
     }
-    homes.values().forEach(ranges -> ranges.forEach(unfinished::remove));
-    absences.values().forEach(absence -> absence.ranges.forEach(unfinished::remove));
+    int[] housed = new int[job.shuffle.ranges().count()];
+    homes.values().forEach(ranges -> ranges.forEach(range -> housed[range]++));
+    absences.values().forEach(absence -> absence.ranges.forEach(range -> housed[range]++));
+    unfinished.removeIf(range -> housed[range] >= wanted(range));
     homeless.clear();
     homeless.addAll(unfinished);
   }
@@ -98,43 +129,82 @@ final class ReducerAssignment {
     for (Band band : job.shuffle.bands()) {
       int first = band.getFirstRange();
       NavigableSet<Integer> ranges = homeless.subSet(first, true, first + band.getRanges(), false);
-      if (!ranges.isEmpty()) {
+      double mapped = job.winners.mapped(band.getNumber());
+      if (!ranges.isEmpty() && mapped > 0) {
         settle(ranges, workers.stream().filter(worker -> bands.reads(worker, first)).toList());
       }
     }
   }
 
-  /** By slots, as far as the peers' disks have room. */
+  /** By bytes for each slot, as far as the peers' disks have room. */
   private void settle(NavigableSet<Integer> ranges, List<WorkerState> workers) {
     if (workers.isEmpty()) {
       return;
     }
-    Map<WorkerState, Integer> extra = new LinkedHashMap<>();
-    ToIntFunction<WorkerState> next =
-        worker -> at(worker).size() + extra.getOrDefault(worker, 0) + 1;
-    double finalBytes = sizes.mean() / Math.max(job.winners.mapped(), Double.MIN_NORMAL);
+    double meanBytes = sizes.mean() / job.winners.mapped();
     Map<WorkerState, Integer> turns = turns(workers);
+    List<Candidate> candidates = new ArrayList<>();
+    for (WorkerState worker : workers) {
+      double load = at(worker).stream().mapToDouble(this::weight).sum();
+      candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), load));
+    }
     var queue =
         new PriorityQueue<>(
             Comparator.comparing(
-                    (WorkerState worker) ->
-                        next.applyAsInt(worker) * finalBytes > worker.session.disk().getFreeBytes())
-                .thenComparingDouble(worker -> (double) next.applyAsInt(worker) / worker.slots())
-                .thenComparing(turns::get)
-                .thenComparing(WorkerState::name));
-    queue.addAll(workers);
-    for (int left = ranges.size(); left > 0; left--) {
-      WorkerState worker = queue.remove();
-      extra.merge(worker, 1, Integer::sum);
-      queue.add(worker);
+                    (Candidate each) ->
+                        (each.load + 1) * meanBytes > each.worker.session.disk().getFreeBytes())
+                .thenComparingDouble(each -> (each.load + 1) / each.worker.slots())
+                .thenComparingInt(each -> each.turn)
+                .thenComparing(each -> each.worker.name()));
+    queue.addAll(candidates);
+    Set<Candidate> chosen = new LinkedHashSet<>();
+    for (int range : outsized(ranges)) {
+      ranges.remove(range);
+      if (weight(range) * meanBytes > LONG_BYTES && doubled.add(range)) {
+        invalidate();
+      }
+      List<Candidate> passed = new ArrayList<>();
+      while (queue.size() > 1 && at(queue.element().worker).contains(range)) {
+        passed.add(queue.remove());
+      }
+      Candidate home = queue.remove();
+      home.load += weight(range);
+      homes.computeIfAbsent(home.worker, _ -> new TreeSet<>()).add(range);
+      chosen.add(home);
+      queue.add(home);
+      queue.addAll(passed);
     }
-    extra.forEach(
-        (worker, count) -> {
-          for (int i = 0; i < count; i++) {
-            homes.computeIfAbsent(worker, _ -> new TreeSet<>()).add(ranges.removeFirst());
-          }
-          tell(worker);
-        });
+    for (int left = ranges.size(); left > 0; left--) {
+      Candidate home = queue.remove();
+      home.load++;
+      home.usualRanges++;
+      chosen.add(home);
+      queue.add(home);
+    }
+    for (Candidate home : chosen) {
+      for (int i = 0; i < home.usualRanges; i++) {
+        homes.computeIfAbsent(home.worker, _ -> new TreeSet<>()).add(ranges.removeFirst());
+      }
+      tell(home.worker);
+    }
+  }
+
+  /** The largest first. */
+  private List<Integer> outsized(Collection<Integer> ranges) {
+    return ranges.stream()
+        .filter(range -> weight(range) > 1 || doubled.contains(range))
+        .sorted(Comparator.comparingDouble(range -> -weight(range)))
+        .toList();
+  }
+
+  /** In usual ranges. */
+  private double weight(int range) {
+    double weight = (double) sizes.bytes(range) / Math.max(1, sizes.mean());
+    return weight > OUTSIZED ? weight : 1;
+  }
+
+  private int wanted(int range) {
+    return doubled.contains(range) ? 2 : 1;
   }
 
   /** The band has moved, so its ranges need homes on its new floor. */
@@ -181,6 +251,7 @@ final class ReducerAssignment {
   private boolean evict(WorkerState worker) {
     boolean hadAny = at(worker).stream().anyMatch(range -> job.winners.open(Tasks.reduce(range)));
     homeless.addAll(at(worker));
+    stale |= at(worker).stream().anyMatch(doubled::contains);
     if (homes.remove(worker) != null) {
       tell(worker);
     }
@@ -195,6 +266,11 @@ final class ReducerAssignment {
     claims.compute(range, (_, count) -> count == null || count == 1 ? null : count - 1);
   }
 
+  /** An attempt at the range has succeeded, so it wants no second one. */
+  void reduced(int range) {
+    doubled.remove(range);
+  }
+
   /** About how many ranges have neither a winner nor an attempt. */
   int unclaimed() {
     return Math.max(0, job.shuffle.ranges().count() - job.winners.reduces().size() - claims.size());
@@ -206,7 +282,11 @@ final class ReducerAssignment {
 
   /** The largest range that waits for this peer. */
   @Nullable Integer own(WorkerState worker) {
-    return waiting(at(worker)).stream().max(Comparator.comparingLong(sizes::bytes)).orElse(null);
+    return at(worker).stream()
+        .filter(range -> claims.getOrDefault(range, 0) < wanted(range) && reducible(range))
+        .filter(range -> worker.attempts.stream().noneMatch(each -> reduces(each, range)))
+        .max(Comparator.comparingLong(sizes::bytes))
+        .orElse(null);
   }
 
   /**
@@ -214,8 +294,8 @@ final class ReducerAssignment {
    * or whose home seems asleep or is short of slots rather than of bandwidth.
    *
    * @param slow whether a reduce takes so long that even one wave is worth saving
-   * @param anyWillDo whether a range without a home goes to whoever asks first. In a crowd that is
-   *     often a cold newcomer, so it waits a moment to be {@linkplain #settle settled}.
+   * @param anyWillDo whether a range without a home goes to this peer. If not, it waits a moment to
+   *     be {@linkplain #settle settled}.
    */
   @Nullable Integer spare(WorkerState idle, boolean slow, boolean anyWillDo, Crossing crossing) {
     long now = context.now();
@@ -280,12 +360,17 @@ final class ReducerAssignment {
 
   private List<Integer> waiting(Collection<Integer> ranges) {
     List<Integer> waiting = new ArrayList<>(ranges);
-    waiting.removeIf(
-        range ->
-            claims.getOrDefault(range, 0) > 0
-                || !job.winners.open(Tasks.reduce(range))
-                || !job.winners.mapsComplete(job.shuffle.bandOf(range).getNumber()));
+    waiting.removeIf(range -> claims.getOrDefault(range, 0) > 0 || !reducible(range));
     return waiting;
+  }
+
+  private boolean reducible(int range) {
+    return job.winners.open(Tasks.reduce(range))
+        && job.winners.mapsComplete(job.shuffle.bandOf(range).getNumber());
+  }
+
+  private boolean reduces(Attempt attempt, int range) {
+    return attempt.job == job.id() && attempt.task.hasRange() && attempt.task.getRange() == range;
   }
 
   private Collection<Integer> at(WorkerState worker) {

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.Planner.Search;
 import org.deskfarm.core.roster.Session;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Gather;
@@ -34,10 +33,9 @@ final class Scheduler {
   private static final long ADOPTION_MILLIS = 200;
 
   /**
-   * A search far and wide that finds nothing has looked at all the waiting work. In a crowd, most
-   * of which is idle at a job's end, only this many are allowed for each tick.
+   * A search far and wide that finds nothing has looked at every peer. A tick allows so many looks.
    */
-  private static final int VAIN_SEARCHES = 16;
+  private static final int VAIN_LOOKS_PER_TICK = 40_000;
 
   /** A review looks at every peer and attempt, so above 1,000 peers not every tick has one. */
   private static final int PEERS_PER_REVIEW_MILLI = 10;
@@ -47,8 +45,17 @@ final class Scheduler {
   /** How many splits all jobs together may look up in one tick. */
   private static final int SURVEY_BUDGET = 15_000;
 
-  /** Each split takes some microseconds to hand out, so the next pass gets the other peers. */
-  private static final int SPLITS_PER_PASS = 5_000;
+  /**
+   * A pass ends after so many peers, or so much work, and the rest wait for the next turn of the
+   * loop. The unit of work is handing out one split, which takes some microseconds.
+   */
+  private static final int PEERS_PER_PASS = 100;
+
+  private static final int WORK_PER_PASS = 2_500;
+  private static final int WORK_PER_ATTEMPT = 10;
+
+  /** A split that must be rebuilt needs a recipe. */
+  private static final int WORK_PER_FOREIGN_SPLIT = 25;
 
   private static final double LARGE_JOB_SHARE = 0.25;
 
@@ -71,8 +78,8 @@ final class Scheduler {
   private final long startedAt;
   private long reviewedAt = Long.MIN_VALUE / 2;
   private boolean passDue;
-  private int vainSearches;
-  private int dealtSplits;
+  private int vainLooks;
+  private int work;
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
   Scheduler(SchedulerContext context, JobTable jobs, Runnable changed) {
@@ -159,7 +166,7 @@ final class Scheduler {
   }
 
   void tick() {
-    vainSearches = 0;
+    vainLooks = 0;
     context.surveyBudget = SURVEY_BUDGET;
     if (adopted()) {
       runs.values().stream().sorted(FAIR).forEach(run -> run.planner.survey());
@@ -212,19 +219,13 @@ final class Scheduler {
     return !run.attempts().isEmpty() && run.demand() + run.planner.tasksLeft() >= context.slots();
   }
 
-  private boolean crowded() {
-    return context.workers().size() >= Timing.CROWD;
-  }
-
   private boolean adopted() {
     return context.now() - startedAt >= ADOPTION_MILLIS && !context.sessionManager.crowdArriving();
   }
 
   private void stirAll() {
     List<WorkerState> workers = new ArrayList<>(context.workers());
-    if (crowded()) {
-      Collections.shuffle(workers, context.loop.random());
-    }
+    Collections.shuffle(workers, context.loop.random());
     workers.forEach(this::stir);
   }
 
@@ -239,10 +240,9 @@ final class Scheduler {
 
   private void pass() {
     passDue = false;
-    dealtSplits = 0;
+    work = 0;
     long now = context.now();
-    // A crowd is dealt with in turns, so that the leader is never deaf for long.
-    List<WorkerState> workers = new ArrayList<>(stirred.stream().limit(Timing.CROWD).toList());
+    List<WorkerState> workers = new ArrayList<>(stirred.stream().limit(PEERS_PER_PASS).toList());
     workers.forEach(stirred::remove);
     stirred.stream().findFirst().ifPresent(this::stir);
     workers.retainAll(context.workers());
@@ -286,7 +286,7 @@ final class Scheduler {
   }
 
   private boolean deal(WorkerState worker, List<JobExecution> hungry, List<Search> searches) {
-    if (dealtSplits >= SPLITS_PER_PASS) {
+    if (work >= WORK_PER_PASS) {
       stir(worker);
       return false;
     }
@@ -310,15 +310,16 @@ final class Scheduler {
 
   private boolean deal(WorkerState worker, JobExecution run, List<Search> searches) {
     for (Search search : searches) {
-      boolean rationed = search == Search.ANYWHERE && crowded();
-      if (rationed && vainSearches >= VAIN_SEARCHES) {
+      boolean rationed = search == Search.ANYWHERE;
+      if (rationed && vainLooks >= VAIN_LOOKS_PER_TICK) {
         continue;
       }
       TaskName task = run.leased() ? run.planner.next(worker, search) : null;
-      vainSearches += rationed && task == null ? 1 : 0;
+      vainLooks += rationed && task == null ? context.workers().size() : 0;
       if (task != null) {
         run.start(task, worker);
-        dealtSplits += task.getSplitsCount();
+        int perSplit = worker.attempts.getLast().foreign ? WORK_PER_FOREIGN_SPLIT : 1;
+        work += WORK_PER_ATTEMPT + perSplit * task.getSplitsCount();
         return true;
       }
     }

@@ -19,7 +19,7 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
 
   private static final long USUAL_INPUT_PER_REDUCE = 500_000_000;
 
-  private static final long LONG_REDUCE_INPUT = 2_000_000_000;
+  private static final long LONG_REDUCE_INPUT = 1_000_000_000;
 
   /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
   private static final long LEAST_INPUT_PER_PIECE = 64_000;

@@ -1,34 +1,46 @@
 package org.deskfarm.core.jobs;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskTimes;
 
-/** Times one job's tasks, and says which attempts are late enough to deserve a backup. */
+/**
+ * Speculative execution for one job. Each attempt gets one estimate, the time that a backup would
+ * be expected to save, and those with the most share one budget of backups.
+ */
 final class Speculator {
   private static final long SHORT_TASK_MILLIS = 1_000;
-  private static final long LONG_GATHER_MILLIS = 10_000;
-  private static final long SLOW_TRANSFER_MILLIS = 2_000;
+  private static final int LEAST_BACKUPS = 24;
+  private static final int TASKS_PER_BACKUP = 40;
+
+  /** Departures are forgotten over about this long. */
+  private static final double CHURN_MILLIS = 30_000;
+
+  /** With a recent departure for this many peers, another is likely before a transfer ends. */
   private static final int PEERS_PER_DEPARTURE = 12;
-  private static final int PEERS_PER_DOUBLED = 8;
+
+  /** With this many peers for each attempt, the job is so near its end that any loss delays it. */
+  private static final int PEERS_PER_LAST_ATTEMPT = 8;
+
+  private static final long SLOW_TRANSFER_MILLIS = 2_000;
+
+  private record Late(Attempt attempt, double gainMillis) {}
 
   final TaskDurations maps = new TaskDurations();
   final TaskDurations reduces = new TaskDurations();
 
-  private final Job job;
   private final MapSizer sizer;
   private final ToLongFunction<Attempt> bytes;
-  private boolean crowded;
+  private double departures;
+  private long reviewedAt;
 
-  /** PCs keep leaving and few tasks are left, so one more loss would set the job's time. */
-  private boolean doubling;
-
-  private long backupsLeft;
-  private long stuckLeft;
-
-  Speculator(Job job, MapSizer sizer, ToLongFunction<Attempt> bytes) {
-    this.job = job;
+  Speculator(MapSizer sizer, ToLongFunction<Attempt> bytes) {
     this.sizer = sizer;
     this.bytes = bytes;
   }
@@ -47,36 +59,66 @@ final class Speculator {
   }
 
   boolean mapsAreShort() {
-    return maps.known() && maps.meanMillis() < SHORT_TASK_MILLIS;
+    return maps.count() > 0 && maps.meanMillis() < SHORT_TASK_MILLIS;
   }
 
-  /** Starts a look at all of the job's attempts, of which {@code backups} are backups already. */
-  void review(int attempts, long backups, boolean inCrowd, int peers) {
-    crowded = inCrowd;
-    doubling =
-        crowded
-            && job.history.status().getFigures().getDepartedAttempts() * PEERS_PER_DEPARTURE
-                >= peers
-            && (attempts - backups) * PEERS_PER_DOUBLED <= peers;
-    backupsLeft = (job.winners.mapsComplete() ? reduces : maps).backups(attempts) - backups;
-    stuckLeft = TaskDurations.backupsOfStuck(attempts) - backups;
+  void peerLeft() {
+    departures++;
   }
 
   /**
-   * Whether another peer might finish the task sooner.
+   * The attempts that deserve a backup, those that gain most first.
    *
-   * @param onOnePeer all of the job's attempts are on one peer, so a slow one would not stand out
-   * @param excused it waits for input that no other attempt could get either
+   * @param backups how many of {@code all} are backups already
+   * @param eligible the attempts that may have one
+   * @param excused those that wait for input which no other attempt could get either
    */
-  boolean late(Attempt attempt, boolean onOnePeer, boolean excused, long now) {
+  List<Attempt> review(
+      Collection<Attempt> all,
+      long backups,
+      Predicate<Attempt> eligible,
+      Predicate<Attempt> excused,
+      int peers,
+      long now) {
+    departures *= StrictMath.exp((reviewedAt - now) / CHURN_MILLIS);
+    reviewedAt = now;
+    boolean churning = departures * PEERS_PER_DEPARTURE >= peers;
+    boolean ending = (all.size() - backups) * PEERS_PER_LAST_ATTEMPT <= peers;
+    boolean alone = all.stream().map(each -> each.worker).distinct().limit(2).count() == 1;
+    List<Attempt> chosen = new ArrayList<>();
+    List<Late> late = new ArrayList<>();
+    for (Attempt attempt : all) {
+      if (!eligible.test(attempt)) {
+        continue;
+      } else if (attempt.worker.session.quiet(now)) {
+        // As good as gone, so this is a retry and no backup.
+        chosen.add(attempt);
+        continue;
+      }
+      double gain = excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, now);
+      // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
+      if (attempt.replaces != 0 || (churning && ending && inTransfer(attempt, now))) {
+        gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
+      }
+      if (gain > 0) {
+        late.add(new Late(attempt, gain));
+      }
+    }
+    long tasks = Math.max(all.size(), Math.max(maps.count(), reduces.count()));
+    long budget = Math.max(ending ? peers / PEERS_PER_LAST_ATTEMPT : 0, tasks / TASKS_PER_BACKUP);
+    late.stream()
+        .sorted(Comparator.comparingDouble(each -> -each.gainMillis))
+        .limit(Math.max(0, Math.max(LEAST_BACKUPS, budget) - backups))
+        .forEach(each -> chosen.add(each.attempt));
+    return chosen;
+  }
+
+  private double gainMillis(Attempt attempt, int running, boolean alone, long now) {
     TaskDurations pace = pace(attempt.task);
-    return attempt.worker.session.quiet(now)
-        || (crowded && attempt.replaces != 0 && stuckLeft-- > 0)
-        || (doubling && inTransfer(attempt, now))
-        || (onOnePeer && pace.deservesComparison(attempt, now))
-        || (!excused && TaskDurations.stuckInTransfer(attempt, now) && stuckLeft-- > 0)
-        || (((!excused && slow(attempt, now)) || gathersTooLong(attempt, now))
-            && backupsLeft-- > 0);
+    return pace.represent(running)
+        ? pace.gainMillis(
+            attempt, bytes.applyAsLong(attempt), !sizer.warm(attempt.worker.session), now)
+        : TaskDurations.guessedGainMillis(attempt, alone, now);
   }
 
   private static boolean inTransfer(Attempt attempt, long now) {
@@ -84,30 +126,6 @@ final class Speculator {
       return true;
     }
     return attempt.stage != Stage.COMPUTING && now - attempt.stageSince > SLOW_TRANSFER_MILLIS;
-  }
-
-  /** In a crowd that is mostly idle by now, the cause is more often its PC than the network. */
-  private boolean gathersTooLong(Attempt attempt, long now) {
-    return crowded
-        && attempt.task.hasRange()
-        && attempt.stage == Stage.FETCHING
-        && reduces.known()
-        && now - attempt.stageSince > Math.max(LONG_GATHER_MILLIS, 2 * reduces.meanMillis());
-  }
-
-  private boolean slow(Attempt attempt, long now) {
-    return startingCold(attempt, now)
-        || pace(attempt.task).straggles(attempt, bytes.applyAsLong(attempt), now);
-  }
-
-  /** A peer that has just joined spends longer starting its worker than a short task takes. */
-  private boolean startingCold(Attempt attempt, long now) {
-    TaskDurations pace = pace(attempt.task);
-    return attempt.stage == Stage.COMPUTING
-        && !sizer.warm(attempt.worker.session)
-        && pace.known()
-        && pace.meanMillis() < SHORT_TASK_MILLIS / 2
-        && now - attempt.stageSince > pace.meanMillis();
   }
 
   private TaskDurations pace(TaskName task) {

@@ -143,6 +143,11 @@ final class Depots {
     return stock.outputs > OUTPUTS_OF_VETERAN || stock.bytes > FULL_BYTES / 10;
   }
 
+  /** The peer is about to hold enough to repay a connection. */
+  void include(String peer) {
+    recruited.add(peer);
+  }
+
   /** No job has map output any more. The pairs stay, since their connections are still open. */
   void emptied() {
     byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));

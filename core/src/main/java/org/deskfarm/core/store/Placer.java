@@ -161,6 +161,10 @@ final class Placer {
       spread.add(target.peer);
       targets.add(target);
     }
+    if (largeRun) {
+      holders.forEach(holder -> depots.include(holder.name()));
+      targets.forEach(target -> depots.include(target.name()));
+    }
     return targets;
   }
 

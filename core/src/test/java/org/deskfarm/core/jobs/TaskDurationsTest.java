@@ -15,34 +15,35 @@ class TaskDurationsTest {
 
   @Test
   void aTransferThatStandsStillIsLateEvenBeforeAnyTaskHasFinished() {
-    assertThat(TaskDurations.stuckInTransfer(fetching, 9_000)).isFalse();
-    assertThat(TaskDurations.stuckInTransfer(fetching, 11_000)).isTrue();
+    assertThat(TaskDurations.guessedGainMillis(fetching, false, 9_000)).isNegative();
+    assertThat(TaskDurations.guessedGainMillis(fetching, false, 11_000)).isPositive();
   }
 
   @Test
-  void manyAttemptsGetBackupsOnlyOnceMostHaveFinishedAndThenAFewAtATime() {
+  void manyAttemptsAreComparedWithFinishedOnesOnlyOnceMostHaveFinished() {
     pace.finished(1_000_000, QUICK);
-    assertThat(pace.backups(3)).isGreaterThanOrEqualTo(3);
-    assertThat(pace.backups(399)).isZero();
+    assertThat(pace.represent(3)).isTrue();
+    assertThat(pace.represent(399)).isFalse();
 
     IntStream.range(1, 300).forEach(_ -> pace.finished(1_000_000, QUICK));
-    assertThat(pace.backups(100)).isBetween(10L, 30L);
+    assertThat(pace.represent(100)).isTrue();
   }
 
   @Test
   void aPauseInATransferIsLateOnlyIfOtherTransfersAreQuicker() {
     pace.finished(1_000_000, QUICK);
-    assertThat(pace.straggles(fetching, 1_000_000, 3_000)).isTrue();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, 3_000)).isPositive();
 
     pace.finished(1_000_000, QUICK.toBuilder().setStoreMillis(4_000).build());
-    assertThat(pace.straggles(fetching, 1_000_000, 3_000)).isFalse();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, 3_000)).isNegative();
   }
 
   @Test
-  void aSlowTransferThatKeepsMovingIsNotLate() {
+  void aTransferThatKeepsMovingIsLateOnlyIfAFreshOneWouldBeMuchQuicker() {
     pace.finished(1_000_000, QUICK);
     fetching.update(AttemptProgress.newBuilder().setMovedBytes(500_000).build(), 60_000);
 
-    assertThat(pace.straggles(fetching, 1_000_000, 61_000)).isFalse();
+    assertThat(pace.gainMillis(fetching, 2_000_000_000, false, 61_000)).isNegative();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, 61_000)).isPositive();
   }
 }

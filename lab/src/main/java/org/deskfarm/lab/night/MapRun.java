@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A modelled map, or a task that samples keys. */
 final class MapRun extends TaskRun {
   private static final int FETCH_TRIES = 3;
+
   private static final long SAMPLED_BYTES_PER_SPLIT = 1_000_000;
 
   private final LongList lacking = new LongArrayList();
@@ -36,6 +37,9 @@ final class MapRun extends TaskRun {
   private long localBytes;
   private long orphanBytes;
   private int tries;
+
+  /** A real peer keeps the chunks that have arrived, so failures make the batches smaller. */
+  private int atOnce = 64;
 
   MapRun(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work, order, ticket);
@@ -64,14 +68,19 @@ final class MapRun extends TaskRun {
     } else if (tries++ == FETCH_TRIES) {
       giveUp();
     } else {
-      var locate = Locate.newBuilder().addAllObjects(lacking);
+      var locate =
+          Locate.newBuilder().addAllObjects(lacking.subList(0, Math.min(lacking.size(), atOnce)));
       ask(StoreRequest.newBuilder().setLocate(locate), r -> fetch(r.getLocations()), this::fetch);
     }
   }
 
   /** A chunk that no present PC had is kept where it was rebuilt. */
   private void fetch(Locations found) {
-    Runnable again = () -> process.later(whileRunning(this::fetch));
+    Runnable again =
+        () -> {
+          atOnce = Math.max(1, atOnce / 4);
+          process.later(whileRunning(this::fetch));
+        };
     var reading = new Reading(site, pc);
     List<ObjectRef> orphans = new ArrayList<>();
     double bytes = 0;
@@ -96,8 +105,11 @@ final class MapRun extends TaskRun {
         false,
         () -> {
           orphans.forEach(pc::acquire);
-          orphanBytes = (inputBytes - localBytes) * orphans.size() / lacking.size();
-          queue();
+          orphanBytes +=
+              (long) (orphans.stream().mapToLong(ObjectRef::getSize).sum() / RiskCosts.STORED);
+          lacking.removeElements(0, Math.min(lacking.size(), atOnce));
+          tries = 0;
+          fetch();
         },
         again);
   }

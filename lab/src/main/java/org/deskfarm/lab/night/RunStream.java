@@ -24,7 +24,7 @@ import org.deskfarm.format.wire.MapOutputs;
  * as they have sent. A range that is gathered a second time costs only its new home.
  */
 final class RunStream {
-  private static final long SURVEY_MILLIS = 500;
+  private static final long SURVEY_MILLIS = 1_000;
 
   /** The stream as of some edition: its length, and the sum and count of the runs that count. */
   record Mark(long bytes, long digest, int runs) {}
