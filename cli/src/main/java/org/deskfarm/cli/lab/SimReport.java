@@ -43,6 +43,9 @@ final class SimReport {
     json.addProperty("parity_tb_per_day", forecast.perDay(Day::parityBytes) / TERABYTE);
     json.addProperty("rebuilding_tb_per_day", forecast.perDay(Day::rebuildBytes) / TERABYTE);
     json.addProperty("morning_tb_per_day", forecast.perDay(Day::morningBytes) / TERABYTE);
+    json.addProperty("noon_output_readable", forecast.perDay(day -> day.noon().output()));
+    json.addProperty("noon_history_readable", forecast.perDay(day -> day.noon().history()));
+    json.addProperty("noon_more_pcs_needed", days.getLast().noon().morePcsNeeded());
     json.addProperty("first_day_tb", days.getFirst().backgroundBytes() / TERABYTE);
     json.addProperty("promise_violations", forecast.violations());
     return json;
@@ -108,8 +111,20 @@ final class SimReport {
     table.row("  rebuilding chunks for the job", bytes(forecast.perDay(Day::rebuildBytes)));
     table.row("Of that, from 08:00 to noon", bytes(forecast.perDay(Day::morningBytes)));
     table.row("The first day's alone", Units.bytes(days.getFirst().backgroundBytes()));
+    table.row("PCs present at noon", Math.round(forecast.perDay(day -> day.noon().present())));
+    table.row("  last night's output in reach", share(forecast.perDay(day -> day.noon().output())));
+    table.row("  the history in reach", share(forecast.perDay(day -> day.noon().history())));
+    int more = days.getLast().noon().morePcsNeeded();
+    if (more > 0) {
+      table.row("  for all, set serve_while_busy on", "about " + more + " more PCs");
+    }
     table.row("Promises broken", forecast.violations());
     return table;
+  }
+
+  /** Rounded down, so that 100% means all. */
+  private static String share(double share) {
+    return String.format(Locale.ROOT, "%.1f%%", Math.floor(1_000 * share) / 10);
   }
 
   private static String hours(double hours) {

@@ -66,6 +66,7 @@ public final class Nights {
         day.copyBytes(),
         day.parityBytes(),
         day.rebuildBytes(),
-        day.morningBytes());
+        day.morningBytes(),
+        day.noon());
   }
 }

@@ -38,12 +38,12 @@ final class Capacity {
   /** The store's own transfers come first. */
   void refill(double seconds, int workers) {
     Cabling cabling = office.cabling;
-    double floorShare = plan.oneFloor ? 0.5 : 1;
+
     cpu += seconds * workers * hardware.processor().cores() * Prices.BUSY;
     disks += seconds * workers * hardware.diskBytesPerSecond();
-    uplinks += seconds * floorShare * hardware.networkBytesPerSecond(office.present);
+    uplinks += seconds * hardware.networkBytesPerSecond(office.present);
     trunk += seconds * hardware.trunkBytesPerSecond() * Hardware.PAYLOAD;
-    send(floorShare * (cabling.uplinkBytes - uplinkBytesSeen));
+    send((double) (cabling.uplinkBytes - uplinkBytesSeen));
     trunk -= (cabling.trunkBytes - trunkBytesSeen) / 2.0;
     uplinkBytesSeen = cabling.uplinkBytes;
     trunkBytesSeen = cabling.trunkBytes;

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
@@ -99,10 +98,24 @@ final class CopyingStore implements Store {
   }
 
   @Override
-  public void publish(long storedBytes, OptionalInt floor) {
+  public void publish(long storedBytes, boolean byBand) {
     List<Chunk> written = write(storedBytes);
     output.forEach(CopyingStore::delete);
     output = written;
+  }
+
+  @Override
+  public double readableOutput() {
+    return readable(output);
+  }
+
+  @Override
+  public double readableClaims() {
+    return readable(claimChunks);
+  }
+
+  private static double readable(List<Chunk> chunks) {
+    return chunks.stream().mapToInt(chunk -> chunk.present().isEmpty() ? 0 : 1).average().orElse(1);
   }
 
   @Override

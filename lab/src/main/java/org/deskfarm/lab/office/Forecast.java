@@ -19,6 +19,7 @@ public record Forecast(List<Day> days, long violations) {
    * @param copies the most bytes on disk at any hour, over one compressed copy
    * @param fullestDisk the share of the fullest disk that is in use at the day's end
    * @param morningBytes the part of the traffic from 08:00 on, when owners sit down
+   * @param noon the one that ends the day
    */
   public record Day(
       boolean onTime,
@@ -29,7 +30,8 @@ public record Forecast(List<Day> days, long violations) {
       long copyBytes,
       long parityBytes,
       long rebuildBytes,
-      long morningBytes) {
+      long morningBytes,
+      Noon noon) {
     public long backgroundBytes() {
       return copyBytes + parityBytes + rebuildBytes;
     }

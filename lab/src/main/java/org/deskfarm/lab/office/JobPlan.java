@@ -18,6 +18,9 @@ final class JobPlan {
   /** A job on both floors sends this much of its shuffle each way. */
   static final double CROSSING = 0.25;
 
+  /** Mapping a chunk for each of two bands, over mapping it once. Measured. */
+  private static final double MAPPING_TWICE = 2 * 3.3 / 4.3;
+
   /** As with the store's depots, a reducer reads from a tenth of the PCs, or one for each GB. */
   private static final double SOURCES_PER_PC = 0.1;
 
@@ -27,7 +30,9 @@ final class JobPlan {
   final double inputBytes;
   final double mapBytes;
   final int ranges;
-  final boolean oneFloor;
+
+  /** Whether each floor maps all the input for its own half of the keys, so that little crosses. */
+  final boolean banded;
 
   /** In seconds of these PCs' cores, for each byte of input. */
   final double mapCpu;
@@ -44,8 +49,7 @@ final class JobPlan {
   private final Scenario.Job job;
   private final Hardware hardware;
 
-  /** {@code onFloor} of the {@code present} PCs are on the floor that has more. */
-  JobPlan(Scenario scenario, double inputBytes, int present, int onFloor) {
+  JobPlan(Scenario scenario, double inputBytes, int present) {
     this.inputBytes = inputBytes;
     job = scenario.job();
     hardware = scenario.hardware();
@@ -54,9 +58,9 @@ final class JobPlan {
         new Sizing(true, (long) inputBytes, job.maps(), Math.max(1, present) * processor.slots());
     mapBytes = Math.max(1, sizing.mapBytes());
     ranges = Math.max(1, Math.max(job.reducers(), sizing.ranges()));
-    oneFloor = outrunsTrunk(Math.max(1, onFloor));
-    int workers = Math.max(1, oneFloor ? onFloor : present);
-    mapCpu = mapCpu(workers);
+    int workers = Math.max(1, present);
+    banded = outrunsTrunk(workers / 2.0, workers);
+    mapCpu = mapCpu(workers, banded ? MAPPING_TWICE : 1);
     double standard = (1 - Prices.BEFORE_REDUCES) * sharedCpu(workers) + ranges * Prices.RANGE;
     reduceCpu = perByte(standard, 2 * OUTPUT);
     movingCpu = Prices.BYTE_MOVED / processor.speed() + processor.networkSecondsPerGigabyte() / 1e9;
@@ -68,18 +72,18 @@ final class JobPlan {
     return inputBytes * (4 * SHUFFLE + 3 * OUTPUT);
   }
 
-  /** The scheduler's rule: a job keeps to one floor if that alone could fill the trunk. */
-  private boolean outrunsTrunk(int workers) {
-    double byCores = hardware.processor().cores() * Prices.BUSY / mapCpu(workers);
+  /** Bands pay if half the PCs, mapping once, could fill the trunk. */
+  private boolean outrunsTrunk(double half, int workers) {
+    double byCores = hardware.processor().cores() * Prices.BUSY / mapCpu(workers, 1);
     double byDisks = hardware.diskBytesPerSecond() / (1 / Scenario.COMPRESSION + SHUFFLE_ON_DISKS);
-    double shuffled = workers * Math.min(byCores, byDisks) * SHUFFLE;
+    double shuffled = half * Math.min(byCores, byDisks) * SHUFFLE;
     return shuffled * CROSSING > hardware.trunkBytesPerSecond();
   }
 
-  private double mapCpu(int workers) {
+  private double mapCpu(int workers, double times) {
     double starting = job.start() == Start.COLD ? workers * Prices.WORKER : 0;
     double connecting = job.start() == Start.WARM ? 0 : connections(workers) * Prices.CONNECTION;
-    double standard = Prices.BEFORE_REDUCES * sharedCpu(workers) + starting + connecting;
+    double standard = times * Prices.BEFORE_REDUCES * sharedCpu(workers) + starting + connecting;
     return perByte(standard, SHUFFLE_SENT);
   }
 

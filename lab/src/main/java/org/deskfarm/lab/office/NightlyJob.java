@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
@@ -36,7 +35,7 @@ final class NightlyJob {
   private final JobPlan plan;
   private final Reduces reduces;
   private final Capacity capacity;
-  private final int homeFloor;
+
   private final Deque<ObjectRef> unmapped = new ArrayDeque<>();
   private final Map<Bottleneck, Double> waited = new EnumMap<>(Bottleneck.class);
 
@@ -62,11 +61,9 @@ final class NightlyJob {
         .values()
         .forEach(unmapped::addAll);
 
-    int lower = (int) office.desks.stream().filter(pc -> pc.present() && pc.floor == 0).count();
-    homeFloor = 2 * lower >= office.present ? 0 : 1;
     double inputBytes = input.stream().mapToLong(ObjectRef::getSize).sum() * COMPRESSION;
-    int onFloor = Math.max(lower, office.present - lower);
-    plan = new JobPlan(scenario, inputBytes, office.present, onFloor);
+
+    plan = new JobPlan(scenario, inputBytes, office.present);
     capacity = new Capacity(office, hardware, plan);
     workers = presentWorkers();
     reduces = new Reduces(plan, hardware, this::anyWorker);
@@ -96,8 +93,8 @@ final class NightlyJob {
 
   private boolean commit() {
     try {
-      OptionalInt floor = plan.oneFloor ? OptionalInt.of(homeFloor) : OptionalInt.empty();
-      store.publish((long) (plan.inputBytes * OUTPUT), floor);
+
+      store.publish((long) (plan.inputBytes * OUTPUT), plan.banded);
       return true;
     } catch (Refused refused) {
       Bottleneck cause = office.present < COPIES ? Bottleneck.ABSENT_PCS : Bottleneck.ROOM;
@@ -116,7 +113,7 @@ final class NightlyJob {
     capacity.cpu -= unmapped.isEmpty() ? 0 : lostInput * plan.mapCpu;
     capacity.cpu -= (workers.size() - before.size() + left) * plan.newcomerCpu;
     double refetched = reduces.followDepartures(step, mappedBytes / plan.inputBytes);
-    capacity.trunk -= plan.oneFloor ? 0 : refetched * CROSSING;
+    capacity.trunk -= plan.banded ? 0 : refetched * CROSSING;
     capacity.send(refetched);
   }
 
@@ -132,7 +129,7 @@ final class NightlyJob {
       }
     }
     reducing = unmapped.isEmpty() && capacity.canMap() && capacity.trunk >= 0;
-    if (reducing && !plan.oneFloor) {
+    if (reducing && !plan.banded) {
       // While the reducers run, one copy of their output crosses: half of it each way.
       capacity.trunk -= plan.inputBytes * OUTPUT / 2;
     }
@@ -160,10 +157,7 @@ final class NightlyJob {
 
   private boolean map(ObjectRef chunk) {
     List<Desk> holders = store.presentHolders(chunk);
-    List<Desk> working = holders.stream().filter(this::works).toList();
-    boolean rebuilt =
-        working.isEmpty() && (holders.isEmpty() || store.rebuildsOn(homeFloor, chunk));
-    if (rebuilt ? !rebuild(chunk) : !read(chunk, working.isEmpty() ? holders : working)) {
+    if (holders.isEmpty() ? !rebuild(chunk, anyWorker()) : !read(chunk, holders)) {
       return false;
     }
     double raw = chunk.getSize() * COMPRESSION;
@@ -171,12 +165,26 @@ final class NightlyJob {
     capacity.cpu -= raw * plan.mapCpu;
     capacity.disks -= raw * JobPlan.SHUFFLE_ON_DISKS;
     capacity.uplinks -= raw * JobPlan.SHUFFLE_SENT;
-    if (!plan.oneFloor) {
-      capacity.trunk -= raw * SHUFFLE * CROSSING;
-    } else if (working.isEmpty() && !rebuilt) {
-      capacity.trunk -= raw * SHUFFLE;
-    }
+    boolean crosses = !plan.banded || !bothFloorsHave(chunk);
+    // One band's half crosses one way, which is the same as a quarter each way.
+    capacity.trunk -= crosses ? raw * SHUFFLE * CROSSING : 0;
     return true;
+  }
+
+  /** Charges for the second floor's reading, or for its rebuilding if it would rather do that. */
+  private boolean bothFloorsHave(ObjectRef chunk) {
+    List<Desk> holders = store.presentHolders(chunk);
+    if (holders.stream().map(holder -> holder.floor).distinct().count() > 1) {
+      capacity.disks -= chunk.getSize();
+      return true;
+    }
+    int lacking = holders.isEmpty() ? 0 : 1 - holders.getFirst().floor;
+    if (!store.rebuildsOn(lacking, chunk)) {
+      return false;
+    }
+    List<Desk> there = workers.stream().filter(pc -> pc.floor == lacking).toList();
+    return !there.isEmpty()
+        && rebuild(chunk, there.get(office.timeline.random().nextInt(there.size())));
   }
 
   /** From the least busy holder, so that crowded disks cost time. */
@@ -194,13 +202,12 @@ final class NightlyJob {
   }
 
   /** The other floor sums its own sources first, so one chunk's worth crosses. */
-  private boolean rebuild(ObjectRef chunk) {
-    Desk reader = anyWorker();
+  private boolean rebuild(ObjectRef chunk, Desk reader) {
     List<Desk> sources = store.rebuild(chunk, reader);
     office.rebuildBytes += sources.size() * chunk.getSize();
-    capacity.send((double) sources.stream().filter(this::works).count() * chunk.getSize());
+    capacity.send((double) sources.size() * chunk.getSize());
     if (sources.stream().anyMatch(source -> source.floor != reader.floor)) {
-      capacity.trunk -= chunk.getSize() / (plan.oneFloor ? 1.0 : 2.0);
+      capacity.trunk -= chunk.getSize() / 2.0;
     }
     return !sources.isEmpty();
   }
@@ -211,12 +218,8 @@ final class NightlyJob {
         .sum();
   }
 
-  private boolean works(Desk desk) {
-    return !plan.oneFloor || desk.floor == homeFloor;
-  }
-
   private List<Desk> presentWorkers() {
-    return office.desks.stream().filter(desk -> desk.present() && works(desk)).toList();
+    return office.desks.stream().filter(Desk::present).toList();
   }
 
   /** If none is present, one that is away. */

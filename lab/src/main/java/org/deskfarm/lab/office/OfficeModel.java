@@ -95,7 +95,9 @@ public final class OfficeModel {
         office.copyBytes,
         office.parityBytes,
         office.rebuildBytes,
-        office.backgroundBytes() - beforeMorning);
+        office.backgroundBytes() - beforeMorning,
+        new Noon(
+            office.desks.size(), office.present, store.readableOutput(), store.readableClaims()));
   }
 
   private Evening evening(int day) {

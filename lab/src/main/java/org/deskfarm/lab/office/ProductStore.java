@@ -3,7 +3,6 @@ package org.deskfarm.lab.office;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.ObjectIds;
@@ -38,6 +37,8 @@ final class ProductStore implements Store {
   /** Those that were left uncommitted, to keep them without parity. */
   private final List<ObjectRef> bareOutput = new ArrayList<>();
 
+  private List<ObjectRef> output = List.of();
+
   ProductStore(Office office, Scenario scenario) {
     this.office = office;
     this.scenario = scenario;
@@ -52,12 +53,12 @@ final class ProductStore implements Store {
   @Override
   public void put(String path, long storedBytes) {
     if (scenario.policy() == Scenario.Policy.COPIES) {
-      claims.addAll(writeBare(storedBytes, Place.newBuilder()));
+      claims.addAll(writeBare(storedBytes, false));
       return;
     }
     var begin = BeginPut.newBuilder().setPath(path).setKey(ByteString.copyFrom(new byte[32]));
     int lease = ask(StoreRequest.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
-    List<StoredObject> written = write(lease, storedBytes, Place.newBuilder());
+    List<StoredObject> written = write(lease, storedBytes, false);
     var add = AddChunks.newBuilder().setLease(lease);
     for (StoredObject stored : written) {
       Chunk chunk = chunk(stored.getObject(), add.getChunksCount());
@@ -72,10 +73,9 @@ final class ProductStore implements Store {
   }
 
   @Override
-  public void publish(long storedBytes, OptionalInt floor) {
-    var place = Place.newBuilder();
-    floor.ifPresent(number -> place.setFloor(Desk.floorName(number)));
-    List<ObjectRef> chunks = writeBare(storedBytes, place);
+  public void publish(long storedBytes, boolean byBand) {
+    List<ObjectRef> chunks = writeBare(storedBytes, byBand);
+    output = chunks;
     if (scenario.policy() == Scenario.Policy.DESKFARM) {
       var manifest = Manifest.newBuilder().setSize(chunks.size());
       chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
@@ -88,6 +88,23 @@ final class ProductStore implements Store {
       bareOutput.clear();
       bareOutput.addAll(chunks);
     }
+  }
+
+  @Override
+  public double readableOutput() {
+    return readable(output);
+  }
+
+  @Override
+  public double readableClaims() {
+    return readable(claims);
+  }
+
+  private double readable(List<ObjectRef> chunks) {
+    return chunks.stream()
+        .mapToInt(chunk -> office.coordinator.store.readable(chunk.getId()) ? 1 : 0)
+        .average()
+        .orElse(1);
   }
 
   @Override
@@ -148,10 +165,10 @@ final class ProductStore implements Store {
   }
 
   /** The store gives uncommitted chunks three copies and repair, but no parity. */
-  private List<ObjectRef> writeBare(long storedBytes, Place.Builder place) {
+  private List<ObjectRef> writeBare(long storedBytes, boolean byBand) {
     int lease = catalogue.openLease();
     try {
-      List<StoredObject> written = write(lease, storedBytes, place);
+      List<StoredObject> written = write(lease, storedBytes, byBand);
       written.forEach(stored -> catalogue.add(stored, Purpose.FILE));
       return written.stream().map(StoredObject::getObject).toList();
     } finally {
@@ -159,9 +176,13 @@ final class ProductStore implements Store {
     }
   }
 
-  private List<StoredObject> write(int lease, long storedBytes, Place.Builder place) {
+  private List<StoredObject> write(int lease, long storedBytes, boolean byBand) {
     var written = new ArrayList<StoredObject>();
     for (int i = 0; i < scenario.chunksIn(storedBytes); i++) {
+      var place = Place.newBuilder();
+      if (byBand) {
+        place.setFloor(Desk.floorName(i % 2));
+      }
       var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
       written.add(write(object.setSize(scenario.chunkBytesIn(storedBytes)).build(), place));
     }

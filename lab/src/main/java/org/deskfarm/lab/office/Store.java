@@ -1,7 +1,6 @@
 package org.deskfarm.lab.office;
 
 import java.util.List;
-import java.util.OptionalInt;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
 
@@ -16,9 +15,14 @@ interface Store {
   /**
    * Replaces last night's output. Throws {@link Refused} if there is no room.
    *
-   * @param floor the one that the job kept to, if any
+   * @param byBand whether each floor writes its half of it to its own PCs
    */
-  void publish(long storedBytes, OptionalInt floor);
+  void publish(long storedBytes, boolean byBand);
+
+  /** The share of the latest output that could be read now. */
+  double readableOutput();
+
+  double readableClaims();
 
   /** Says that a job has begun to read these chunks, or has ended. */
   void reading(List<ObjectRef> chunks, boolean begun);

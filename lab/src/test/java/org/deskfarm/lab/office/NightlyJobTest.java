@@ -69,10 +69,10 @@ class NightlyJobTest {
   }
 
   @Test
-  void aThinTrunkKeepsItToOneFloor() {
-    double onBoth = seconds();
+  void aThinTrunkHasBothFloorsMapEveryChunk() {
+    double once = seconds();
     trunk = THIN_TRUNK;
-    assertThat(seconds()).isCloseTo(2 * onBoth, withinPercentage(15));
+    assertThat(seconds()).isBetween(1.2 * once, 1.5 * once);
   }
 
   @Test

@@ -45,11 +45,10 @@ class OfficeModelTest {
   }
 
   @Test
-  void theStoreCopiesOneFloorsOutputToTheOther() {
-    long afterBoth = run(Routine.CALM, 1, DATA, 1_000 * TRUNK).days().getFirst().copyBytes();
-    long afterOne = run(Routine.CALM, 1, DATA, TRUNK).days().getFirst().copyBytes();
-    // The store also makes other moves, which differ between the two.
-    assertThat((double) afterOne - afterBoth).isGreaterThan(DATA * JobPlan.OUTPUT / 2);
+  void lastNightsOutputCanBeReadAtNoonWithThreeQuartersOfThePcsInUse() {
+    Noon noon = run(Routine.BUSY, 3, DATA, TRUNK).days().getLast().noon();
+    assertThat(noon.present()).isLessThan(PEERS * 3 / 10);
+    assertThat(noon.output()).isEqualTo(1);
   }
 
   @ParameterizedTest
