@@ -38,6 +38,9 @@ public final class BulkStream implements Closeable {
     }
   }
 
+  /** How far a stream has got, and whether a call on it is waiting for the other end just now. */
+  public record Progress(long sentBytes, long receivedBytes, boolean awaitsPeer, boolean ended) {}
+
   private enum Need {
     CONNECTION,
     CREDIT,
@@ -75,6 +78,9 @@ public final class BulkStream implements Closeable {
 
   // Guarded by lock, which is never held while calling the connection.
   private final Queue<ByteBuf> inbox = new ArrayDeque<>();
+  private long sentBytes;
+  private long receivedBytes;
+  private int waiting;
   private boolean connected;
   private boolean closed;
   private @Nullable String ended;
@@ -211,6 +217,21 @@ public final class BulkStream implements Closeable {
     connection.close(this);
   }
 
+  public Progress progress() {
+    lock.lock();
+    try {
+      return new Progress(sentBytes, receivedBytes, waiting > 0, ended != null);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** From any thread: fails the calls on this stream for this reason, and tells the other end. */
+  public void abandon(String reason) {
+    end(reason);
+    connection.close(this);
+  }
+
   int id() {
     return id;
   }
@@ -239,6 +260,7 @@ public final class BulkStream implements Closeable {
     lock.lock();
     try {
       mayArrive -= piece.readableBytes();
+      receivedBytes += piece.readableBytes();
       if (mayArrive < 0) {
         throw new CorruptedFrameException(remote().name() + " sent more than it may");
       }
@@ -278,6 +300,7 @@ public final class BulkStream implements Closeable {
       awaitsCredit = true;
       await(Need.CREDIT, most);
       maySend -= most;
+      sentBytes += most;
     } finally {
       awaitsCredit = false;
       lock.unlock();
@@ -287,7 +310,11 @@ public final class BulkStream implements Closeable {
     }
     try {
       int size = pacer.admit(most);
-      credit(most - size);
+      change(
+          () -> {
+            maySend += most - size;
+            sentBytes -= most - size;
+          });
       return size;
     } catch (InterruptedException _) {
       throw interrupted();
@@ -362,6 +389,7 @@ public final class BulkStream implements Closeable {
       if (silent >= patience.toMillis() / TICK_MILLIS) {
         throw giveUpOnSilence();
       }
+      waiting++;
       try {
         if (!changed.await(TICK_MILLIS, MILLISECONDS)) {
           ticks++;
@@ -370,6 +398,8 @@ public final class BulkStream implements Closeable {
         }
       } catch (InterruptedException _) {
         throw interrupted();
+      } finally {
+        waiting--;
       }
     }
   }

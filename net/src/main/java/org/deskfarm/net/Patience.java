@@ -27,8 +27,8 @@ final class Patience {
     return usual;
   }
 
-  void stretch(int times) {
-    usual = BulkStream.PATIENCE.multipliedBy(times);
+  void stretch(double times) {
+    usual = Duration.ofMillis((long) (BulkStream.PATIENCE.toMillis() * times));
   }
 
   /** A peer that was given up on has spoken after all. */

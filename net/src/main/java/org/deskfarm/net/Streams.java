@@ -66,7 +66,7 @@ public final class Streams {
   }
 
   /** From now on, new streams in either direction bear this many times the usual silence. */
-  public void bePatient(int times) {
+  public void bePatient(double times) {
     patience.stretch(times);
   }
 

@@ -72,13 +72,17 @@ final class Chain implements AutoCloseable {
     }
     if (stream != null) {
       try {
-        return WriteOutcome.parseFrom(stream.receiveMessage());
+        byte[] answer;
+        do {
+          answer = stream.receiveMessage();
+        } while (answer.length == 0); // An empty one is a relay's excuse.
+        return WriteOutcome.parseFrom(answer);
       } catch (BulkStream.Broken e) {
         problem = String.valueOf(e.getMessage());
       }
     }
     String target = targets.getFirst().getName();
-    holders.suspects().add(target);
+    holders.failed(target);
     return failure(target, problem);
   }
 

@@ -196,7 +196,7 @@ final class Fetch<T> {
     } catch (BulkStream.Broken e) {
       log.debug("A read falls over: {}", e.getMessage());
       (hasty ? doubted : unreachable).add(holder);
-      holders.suspects().add(holder.getName());
+      holders.failed(holder.getName());
     } catch (DamagedObjectException e) {
       lacked.add(new Lacked(e.object(), holder.getName()));
       holders.reportDamage(holder, e);

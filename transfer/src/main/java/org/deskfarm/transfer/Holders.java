@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.ObjectIds;
@@ -38,17 +39,15 @@ public final class Holders {
   /** In place of a piece's length. */
   static final long ABSENT = -1;
 
-  /** Three missed pings. A peer that is only slow may miss them too, so this is never final. */
-  private static final Duration HASTY_PATIENCE = Duration.ofMillis(1500);
-
-  private static final int SUSPECTS_OF_A_STORM = 4;
-
   private final Streams streams;
   private final String floor;
   private final @Nullable LocalStore local;
   private final Suspects suspects = new Suspects();
 
-  private volatile boolean crowded;
+  private final Ticks ticks = new Ticks();
+  private final Lags lags = new Lags(ticks);
+  private volatile Consumer<String> complaints = _ -> {};
+  private volatile double leniency = 1;
 
   /** {@code local} is null in a client. */
   public Holders(Streams streams, String floor, @Nullable LocalStore local) {
@@ -74,7 +73,7 @@ public final class Holders {
           return receiver.receive(Bytes.of(stream, length).checkedBy(ObjectVerifier.ofObject(id)));
         }
       } catch (BulkStream.Broken e) {
-        suspects.add(source.getName());
+        failed(source.getName());
       } catch (DamagedObjectException e) {
         reportDamage(source, e);
       }
@@ -114,12 +113,23 @@ public final class Holders {
   }
 
   public void officeHas(int peers) {
-    crowded = peers >= Timing.CROWD;
-    streams.bePatient(Timing.leniency(peers));
+    leniency = Timing.leniency(peers);
+    streams.bePatient(leniency);
+    lags.bePatient(leniency);
   }
 
-  boolean crowded() {
-    return crowded;
+  /** Names who hears of each peer that a transfer from here finds silent, broken or too slow. */
+  public void complainTo(Consumer<String> complaints) {
+    this.complaints = complaints;
+  }
+
+  void failed(String peer) {
+    suspects.add(peer);
+    complaints.accept(peer);
+  }
+
+  Ticks ticks() {
+    return ticks;
   }
 
   String floor() {
@@ -158,10 +168,17 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
-    Duration patience = shortPatience(peer, request.hasWrite(), hasty);
-    BulkStream stream = patience == null ? streams.open(peer) : streams.open(peer, patience);
+    BulkStream stream = hasty ? streams.open(peer, hastyPatience(peer)) : streams.open(peer);
     try {
       stream.sendMessage(request.build().toByteArray());
+      if (hasty) {
+        boolean far = !floor.equals(peer.getFloor());
+        lags.watch(
+            stream,
+            request.hasWrite()
+                ? Lags.Kind.WRITE
+                : far && !floor.isEmpty() ? Lags.Kind.FAR_READ : Lags.Kind.READ);
+      }
       return stream;
     } catch (IOException e) {
       stream.close();
@@ -169,20 +186,10 @@ public final class Holders {
     }
   }
 
-  /**
-   * Null for the usual one. In a crowd, a holder that seems silent is usually only busy, so its
-   * callers wait for the leader to say otherwise. But in a storm a reader meets a sleeper in nearly
-   * every fetch, and has less to lose by a false alarm than a writer has.
-   */
-  private @Nullable Duration shortPatience(Contact peer, boolean writing, boolean hasty) {
-    if (!crowded) {
-      return hasty ? HASTY_PATIENCE : null;
-    }
-    boolean sleepersAbout = suspects.remembered() >= SUSPECTS_OF_A_STORM;
-    if ((writing || !sleepersAbout) && !suspects.ever(peer.getName())) {
-      return null;
-    }
-    return streams.learnedPatience().multipliedBy(hasty && !writing ? 1 : 2);
+  /** A peer that is only busy may be silent this long too, so giving up on it is never final. */
+  private Duration hastyPatience(Contact peer) {
+    double times = suspects.ever(peer.getName()) ? 1 : leniency;
+    return Duration.ofMillis((long) (streams.learnedPatience().toMillis() * times));
   }
 
   static long receiveLength(BulkStream stream) throws IOException {

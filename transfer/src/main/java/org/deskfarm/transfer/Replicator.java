@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -32,17 +30,14 @@ final class Replicator {
   /** An object that this many peers fail to take is unlikely to be their fault. */
   private static final int MOST_FAILURES = 16;
 
-  private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(8);
+  /** So many tries may give up on a target for being slow. Later ones wait for it. */
+  private static final int HASTY_TRIES = 3;
 
   /** A whole number of a stream's frames. */
   private static final long PROGRESS_BYTES = BulkStream.BODY_BYTES;
 
   /** More than a client or a peer writes at once. */
   private static final int MOST_REFUSED = 1_024;
-
-  private record Sending(List<Contact> targets, long since) {}
-
-  private final Map<Write, Sending> underway = new ConcurrentHashMap<>();
 
   /** By object, the copies that a refused write had made. Their disks may have no room for more. */
   private final SequencedMap<Long, Map<String, Copy>> refused = new LinkedHashMap<>();
@@ -58,7 +53,7 @@ final class Replicator {
   StoredObject store(ObjectRef object, ByteBuffer bytes, Place wish)
       throws IOException, InterruptedException {
     var write = new Write(object, wish, null, stream -> stream.send(bytes.duplicate()));
-    return carryOut(write, () -> write.tryFirst(Set.of()));
+    return carryOut(write, () -> write.send(Set.of()));
   }
 
   StoredObject store(ObjectRef object, Path file, Place wish, LongConsumer progress)
@@ -76,9 +71,9 @@ final class Replicator {
             write,
             () ->
                 Parallel.both(
-                    () -> write.record(adopt(local, object, file)), () -> write.tryFirst(self)));
+                    () -> write.record(adopt(local, object, file)), () -> write.send(self)));
       }
-      return carryOut(write, () -> write.tryFirst(Set.of()));
+      return carryOut(write, () -> write.send(Set.of()));
     }
   }
 
@@ -116,16 +111,6 @@ final class Replicator {
     }
   }
 
-  /** In a crowd, the targets that are still busy with a much earlier write from here. */
-  private List<String> laggards() {
-    long now = System.nanoTime();
-    return underway.values().stream()
-        .filter(sending -> holders.crowded() && now - sending.since > LAG_NANOS)
-        .flatMap(sending -> sending.targets.stream().map(Contact::getName))
-        .distinct()
-        .toList();
-  }
-
   private static WriteOutcome adopt(LocalStore local, ObjectRef object, Path file)
       throws DamagedObjectException, InterruptedException {
     try {
@@ -146,6 +131,7 @@ final class Replicator {
     private final Chain.Content content;
     private final Map<String, Copy> copies = new LinkedHashMap<>();
     private final Map<String, String> failures = new LinkedHashMap<>();
+    private int hastyTries;
 
     Write(ObjectRef object, Place wish, @Nullable Path file, Chain.Content content) {
       this.file = file;
@@ -154,48 +140,56 @@ final class Replicator {
       this.content = content;
     }
 
-    /** A target that fails this hasty try is only a suspect, and is used again if need be. */
-    void tryFirst(Set<String> have) throws IOException, InterruptedException {
-      WriteOutcome outcome = send(have, Set.of(), true);
-      if (outcome.hasFailure()) {
-        holders.suspects().add(outcome.getFailure().getPeer());
-      }
-      record(outcome.toBuilder().clearFailure().build());
-    }
-
-    StoredObject complete() throws IOException, InterruptedException {
-      while (copies.size() < COPIES) {
-        int before = copies.size() + failures.size();
-        try {
-          record(send(copies.keySet(), failures.keySet(), false));
-        } catch (Refused refusal) {
-          throw explained(refusal.reason(), String.valueOf(refusal.getMessage()));
-        }
-        boolean stuck =
-            copies.size() + failures.size() == before || failures.size() >= MOST_FAILURES;
-        if (stuck && copies.size() < COPIES) {
-          throw explained(Refusal.Reason.UNAVAILABLE, "three copies could not be written");
-        }
-      }
-      return StoredObject.newBuilder().setObject(object).addAllCopies(copies.values()).build();
-    }
-
-    private WriteOutcome send(Set<String> have, Set<String> failed, boolean hasty)
-        throws IOException, InterruptedException {
-      Place wary = hasty ? wish.toBuilder().addAllAvoid(laggards()).build() : wish;
-      List<Contact> targets = new ArrayList<>(placer.targets(wary, object.getSize(), have, failed));
+    /** Writes the copies that are lacking beside {@code have}, unless a target fails. */
+    void send(Set<String> have) throws IOException, InterruptedException {
+      List<Contact> targets =
+          new ArrayList<>(placer.targets(wish, object.getSize(), have, failed()));
       LocalStore local = holders.local();
       // The floor that was asked for may have too few peers, and then this one is as good as any.
       if (file != null && local != null && targets.removeIf(holders::isSelf)) {
         record(adopt(local, object, file));
       }
-      underway.put(this, new Sending(targets, System.nanoTime()));
+      // A suspect is a target only if there is no other, and is then waited for.
+      Set<String> suspects = holders.suspects().names();
+      boolean hasty =
+          hastyTries < HASTY_TRIES
+              && targets.stream().map(Contact::getName).noneMatch(suspects::contains);
+      hastyTries += hasty ? 1 : 0;
       try (var chain = new Chain(holders, object, targets, hasty)) {
         chain.send(content);
-        return chain.outcome();
-      } finally {
-        underway.remove(this);
+        WriteOutcome outcome = chain.outcome();
+        if (hasty && outcome.hasFailure()) {
+          // It is only a suspect, and is used again if need be.
+          holders.suspects().add(outcome.getFailure().getPeer());
+          outcome = outcome.toBuilder().clearFailure().build();
+        }
+        record(outcome);
       }
+    }
+
+    private synchronized Set<String> failed() {
+      return Set.copyOf(failures.keySet());
+    }
+
+    /** Rises with each try that gets anywhere. */
+    private int steps() {
+      return copies.size() + failures.size() + hastyTries;
+    }
+
+    StoredObject complete() throws IOException, InterruptedException {
+      while (copies.size() < COPIES) {
+        int before = steps();
+        try {
+          send(copies.keySet());
+        } catch (Refused refusal) {
+          throw explained(refusal.reason(), String.valueOf(refusal.getMessage()));
+        }
+        boolean stuck = steps() == before || failures.size() >= MOST_FAILURES;
+        if (stuck && copies.size() < COPIES) {
+          throw explained(Refusal.Reason.UNAVAILABLE, "three copies could not be written");
+        }
+      }
+      return StoredObject.newBuilder().setObject(object).addAllCopies(copies.values()).build();
     }
 
     synchronized void record(WriteOutcome outcome) {

@@ -12,7 +12,7 @@ final class Suspects {
   /** Long enough for the coordinator to notice a silent peer and stop naming it. */
   private static final long MOMENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A crowd's gatherers go by what the coordinator said much longer ago. */
+  /** For this long, a peer that has failed is given up on sooner. */
   private static final long MEMORY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
@@ -31,11 +31,6 @@ final class Suspects {
   boolean since(String peer, long nanos) {
     Long time = failedAt.get(peer);
     return time != null && nanos - time <= MOMENT_NANOS;
-  }
-
-  /** How many have failed within memory, as of the last call for their names. */
-  int remembered() {
-    return failedAt.size();
   }
 
   /** Whether the peer has failed within memory. */

@@ -47,7 +47,7 @@ public final class TransferServer implements Streams.Handler {
     ObjectRef object = request.getObject();
     var unread = new AtomicLong(object.getSize());
     try (LocalStore.Incoming incoming = store.receive(object);
-        var onward = new Chain(holders, object, request.getOnwardList(), request.getHasty())) {
+        var onward = new Relay(holders, request, stream)) {
       Bytes.of(stream, object.getSize())
           .countedBy(count -> unread.addAndGet(-count))
           .writeTo(

@@ -148,7 +148,15 @@ public final class SessionClient implements Network.Receiver {
     if (same && network.to(leader).equals(link) && (nextOrders > 0 || overdue)) {
       flushSoon();
     } else {
-      openAt = loop.now() + Timing.turnMillis(directory.size(), loop.random());
+      long turn = Timing.turnMillis(directory.size(), loop.random());
+      openAt = loop.now() + turn;
+      close();
+      loop.after(turn, this::openIfClosed);
+    }
+  }
+
+  private void openIfClosed() {
+    if (link == null) {
       open();
     }
   }
@@ -156,6 +164,9 @@ public final class SessionClient implements Network.Receiver {
   private void tick() {
     long now = loop.now();
     storage.officeHas(directory.size());
+    if (taskSlots.busy()) {
+      storage.tasksAreRunning();
+    }
     long beat = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
     if (link == null) {
       open();

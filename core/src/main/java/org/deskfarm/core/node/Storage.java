@@ -25,6 +25,9 @@ public interface Storage {
   /** Roughly how many peers there are, which sets how long transfers wait for one. */
   default void officeHas(int peers) {}
 
+  /** Called at each heartbeat while the peer has attempts, so that background work yields. */
+  default void tasksAreRunning() {}
+
   /** The session has ended: its orders must be done or dropped before any that follow. */
   void sessionEnded();
 }

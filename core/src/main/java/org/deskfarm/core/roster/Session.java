@@ -29,7 +29,9 @@ public final class Session {
   long beatMillis;
   boolean busy;
   long nextSilentCallAt;
+  long calledSilentAt = Long.MIN_VALUE / 2;
   DiskState disk;
+  final Complaints.Standing complaints = new Complaints.Standing();
   final List<String> silentPeers = new ArrayList<>();
 
   private final PeerInfo info;
@@ -65,8 +67,15 @@ public final class Session {
     return disk;
   }
 
-  /** Whether it has missed two heartbeats: it may be asleep, though it still counts as present. */
+  /**
+   * Whether it is suspected of being asleep, hung or cut off, though it still counts as present.
+   */
   public boolean quiet(long now) {
+    return silent(now) || complaints.suspected(now);
+  }
+
+  /** Whether it has missed two heartbeats. */
+  boolean silent(long now) {
     return now - dueAt > sessionManager.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
   }
 

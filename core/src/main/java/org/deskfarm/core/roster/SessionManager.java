@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.Dismissal;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreEvent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,13 +42,22 @@ public final class SessionManager {
   /** With fewer peers, a transfer has nowhere else to go and does better to wait. */
   private static final int ENOUGH_TO_SPARE_ONE = 5;
 
-  /** Each name goes to every busy peer, so a lull in a whole crowd would swamp its leader. */
+  /** Each name goes to every busy peer, so a lull among thousands would swamp the leader. */
   private static final int SILENT_CALLS_PER_TICK = 32;
 
-  /** A crowd is still arriving while a step's worth of peers joins before each lull is over. */
+  /**
+   * So many busy peers are told of a silent one at once. The others hear with their next orders.
+   */
+  private static final int WARNINGS_PER_TICK = 256;
+
+  /** Transfers that fail this soon after their peer was called silent tell nothing new. */
+  private static final long SILENT_CALL_ECHO_MILLIS = 2_000;
+
+  /** Peers are still arriving while a step's worth of peers joins before each lull is over. */
   private static final int ARRIVAL_STEP = 10;
 
-  private static final long ARRIVAL_LULL_MILLIS = 2_000;
+  private static final long LULL_MILLIS_PER_PEER = 20;
+  private static final long LONGEST_LULL_MILLIS = 2_000;
   private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
   private static final double ALMOST_ALL = 0.8;
 
@@ -66,7 +76,8 @@ public final class SessionManager {
   private int arrived;
   private long arrivingUntil = Long.MIN_VALUE;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
-  long leniency = 1;
+  private int warningsLeft;
+  double leniency = 1;
   final Map<String, Long> trunkAllowances = new HashMap<>();
 
   public SessionManager(Loop loop, Replica.Log log, Listener listener) {
@@ -102,23 +113,22 @@ public final class SessionManager {
     return log.seating().getSize() >= Timing.CROWD;
   }
 
-  /** Whether the peers of a large office are still taking their turns to call on this leader. */
+  /** Whether the peers are still taking their turns to call on this leader. */
   public boolean crowdArriving() {
-    return loop.now() - openedAt < arrivalMillis() || loop.now() < arrivingUntil;
+    return loop.now() - openedAt < arrivalMillis()
+        || (loop.now() < arrivingUntil && present.size() < ALMOST_ALL * log.seating().getSize());
   }
 
-  /** A leader on a busy PC takes far longer to let a crowd in than the crowd takes to call. */
+  /** A leader on a busy PC takes far longer to let the peers in than they take to call. */
   private void countArrival() {
     long now = loop.now();
     boolean early =
         now - openedAt < LONGEST_ARRIVAL_MILLIS
             && (arrivingUntil == Long.MIN_VALUE || now < arrivingUntil);
-    if (crowded()
-        && early
-        && present.size() >= arrived + ARRIVAL_STEP
-        && present.size() < ALMOST_ALL * log.seating().getSize()) {
+    if (early && present.size() >= arrived + ARRIVAL_STEP) {
       arrived = present.size();
-      arrivingUntil = now + ARRIVAL_LULL_MILLIS;
+      arrivingUntil =
+          now + Math.min(LULL_MILLIS_PER_PEER * log.seating().getSize(), LONGEST_LULL_MILLIS);
     }
   }
 
@@ -183,8 +193,10 @@ public final class SessionManager {
     noteAwake(now);
     leniency = Timing.leniency(log.seating().getSize());
     busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
-    long patience = Math.max(leniency * Timing.PATIENCE_MILLIS, lateness.patienceMillis(now));
+    long patience =
+        Math.max((long) (leniency * Timing.PATIENCE_MILLIS), lateness.patienceMillis(now));
     int silentCalls = 0;
+    warningsLeft = WARNINGS_PER_TICK;
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + patience) {
@@ -193,7 +205,7 @@ public final class SessionManager {
           callSilent(session);
         }
       } else if (now >= session.nextSilentCallAt
-          && session.quiet(now)
+          && session.silent(now)
           && settled()
           && silentCalls++ < SILENT_CALLS_PER_TICK) {
         callSilent(session);
@@ -244,11 +256,9 @@ public final class SessionManager {
   }
 
   private void accept(Session session, Report report) {
-    if (crowded()) {
-      // Ticks that wait behind a crowd's reports are no pause. Taken for one, they would stop all
-      // repair and keep sleepers present, for as long as the leader was busy.
-      noteAwake(loop.now());
-    }
+    // Ticks that wait behind reports are no pause. Taken for one, they would stop all repair and
+    // keep sleepers present, for as long as the leader was busy.
+    noteAwake(loop.now());
     if (session.nextReport > 0) {
       lateness.note(loop.now() - Math.max(session.dueAt, attentiveSince), loop.now());
     }
@@ -260,20 +270,37 @@ public final class SessionManager {
     session.beatMillis =
         session.busy ? report.getBusyBeatMillis() : Timing.idleBeatMillis(log.seating().getSize());
     session.dueAt = session.heardAt + session.beatMillis;
+    for (StoreEvent event : report.getStoreList()) {
+      if (event.hasFailedPeer()) {
+        complained(session, present.get(event.getFailedPeer()));
+      }
+    }
     listener.reported(session, report);
   }
 
+  private void complained(Session witness, @Nullable Session accused) {
+    long now = loop.now();
+    if (accused != null
+        && present.size() >= ENOUGH_TO_SPARE_ONE
+        && !accused.silent(now)
+        && now - Math.max(accused.calledSilentAt, witness.calledSilentAt)
+            > SILENT_CALL_ECHO_MILLIS) {
+      Complaints.note(witness, accused, present.values(), now);
+    }
+  }
+
   /**
-   * Spares the peers that run tasks the several seconds that a transfer waits by itself. A crowd
-   * hears of it with its next beat. The call is repeated until the peer has left, since a reader
-   * with no other holder tries the same one again.
+   * Spares the peers that run tasks the several seconds that a transfer waits by itself. The call
+   * is repeated until the peer has left, since a reader with no other holder tries the same one
+   * again.
    */
   private void callSilent(Session silent) {
-    silent.nextSilentCallAt = loop.now() + leniency * busyBeatMillis;
+    silent.calledSilentAt = loop.now();
+    silent.nextSilentCallAt = loop.now() + (long) (leniency * busyBeatMillis);
     for (Session other : present.values()) {
       if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.equals(silent)) {
         other.silentPeers.add(silent.name());
-        if (present.size() < Timing.CROWD) {
+        if (warningsLeft-- > 0) {
           flushSoon(other);
         }
       }

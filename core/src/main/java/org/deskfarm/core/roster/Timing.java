@@ -29,22 +29,22 @@ public final class Timing {
   }
 
   /**
-   * A crowd calls on a new leader over this long, since each TLS handshake costs it a millisecond.
+   * The peers call on a new leader over this long, since each TLS handshake costs it a millisecond.
    */
   public static long arrivalMillis(int peers) {
-    return peers >= CROWD ? peers : 0;
+    return peers;
   }
 
   /**
-   * How many times longer a peer may be silent in a crowd. Some of so many are always pausing, and
-   * each false alarm breaks its connections to everyone.
+   * How many times longer a peer may be silent, from 1 at 25 peers to 4 at 100. The more there are,
+   * the longer the worst of their pauses is, and the more connections a false alarm breaks.
    */
-  public static int leniency(int peers) {
-    return peers >= CROWD ? 4 : 1;
+  public static double leniency(int peers) {
+    return Math.clamp(peers / 25.0, 1, 4);
   }
 
   /** When one peer makes its call. */
   public static long turnMillis(int peers, RandomGenerator random) {
-    return peers >= CROWD ? random.nextLong(arrivalMillis(peers)) : 0;
+    return random.nextLong(1 + arrivalMillis(peers));
   }
 }

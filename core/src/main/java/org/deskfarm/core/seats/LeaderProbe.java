@@ -41,6 +41,7 @@ final class LeaderProbe {
   void probe(Contact leader, long ofTerm) {
     long now = loop.now();
     if (ofTerm != term || now - probedAt >= GAP_MILLIS) {
+      failedAt = ofTerm == term ? failedAt : Long.MIN_VALUE / 2;
       term = ofTerm;
       probedAt = now;
       network.probe(

@@ -226,8 +226,9 @@ final class Seat {
         clock.told(message.getBeat().getAgreedMillis());
         machine.digests.want(message.getBeat().getAuditIndex());
         outvoted |= message.getBeat().getOutvoted();
-        Contact leader = directory.addresses().find(from.getName());
-        if (message.getBeat().getProbe() && leader != null) {
+        Contact leader =
+            message.getBeat().getProbe() ? directory.addresses().find(from.getName()) : null;
+        if (leader != null) {
           probe.probe(leader, message.getTerm());
         }
       }

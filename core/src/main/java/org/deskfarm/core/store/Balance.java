@@ -64,8 +64,10 @@ final class Balance {
    * A floor that has less than its share of these copies while another has more, if it has a peer
    * where one could stay. One that has a copy comes first, since nothing need cross to it.
    */
-  @Nullable String shortFloor(List<Peer> holders) {
-    if (holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
+  @Nullable String shortFloor(long id, List<Peer> holders) {
+    // Two on each floor serve the maps. An output is seldom mapped, and one keeps it in reach.
+    if (table.kind(id) == Kind.OUTPUT
+        || holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
       return null;
     }
     return welcomingByFloor.entrySet().stream()

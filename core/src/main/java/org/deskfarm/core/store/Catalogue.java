@@ -313,6 +313,7 @@ public final class Catalogue implements JobStorage {
     clock.elapsed += passed.getMillis();
     peers.timePassed(passed).forEach(holdings::lose);
     habits.timePassed(passed.getMillis(), objects.pinnedBytes());
+    habits.read(passed.getReadList());
     inputs.step();
     trash.expire();
     code.expire();

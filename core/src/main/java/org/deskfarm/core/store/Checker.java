@@ -108,7 +108,7 @@ final class Checker {
     if (table.copies(id) < catalogue.holdings.wantedCopies(id)) {
       return takers.stream().anyMatch(taker -> !holders.contains(taker.peer));
     }
-    return balance.shortFloor(holders) != null
+    return balance.shortFloor(id, holders) != null
         || (members.confined(holders)
             && takers.stream()
                 .anyMatch(taker -> !taker.floor().equals(holders.getFirst().floor())));

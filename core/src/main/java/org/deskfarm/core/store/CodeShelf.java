@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -32,20 +33,31 @@ final class CodeShelf {
     this.holdings = holdings;
   }
 
-  /** Refuses unless the code has to be put: it isn't here, or has lost every copy of a chunk. */
-  void checkVacant(String path, Identity user) {
+  /**
+   * Refuses unless the code has to be put: it isn't here, or has lost every copy of a chunk, or the
+   * leader has found it {@code scarce}.
+   */
+  void checkVacant(String path, Identity user, boolean scarce) {
     String own = Paths.tidy(FOLDER + "/" + user.name());
     if (!path.startsWith(Paths.prefix(own))) {
       throw new Refused(FORBIDDEN, "the job code of " + user.name() + " belongs under " + own);
     }
     CodeFact file = find(path);
     if (file != null
+        && !scarce
         && file.getManifest().getChunksList().stream()
             .allMatch(chunk -> table.copies(chunk.getObject().getId()) > 0)) {
       // A submit will follow, so the code must not expire in between.
       use(path);
       throw new Refused(EXISTS, path + " exists already");
     }
+  }
+
+  LongStream objects(String path) {
+    CodeFact file = find(path);
+    return file == null
+        ? LongStream.empty()
+        : file.getManifest().getChunksList().stream().mapToLong(chunk -> chunk.getObject().getId());
   }
 
   void add(String path, Manifest manifest) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import org.deskfarm.core.env.Refused;
@@ -14,10 +15,12 @@ import org.deskfarm.format.wire.StoreRecord;
  */
 final class Decisions {
   private final Catalogue catalogue;
+  private final Members members;
   private final Locator locator;
   private final MemoryLimit memory;
 
-  Decisions(Catalogue catalogue, Locator locator, MemoryLimit memory) {
+  Decisions(Catalogue catalogue, Members members, Locator locator, MemoryLimit memory) {
+    this.members = members;
     this.catalogue = catalogue;
     this.locator = locator;
     this.memory = memory;
@@ -27,7 +30,7 @@ final class Decisions {
   StoreRecord.Builder decide(StoreRecord.Builder asked) {
     try {
       switch (asked.getKindCase()) {
-        case BEGIN_PUT -> checkBegin(asked.getBeginPut());
+        case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder());
         case ADD_CHUNKS ->
             memory.check("this put", Footprint.ofPut(0, 0, asked.getAddChunks().getChunksCount()));
         case COMMIT_PUT -> checkCommit(asked.getCommitPut());
@@ -46,7 +49,17 @@ final class Decisions {
     }
   }
 
-  private void checkBegin(BeginPut put) {
+  private void checkBegin(BeginPut.Builder put) {
+    if (put.getCode()) {
+      // The submitter has the code in hand, so its job need not depend on holders that are away.
+      boolean writable = members.reconciledCount() >= COPIES;
+      put.setReplace(
+          writable
+              && catalogue
+                  .puts
+                  .codeAt(Paths.tidy(put.getPath()))
+                  .anyMatch(id -> locator.present(id).size() < 2));
+    }
     long arrived = put.getResume() ? catalogue.puts.arrivedAt(Paths.tidy(put.getPath())) : 0;
     long whole = Footprint.ofPut(put.getFiles(), put.getNameBytes(), put.getChunks());
     memory.check("this put", whole - arrived * Footprint.ARRIVED_CHUNK);

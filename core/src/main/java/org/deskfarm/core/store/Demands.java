@@ -43,7 +43,8 @@ final class Demands {
   }
 
   Demand of(long id) {
-    return table.pinned(id) || table.kind(id) == Kind.MAP_OUTPUT
+    Kind kind = table.kind(id);
+    return kind == Kind.MAP_OUTPUT || (table.pinned(id) && kind != Kind.CODE)
         ? Demand.RUNNING_JOB
         : apartFromJobs(id);
   }

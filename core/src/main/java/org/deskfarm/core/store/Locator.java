@@ -98,8 +98,8 @@ final class Locator {
     var holders = new ArrayList<>(present(id));
     holders.removeIf(holder -> reader.avoid.contains(holder.name()));
     long now = loop.now();
-    if (members.crowded() && !holders.stream().allMatch(holder -> holder.session.quiet(now))) {
-      // Readers choose by cost and not by order, and one of so many holders is always asleep.
+    if (!holders.stream().allMatch(holder -> holder.session.quiet(now))) {
+      // Readers choose by cost and not by order, so a suspect is named only if it must be.
       holders.removeIf(holder -> holder.session.quiet(now));
     }
     Collections.shuffle(holders, loop.random());

@@ -70,10 +70,6 @@ final class Members {
     return found;
   }
 
-  boolean crowded() {
-    return sessionManager.crowded();
-  }
-
   int reconciledCount() {
     return reconciledCount;
   }

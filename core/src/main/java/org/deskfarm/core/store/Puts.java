@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -231,9 +232,14 @@ final class Puts {
         && earlier.request.getFingerprint().equals(request.getFingerprint());
   }
 
+  /** The objects of the job code at this path, if there is any. */
+  LongStream codeAt(String path) {
+    return code.objects(path);
+  }
+
   private void checkVacant(BeginPut request, Identity user) {
     if (request.getCode()) {
-      code.checkVacant(request.getPath(), user);
+      code.checkVacant(request.getPath(), user, request.getReplace());
     } else if (request.getReplace()) {
       names.checkReplaceable(request.getPath(), user);
     } else {

@@ -186,7 +186,7 @@ final class RedundancyMonitor {
     // A surplus is trimmed first, or there might be no room for the copy that a floor lacks.
     if (committed
         && present <= wanted + 1
-        && (members.confined(holders) || balance.shortFloor(holders) != null)) {
+        && (members.confined(holders) || balance.shortFloor(id, holders) != null)) {
       wanted = holders.size() + 1;
     }
     Health.Cover cover = Health.Cover.AMPLE;

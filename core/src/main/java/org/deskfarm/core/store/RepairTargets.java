@@ -36,8 +36,9 @@ final class RepairTargets {
                   parity.onFloor(member.peer),
                   all.onPeer(member.peer),
                   all.onMachine(member.peer),
+                  staysByDay(member.peer) && !balance.avoided(member) ? 0 : 1,
                   all.onSwitch(member.peer),
-                  balance.avoided(member) ? 2 : staysByDay(member.peer) ? 0 : 1,
+                  balance.avoided(member) ? 1 : 0,
                   ready.test(member) ? 0 : 1);
       Member chosen = placer.choose(length, eligible, rank, Member.Load.PARITY);
       if (chosen != null) {

@@ -229,12 +229,12 @@ final class Repairer {
     if (table.kind(id) != Kind.PARITY) {
       if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
         // It has enough copies, but too many of them are on one floor.
-        eligible = eligible.and(onAFloorThatLacks(table.holders(id)));
+        eligible = eligible.and(onAFloorThatLacks(id, table.holders(id)));
       }
       List<Peer> staying = placer.balance.staying(id, table.holders(id));
       if (need == Need.MOVE && members.confined(staying)) {
         // Or its floor would be given another copy as soon as this one had left.
-        eligible = eligible.and(onAFloorThatLacks(staying));
+        eligible = eligible.and(onAFloorThatLacks(id, staying));
       }
       // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
       return targets.forCopy(id, rescue, eligible, need.protection() ? _ -> true : ready);
@@ -243,11 +243,11 @@ final class Repairer {
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
   }
 
-  private Predicate<Member> onAFloorThatLacks(List<Peer> holders) {
+  private Predicate<Member> onAFloorThatLacks(long id, List<Peer> holders) {
     if (members.confined(holders)) {
       return member -> !member.floor().equals(holders.getFirst().floor());
     }
-    String floor = placer.balance.shortFloor(holders);
+    String floor = placer.balance.shortFloor(id, holders);
     // One at a time, or a disk could go from welcome to crowded, and have them moved back.
     return member ->
         member.floor().equals(floor) && member.acquiring == 0 && placer.balance.welcomes(member);
@@ -255,7 +255,7 @@ final class Repairer {
 
   /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
   private boolean mayTake(Member member, long id, Need need) {
-    return (need.repair() || !member.resting(loop.now()))
+    return (need.repair() || !member.doubtful(loop.now()))
         && (!need.optional() || placer.headroom.hasSpare(member, table.size(id)))
         && !underway.failedAt(id, member)
         && reconcilers.apply(member).canAcquire(id);
@@ -314,7 +314,7 @@ final class Repairer {
             building,
             unbuilt.length,
             member ->
-                !member.resting(loop.now()) && placer.headroom.hasSpare(member, group.length));
+                !member.doubtful(loop.now()) && placer.headroom.hasSpare(member, group.length));
     for (int i = 0; i < chosen.size(); i++) {
       Member to = chosen.get(i);
       if (to.floor().equals(repairTask.target.floor())

@@ -74,7 +74,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
         case ACQUIRED -> acquired(member, event.getAcquired());
         case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
         case DAMAGED -> reconciler.damaged(event.getDamaged());
-        case KIND_NOT_SET -> {}
+        case FAILED_PEER, KIND_NOT_SET -> {}
       }
     }
     reconciler.check();

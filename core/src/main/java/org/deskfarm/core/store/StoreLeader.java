@@ -34,11 +34,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   /** A running client renews its put every 10 s. */
   private static final long SILENT_PUT_MILLIS = 30_000;
 
-  /** From this many peers on, leading is a PC's whole job. */
-  private static final int LARGE_OFFICE = 64;
-
-  /** Unless the leader's machine runs more than one peer in this many. */
-  private static final int SPARED_AT_MOST_ONE_IN = 10;
+  /** The leader's machine only leads, if that costs no more than one peer in this many. */
+  private static final int SPARED_AT_MOST_ONE_IN = 64;
 
   private final Loop loop;
   private final Catalogue catalogue;
@@ -80,7 +77,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             demands,
             () -> loop.execute(queries::retryHeld));
     var memory = new MemoryLimit(catalogue, log);
-    decisions = new Decisions(catalogue, locator, memory);
+    decisions = new Decisions(catalogue, members, locator, memory);
     catalogue.memoryLimit = memory;
     catalogue.holdings.watch(replicaReports);
     tickedAt = loop.now();
@@ -264,8 +261,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     Peer leader = catalogue.peers.named(log.seating().getLeader().getName());
     String machine = peer.info().getMachine();
     int office = catalogue.peers.members();
-    return office >= LARGE_OFFICE
-        && leader != null
+    return leader != null
         && leader.info.getMachine().equals(machine)
         && catalogue.peers.all().stream()
                 .filter(any -> any.info.getMachine().equals(machine))

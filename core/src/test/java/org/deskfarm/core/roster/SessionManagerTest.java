@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.StoreEvent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,11 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
       if (!asleep) {
         sessionManager.report(this, report());
       }
+    }
+
+    void complainOf(Pc other) {
+      var event = StoreEvent.newBuilder().setFailedPeer(other.name);
+      sessionManager.report(this, report().toBuilder().addStore(event).build());
     }
 
     Report report() {
@@ -157,8 +163,8 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
   }
 
   @Test
-  void aCrowdsLeaderIsPausedOnlyIfItHearsNoReportsEither() {
-    size = Timing.CROWD;
+  void aLeaderIsPausedOnlyIfItHearsNoReportsEither() {
+    size = pcs.size();
     loop.run(5_000);
 
     ticking = false;
@@ -170,6 +176,44 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
     pcs.forEach(pc -> pc.asleep = false);
     loop.run(500);
     assertThat(sessionManager.settled()).isFalse();
+  }
+
+  @Test
+  void aPeerThatTwoOthersFindSlowIsSuspectedForLongerEachTime() {
+    loop.run(3_000);
+    pcs.get(1).complainOf(pcs.get(0));
+    pcs.get(1).complainOf(pcs.get(0));
+    assertThat(suspected()).isEmpty();
+    for (long millis : List.of(10_000L, 20_000L)) {
+      pcs.get(1).complainOf(pcs.get(0));
+      pcs.get(2).complainOf(pcs.get(0));
+      loop.run(millis - 1);
+      assertThat(suspected()).containsExactly("pc0");
+      loop.run(1);
+      assertThat(suspected()).isEmpty();
+    }
+    assertThat(pcs).as("no transfer is called off").allMatch(pc -> pc.warnedAt.isEmpty());
+  }
+
+  @Test
+  void aPeerThatAloneReachesNobodyIsItselfSuspected() {
+    loop.run(3_000);
+    pcs.subList(1, 5).forEach(pcs.get(0)::complainOf);
+    assertThat(suspected()).containsExactly("pc0");
+  }
+
+  @Test
+  void whenEveryoneComplainsFewAreSuspected() {
+    loop.run(3_000);
+    pcs.forEach(pc -> pcs.stream().filter(other -> !other.equals(pc)).forEach(pc::complainOf));
+    assertThat(suspected()).hasSize(1);
+  }
+
+  private List<String> suspected() {
+    return sessionManager.present().stream()
+        .filter(session -> session.quiet(loop.now()))
+        .map(Session::name)
+        .toList();
   }
 
   @Override

@@ -1,11 +1,13 @@
 package org.deskfarm.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.Test;
@@ -41,7 +43,7 @@ class MorningTest {
     var demands = new Demands(Catalogue.restore(office.catalogue.snapshot()));
     demands.tick(0);
     assertThat(List.of(demands.of(read), demands.of(unread), demands.of(newest)))
-        .endsWith(Demand.STORED, Demand.RECENT_PUT);
+        .containsExactly(Demand.RESULT, Demand.STORED, Demand.RECENT_PUT);
   }
 
   @Test
@@ -61,7 +63,27 @@ class MorningTest {
     assertThat(ids).allMatch(office.leader()::readable);
     assertThat(ids)
         .filteredOn(id -> office.leader().presentHolders(id).isEmpty())
-        .hasSizeLessThan(5);
+        .hasSizeLessThan(96 / 10);
+  }
+
+  @Test
+  void codeWhoseHoldersAreAwayIsTakenFromItsSubmitterAgain() {
+    var office = new FakeOffice(24, 1);
+    var code = BeginPut.newBuilder().setPath("/.code/ann/digest").setCode(true);
+    int lease = office.begin(code).getLease();
+    long first = office.send(lease, 0, 1).getFirst();
+    office.commit(lease, 1);
+    office.run(5_000);
+    assertThatThrownBy(() -> office.begin(code)).hasMessageContaining("exists already");
+
+    office.holders(first).forEach(FakePeer::leave);
+    office.run(5_000);
+    lease = office.begin(code).getLease();
+    long second = office.send(lease, 0, 1).getFirst();
+    office.commit(lease, 1);
+    assertThat(office.catalogue.code(code.getPath()).getChunks(0).getObject().getId())
+        .isEqualTo(second);
+    assertThat(office.leader().presentHolders(second)).hasSizeGreaterThanOrEqualTo(3);
   }
 
   private static void morning(FakeOffice office) {

@@ -45,9 +45,13 @@ final class ObjectStore implements LocalStore {
     folder.list().forEach((id, size) -> holdings.add(id, size, () -> true));
   }
 
-  /** Counts the objects that were looked up to be read, or were written. */
+  /** Counts the objects that were looked up to be read, or were written, and other uses. */
   long uses() {
     return uses.get();
+  }
+
+  void noteUse() {
+    uses.incrementAndGet();
   }
 
   /** 0 if it isn't held. */

@@ -49,6 +49,8 @@ public final class PeerStorage implements Storage, Closeable {
     var holdings =
         new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
     var storage = new PeerStorage(root, volume, holdings, config.contact(), streams);
+    storage.holders.complainTo(
+        peer -> events.accept(StoreEvent.newBuilder().setFailedPeer(peer).build()));
     streams.serveWith(storage.server());
     storage.startScrubbing(SHORTEST_SCRUB_REST);
     return storage;
@@ -99,6 +101,11 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public void avoid(String peer) {
     holders.avoid(peer);
+  }
+
+  @Override
+  public void tasksAreRunning() {
+    store.noteUse();
   }
 
   @Override

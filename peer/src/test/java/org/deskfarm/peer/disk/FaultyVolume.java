@@ -22,6 +22,7 @@ final class FaultyVolume extends SystemVolume {
   volatile long ownerWrites;
 
   volatile boolean syncFails;
+  volatile CountDownLatch maySync = new CountDownLatch(0);
   volatile CountDownLatch mayDelete = new CountDownLatch(0);
   final List<String> steps = new CopyOnWriteArrayList<>();
 
@@ -53,6 +54,11 @@ final class FaultyVolume extends SystemVolume {
   public void syncFile(FileChannel file) throws IOException {
     if (syncFails) {
       throw new IOException("input/output error");
+    }
+    try {
+      maySync.await();
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException();
     }
     super.syncFile(file);
     steps.add("sync file");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -123,6 +124,21 @@ class ReadingTest extends OfficeTest {
     office.silenceAfter(1, 1_000_000);
 
     sample.assertInFiles(office.fetch(peer(3), List.of(sample.piece(0))), 0);
+  }
+
+  @Test
+  void aReadFallsOverFromHoldersThatAnswerPingsButSendNothing() throws Exception {
+    open("aaba");
+    Sample sample = Sample.of(900_000);
+    office.put(sample);
+    var disks = new CountDownLatch(1);
+    peer(0).mayServe = disks;
+    peer(1).mayServe = disks;
+    try {
+      sample.assertInFiles(office.fetch(peer(3), List.of(sample.piece(0))), 0);
+    } finally {
+      disks.countDown();
+    }
   }
 
   @Test

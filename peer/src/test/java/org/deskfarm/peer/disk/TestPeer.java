@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
@@ -35,6 +36,9 @@ final class TestPeer implements Closeable {
   /** What the coordinator tells others. */
   volatile Contact contact;
 
+  /** While it is shut, the peer answers pings but no request. */
+  volatile CountDownLatch mayServe = new CountDownLatch(0);
+
   private final Transport transport;
 
   TestPeer(Path root, String name, String floor, long allowance, Transport transport)
@@ -58,6 +62,7 @@ final class TestPeer implements Closeable {
         .serveWith(
             stream -> {
               callers.add(stream.remote().name());
+              mayServe.await();
               server.serve(stream);
             });
   }

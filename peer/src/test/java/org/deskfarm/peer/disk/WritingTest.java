@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -27,6 +28,8 @@ import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WritingTest extends OfficeTest {
   private static final Place MAP_OUTPUT = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).build();
@@ -89,6 +92,33 @@ class WritingTest extends OfficeTest {
     int asked = office.requests.get();
     assertThat(office.put(Sample.of(5_000_000))).containsExactlyInAnyOrder("1", "3", "4");
     assertThat(office.requests.get() - asked).as("the silent one is remembered").isLessThan(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aTargetWithAHungDiskIsReplacedWhereverItIsInTheChain(int hung) throws Exception {
+    open("aaaaaa");
+    var disk = new CountDownLatch(1);
+    peer(hung).volume.maySync = disk;
+    try {
+      // Those before it in the chain keep their copies, so none of them was blamed.
+      assertThat(office.put(Sample.of(3_000_000)))
+          .hasSize(3)
+          .doesNotContain("" + hung)
+          .containsAll(List.of("0", "1").subList(0, hung));
+    } finally {
+      disk.countDown();
+    }
+  }
+
+  @Test
+  void aSlowDiskIsWaitedForWhenThereIsNoOther() throws Exception {
+    open("aaa");
+    var disk = new CountDownLatch(1);
+    peer(1).volume.maySync = disk;
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(disk::countDown);
+
+    assertThat(office.put(Sample.of(3_000_000))).containsExactlyInAnyOrder("0", "1", "2");
   }
 
   @Test
