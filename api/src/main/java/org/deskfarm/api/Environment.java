@@ -17,6 +17,9 @@ public abstract class Environment {
   /** Shows that the task is not hung, and what it is doing. */
   protected abstract void status(String line);
 
+  /** The share of the task that is done, by the job's own word. */
+  protected void progress(double fraction) {}
+
   /** Sets a new job up, and returns the fields that it has declared. */
   protected final Schema start(Job job) throws Exception {
     job.environment = this;

@@ -148,6 +148,14 @@ public abstract sealed class Job permits LineJob, CsvJob, GeneratorJob {
     environment().status(line);
   }
 
+  /**
+   * Says how much of this task is done, from 0 to 1, where the input that it has read doesn't tell.
+   * Like {@link #status}, it shows that the task is alive.
+   */
+  protected void reportProgress(double fraction) {
+    environment().progress(fraction);
+  }
+
   private Environment environment() {
     if (environment == null) {
       throw new IllegalStateException(

@@ -2,13 +2,16 @@ package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The script that docs/nightly.md prints, through the days that go wrong. */
+/** The scripts and the advice in docs/nightly.md, through the days that go wrong. */
 final class NightlyIT {
   private static final String FIRST = "2026-05-01";
   private static final String SECOND = "2026-05-02";
@@ -21,7 +24,7 @@ final class NightlyIT {
   void everyDayGetsItsOwnTotalsOfTheLatestFiles() throws Exception {
     Path root = Deskfarm.LAUNCHER.resolveSibling(".");
     String page = Files.readString(root.resolve("docs/nightly.md"));
-    Samples.text(folder.resolve("nightly.sh"), page.split("```sh\n|\n```", -1)[1] + "\n");
+    Samples.text(folder.resolve("nightly.sh"), script(page, 1));
     try (Farm farm = Farm.start(folder, 3)) {
       var environment =
           Map.of(
@@ -51,7 +54,122 @@ final class NightlyIT {
           .as("with a late day and a correction")
           .isEqualTo(1_113);
       assertThat(paidBy(THIRD, environment)).isEqualTo(113);
+
+      Samples.text(folder.resolve("stages.sh"), script(page, 2));
+      var stages = new Deskfarm(Path.of("/bin/sh"), folder, environment, "stages.sh", "all");
+      farm.ok("job", "wait", stages.await().expect(0).out().strip());
+      assertThat(farm.lines("/totals/all")).map(String::strip).containsExactly("1113");
+      assertThat(report(farm, "/risk/all").get("output_digest").getAsString())
+          .isEqualTo(report(farm, "/risk/" + FOURTH).get("output_digest").getAsString())
+          .isNotEqualTo(report(farm, "/risk/" + THIRD).get("output_digest").getAsString());
+
+      aFailureCostsOneTask(farm);
+      aSecondStageReadsTheVersionThatItNames(farm);
+      priorityIsGranted(farm);
     }
+  }
+
+  /** Each map notes that it ran. That of the last line fails for as long as a file exists. */
+  private void aFailureCostsOneTask(Farm farm) throws Exception {
+    Path broken = Files.createFile(folder.resolve("broken"));
+    Path ran = folder.resolve("ran");
+    Samples.text(folder.resolve("seeds"), "1\n2\n3\n4\n5\nlast\n");
+    Samples.text(
+        folder.resolve("map.sh"),
+        """
+        read -r line
+        case $line in *last) until [ $(sort -u '%2$s' | wc -l) -ge 5 ]; do sleep 0.1; done
+          sleep 1; [ -e '%1$s' ] && exit 1;; esac
+        echo "$line" | tee -a '%2$s'
+        """
+            .formatted(broken, ran));
+    farm.ok("put", "seeds", "/seeds");
+    Deskfarm.Result failed =
+        farm.run(
+            words(
+                "stream --input /seeds --output /paths --lines-per-map 1 --files map.sh --json"
+                    + " -D scenario=7 --deadline 1s --mapper",
+                "sh map.sh"));
+    long job = failed.expect(1).number("id");
+    assertThat(failed.err()).contains("job retry " + job);
+    List<String> before = Files.readAllLines(ran);
+
+    Files.delete(broken);
+    farm.ok("rm", "--purge", "/seeds");
+    JsonObject report =
+        farm.ok("job", "retry", job, "--memory", "200MB", "--json").json().getAsJsonObject();
+    assertThat(Files.readAllLines(ran).stream().skip(before.size()))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith("last"));
+    assertThat(farm.lines("/paths")).hasSize(6);
+    assertThat(report.get("late").getAsBoolean()).isTrue();
+    assertThat(report.get("inputs").toString()).isEqualTo("[\"/seeds\"]");
+    assertThat(report.getAsJsonObject("parameters").get("scenario").getAsString()).isEqualTo("7");
+    assertThat(farm.refused("job", "retry", job)).contains("it is committed");
+
+    farm.ok("mv", "/paths", "/moved");
+    assertThat(report(farm, "/moved")).isEqualTo(report);
+    assertThat(farm.ok("job", "list", "--output", "/moved", "--json").json().getAsJsonArray())
+        .containsExactly(report);
+  }
+
+  private void aSecondStageReadsTheVersionThatItNames(Farm farm) throws Exception {
+    Path go = folder.resolve("go");
+    Samples.text(
+        folder.resolve("slow.sh"),
+        "until [ -e '%s' ]; do sleep 0.1; done; echo new\n".formatted(go));
+    String first =
+        farm.ok(
+                words(
+                    "stream --input /totals/all --output /moved --replace --files slow.sh"
+                        + " --detach --mapper",
+                    "sh slow.sh"))
+            .out()
+            .strip();
+    String second = "stream --mapper cat --input /moved --detach --output ";
+    assertThat(farm.refused(words(second + "/a"))).contains("--after " + first);
+    assertThat(farm.refused(words(second + "/a --files store:/moved --after " + first)))
+        .contains("at the submit");
+    String old = farm.ok(words(second + "/old --current-input")).out().strip();
+    String next = farm.ok(words(second + "/new --after " + first)).out().strip();
+    assertThat(farm.ok("job", "list", "--state", "waiting").out()).contains("/new").hasLineCount(2);
+
+    farm.peer(farm.leader()).crash();
+    farm.launchAll();
+    Files.createFile(go);
+    farm.ok("job", "wait", next);
+    farm.ok("job", "wait", old);
+    assertThat(farm.lines("/new")).map(String::strip).containsExactly("new");
+    assertThat(farm.lines("/old")).hasSize(6);
+  }
+
+  private void priorityIsGranted(Farm farm) throws Exception {
+    farm.ok("user", "add", "ann");
+    Samples.text(folder.resolve("one"), "1\n");
+    farm.ok(words("--profile ann.profile put one /ann/one"));
+    String submit = "--profile ann.profile stream --input /ann/one --output /ann/out --detach";
+    assertThat(farm.refused(words(submit + " --priority high --mapper", "sleep 60")))
+        .contains("user priority ann 1");
+    String job = farm.ok(words(submit + " --mapper", "sleep 60")).out().strip();
+    Object[] raise = words("--profile ann.profile job priority " + job + " high");
+    farm.refused(raise);
+    farm.refused(words("--profile ann.profile user priority ann high"));
+    farm.ok("user", "priority", "ann", "high");
+    farm.ok(raise);
+    assertThat(farm.ok("job", "status", job, "--json").number("priority")).isEqualTo(1);
+    farm.ok("job", "cancel", job);
+  }
+
+  private static String script(String page, int number) {
+    return page.split("```sh\n", -1)[number].split("```", -1)[0];
+  }
+
+  private static JsonObject report(Farm farm, String output) throws Exception {
+    return farm.ok("job", "status", output, "--json").json().getAsJsonObject();
+  }
+
+  private static Object[] words(String line, String... more) {
+    return Stream.concat(Stream.of(line.split(" ")), Stream.of(more)).toArray();
   }
 
   private void pay(String day, int cents) throws Exception {

@@ -12,19 +12,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An office's life, from the release package alone, outside the checkout. */
 class PackageIT {
-  private static final String LENGTHS =
+  /** Gson is in deskfarm's jar, and so on the test's class path, but no task has it. */
+  private static final String BORROWER =
       """
+      package example;
+
+      import static org.junit.jupiter.api.Assertions.*;
+
       import org.deskfarm.api.*;
 
-      public final class Lengths extends LineJob {
-        private final LongField length = groupBy().longField();
-
-        public void map(Line line, Emitter out) {
-          out.set(length, line.text().toString().length()).emit();
+      public class BorrowerTest {
+        public static final class Borrower extends LineJob {
+          public void map(Line line, Emitter out) {
+            new com.google.gson.JsonObject().size();
+          }
         }
 
-        public void reduce(Group group, Output out) {
-          while (group.next()) out.append(group.get(length)).endLine();
+        @org.junit.jupiter.api.Test
+        void deskfarmLendsNoLibrary() {
+          var job = org.deskfarm.engine.job.LocalJob.of(Borrower.class).input("a", "line");
+          String why = assertThrows(Exception.class, job::run).getMessage();
+          assertTrue(why.contains("gson"), why);
         }
       }
       """;
@@ -74,19 +82,32 @@ class PackageIT {
       office.awaitPresent(5);
       assertThat(office.ok("df", "--json").number("used_bytes")).isPositive();
 
+      Path jar = outsideJob();
       office.ok(
           ann,
           "run",
           "--jar",
-          outsideJob(),
+          jar,
           "--class",
-          "Lengths",
+          "example.Lengths",
           "--input",
           "/risk",
           "--output",
           "/lengths");
       assertThat(office.ok(ann, "cat", "/lengths").out().lines().sorted())
           .isEqualTo(expected.stream().map(line -> "" + line.length()).sorted().toList());
+
+      Files.writeString(office.folder.resolve("lines.txt"), "four\nab\n");
+      Object[] client = {
+        "-cp",
+        home.resolve("lib/deskfarm.jar") + ":" + jar,
+        "example.Submit",
+        "ann.profile",
+        jar,
+        "lines.txt"
+      };
+      var submit = new Deskfarm(home.resolve("runtime/bin/java"), office.folder, Map.of(), client);
+      assertThat(submit.await().expect(0).out().lines()).containsExactly("2", "4");
 
       // The founder is nobody special.
       assertThat(office.ok("peer", "drain", "first").out()).contains("safe to wipe");
@@ -107,16 +128,19 @@ class PackageIT {
     }
   }
 
-  /** Compiled against the package's API jar and nothing else. */
+  /** Builds and tests the package's example project, and compiles its job on the API alone. */
   private static Path outsideJob() throws Exception {
-    Path project = Files.createDirectory(folder.resolve("project"));
-    Files.writeString(project.resolve("Lengths.java"), LENGTHS);
-    String tools = System.getProperty("java.home") + "/bin/";
+    Path project = home.resolve("examples/project");
+    Files.writeString(project.resolve("src/test/java/example/BorrowerTest.java"), BORROWER);
+    String jdk = System.getProperty("java.home");
+    shell(
+        project, "JAVA_HOME='%s' mvn -q -B '-Ddeskfarm.home=%s' package >&2".formatted(jdk, home));
+    assertThat(project.resolve("target/surefire-reports/example.BorrowerTest.txt")).exists();
     shell(
         project,
-        "%sjavac -cp '%s/api/*' Lengths.java && %sjar cf job.jar *.class"
-            .formatted(tools, home, tools));
-    return project.resolve("job.jar");
+        "%s/bin/javac -cp '%s/api/*' -d target/api-only src/main/java/example/Lengths.java"
+            .formatted(jdk, home));
+    return project.resolve("target/job.jar");
   }
 
   private static void shell(Path where, String command) throws Exception {

@@ -49,6 +49,18 @@ public record JavaJob(
     return inspection.shape();
   }
 
+  /** Throws IllegalArgumentException if the options don't suit this kind of job. */
+  public void check(SubmitJob job) {
+    if (shape().takesInput() && job.getInputsCount() == 0) {
+      throw new IllegalArgumentException("--input is missing");
+    } else if (!shape().takesInput() && (job.getInputsCount() > 0 || job.getMaps() <= 0)) {
+      throw new IllegalArgumentException(
+          "this job generates its data: give it --maps, and no --input");
+    } else if (!shape().hasReducer() && job.getReducers() != 0) {
+      throw new IllegalArgumentException("this job has no reducer, so --reducers must be 0");
+    }
+  }
+
   /** A submit with the program filled in. It lacks only the input and the output. */
   public SubmitJob.Builder toSubmit() {
     SubmitJob.Builder submit = Jobs.newSubmit(className.substring(className.lastIndexOf('.') + 1));

@@ -35,6 +35,8 @@ import org.deskfarm.format.wire.WatchJob;
 
 /** Submits jobs and follows them. */
 public final class Jobs {
+  public static final long LEAST_MEMORY_BYTES = 32_000_000;
+
   /** The coordinator answers at once when a job ends, so this only paces progress. */
   private static final int WATCH_MILLIS = 250;
 
@@ -63,6 +65,14 @@ public final class Jobs {
   public static SubmitJob.Builder newSubmit(String name) {
     var limits = Program.newBuilder().setMemoryBytes(1_000_000_000).setTimeoutMillis(600_000);
     return SubmitJob.newBuilder().setName(name).setProgram(limits);
+  }
+
+  /** Throws IllegalArgumentException if no task could run in so little. */
+  static long checkedMemory(long bytes) {
+    if (bytes < LEAST_MEMORY_BYTES) {
+      throw new IllegalArgumentException("a task's memory must be at least 32MB");
+    }
+    return bytes;
   }
 
   /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */

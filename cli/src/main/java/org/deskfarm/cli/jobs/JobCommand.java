@@ -35,10 +35,8 @@ public final class JobCommand extends Subcommand {
       description = "Show how far a job has got, or the report of the one that wrote a folder.")
   void status(@Parameters(paramLabel = "ID|REMOTE") String which, @Mixin JsonOption format)
       throws IOException, InterruptedException {
-    try (Cluster cluster = connect()) {
-      JobStatus job = find(cluster, which);
-      format.print(terminal(), () -> JobJson.of(job), () -> JobText.details(job));
-    }
+    JobStatus job = find(which);
+    format.print(terminal(), () -> JobJson.of(job), () -> JobText.details(job));
   }
 
   @Command(name = "wait", description = "Wait for a job to end. Exits 0 if it committed.")
@@ -129,17 +127,15 @@ public final class JobCommand extends Subcommand {
   @Command(name = "explain", description = "Say where a job's time went.")
   void explain(@Parameters(paramLabel = "ID|REMOTE") String which, @Mixin JsonOption format)
       throws IOException, InterruptedException {
-    try (Cluster cluster = connect()) {
-      JobStatus job = find(cluster, which);
-      format.print(terminal(), () -> JobJson.of(job), () -> new Explanation(job));
-    }
+    JobStatus job = find(which);
+    format.print(terminal(), () -> JobJson.of(job), () -> new Explanation(job));
   }
 
-  private JobStatus find(Cluster cluster, String which) throws IOException, InterruptedException {
-    if (which.matches("\\d{1,18}")) {
-      return cluster.jobs().status(Long.parseLong(which));
+  private JobStatus find(String which) throws IOException, InterruptedException {
+    boolean id = which.matches("\\d{1,18}");
+    require(id || which.startsWith("/"), "'" + which + "' is neither a job's id nor a store path");
+    try (Cluster cluster = connect()) {
+      return id ? cluster.jobs().status(Long.parseLong(which)) : cluster.jobs().statusOf(which);
     }
-    require(which.startsWith("/"), "'" + which + "' is neither a job's id nor a path in the store");
-    return cluster.jobs().statusOf(which);
   }
 }

@@ -53,16 +53,11 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
 
   private int run(JavaJob program) throws IOException, InterruptedException {
     SubmitJob job = complete(program.toSubmit());
-    if (program.shape().takesInput()) {
-      require(!inputs.isEmpty(), "--input is missing");
-    } else {
-      require(
-          inputs.isEmpty() && job.getMaps() > 0,
-          "this job generates its data: give it --maps, and no --input");
+    try {
+      program.check(job);
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
     }
-    require(
-        program.shape().hasReducer() || job.getReducers() == 0,
-        "this job has no reducer, so --reducers must be 0");
     return submit(job);
   }
 

@@ -27,6 +27,7 @@ public final class StatusJson {
     json.addProperty("repair_bytes", status.getRepairBytes());
     json.addProperty("repair_backlog", status.getRepairBacklog());
     json.addProperty("objects", status.getObjects());
+    json.addProperty("feature_level", status.getFeatureLevel());
     json.addProperty("running_jobs", status.getRunningJobs());
     json.add("quarantined", JsonOption.array(status.getQuarantinedList(), StatusJson::of));
     json.add("peers", JsonOption.array(status.getPeersList(), StatusJson::of));

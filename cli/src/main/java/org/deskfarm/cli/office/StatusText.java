@@ -4,7 +4,10 @@ import static org.deskfarm.cli.text.Units.bytes;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.seats.QuorumStatus;
@@ -53,6 +56,21 @@ final class StatusText {
             + " copied, "
             + Units.count(status.getRepairBacklog(), "object")
             + " waiting");
+    Map<String, Long> releases =
+        status.getPeersList().stream()
+            .filter(peer -> peer.getPresence() != Presence.LOST)
+            .collect(
+                Collectors.groupingBy(
+                    peer -> peer.getInfo().getRelease().getVersion(),
+                    TreeMap::new,
+                    Collectors.counting()));
+    if (releases.size() > 1) {
+      String counts =
+          releases.entrySet().stream()
+              .map(each -> Units.count(each.getValue(), "PC") + " with " + each.getKey())
+              .collect(Collectors.joining(", "));
+      table.row("releases", counts + "; feature level " + status.getFeatureLevel());
+    }
     for (QuarantinedPeer peer : status.getQuarantinedList()) {
       table.row(
           "quarantined",

@@ -22,11 +22,12 @@ final class Forecast {
   private static final long SMALL_SPLIT_BYTES = 64_000;
 
   // Until a reduce has run, unless the job has run before.
-  private static final double JAVA_MILLIS_PER_RECORD = 0.0003;
-  private static final double SCRIPT_MILLIS_PER_RECORD = 0.001;
-  private static final double MILLIS_PER_REDUCE = 150;
-  private static final double TRANSFER_MILLIS = 300;
+  private static final double JAVA_MILLIS_PER_RECORD = 0.0001;
+  private static final double SCRIPT_MILLIS_PER_RECORD = 0.0004;
+  private static final double MILLIS_PER_REDUCE = 50;
+  private static final double TRANSFER_MILLIS = 150;
 
+  private static final double FIRST_SIGN = 0.05;
   private static final int SAMPLED_MAPS = 20;
 
   private final Job job;
@@ -121,7 +122,7 @@ final class Forecast {
           job.spec.getProgram().hasStreaming() ? SCRIPT_MILLIS_PER_RECORD : JAVA_MILLIS_PER_RECORD;
       // A usual price is a poor guide, so it gives way to the first sign of the real one.
       boolean seen =
-          status.getRangesDone() > 0 || running.stream().anyMatch(r -> r.expectedMillis() > 0);
+          status.getRangesDone() > 0 || running.stream().anyMatch(r -> r.fraction() > FIRST_SIGN);
       prior = seen ? 0 : price * shuffledRecords(status) + MILLIS_PER_REDUCE * ranges;
     }
     return new State(

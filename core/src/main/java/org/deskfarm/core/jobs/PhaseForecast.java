@@ -15,7 +15,11 @@ final class PhaseForecast {
    * @param millis how long it has computed
    * @param expectedMillis how long it will in all, by its own progress; 0 if that tells nothing
    */
-  record Running(double share, double millis, double expectedMillis, boolean computed) {}
+  record Running(double share, double millis, double expectedMillis, boolean computed) {
+    double fraction() {
+      return expectedMillis > 0 ? Math.min(1, millis / expectedMillis) : 0;
+    }
+  }
 
   /**
    * What is known of the phase now.
@@ -45,16 +49,22 @@ final class PhaseForecast {
    */
   record Estimate(double millis, double cost, double done, boolean known) {}
 
-  private record Sample(long time, double slotMillis, double done) {}
+  private record Sample(long time, double slotMillis, double done, int tasks) {}
 
   /** The prior counts for less and less until this share of the phase has been seen. */
   private static final double PRIOR_SHARE = 0.15;
+
+  /** Until an attempt has got this far, its progress is much swayed by how slowly it started. */
+  private static final double TELLING_FRACTION = 0.25;
 
   /** An attempt that is overdue is taken to need this much longer. */
   private static final double OVERDUE = 0.15;
 
   /** After so many tasks for each slot, the phase's recent pace is the best guide. */
   private static final int STEADY_WAVES = 2;
+
+  /** The pace of a few uneven tasks is mostly chance. That of this many counts for half. */
+  private static final int TASKS_FOR_PACE = 40;
 
   private static final long LONGEST_WINDOW_MILLIS = 600_000;
 
@@ -72,7 +82,7 @@ final class PhaseForecast {
       double part = attempt.computed ? 1 : attempt.millis / Math.max(1, attempt.millis + left);
       done += known ? attempt.share * part : 0;
     }
-    double paced = pacedCost(state, Math.min(1, done), slots, now);
+    double paced = pacedCost(state, cost, Math.min(1, done), slots, now);
     double pendingCost = paced > 0 ? paced : known ? cost : leastCost(state);
     double[] busy =
         state.running.stream().mapToDouble(attempt -> millisLeft(attempt, cost)).toArray();
@@ -116,7 +126,7 @@ final class PhaseForecast {
     for (Running attempt : state.running) {
       if (attempt.expectedMillis > 0) {
         millis += attempt.millis;
-        share += attempt.share * Math.min(1, attempt.millis / attempt.expectedMillis);
+        share += attempt.share * attempt.fraction();
       }
     }
     if (state.priorCost > 0 && share < PRIOR_SHARE) {
@@ -145,7 +155,9 @@ final class PhaseForecast {
     if (attempt.computed) {
       return 0;
     } else if (attempt.expectedMillis > attempt.millis) {
-      return attempt.expectedMillis - attempt.millis;
+      double trust = Math.min(1, attempt.fraction() / TELLING_FRACTION);
+      double expected = trust * attempt.expectedMillis + (1 - trust) * attempt.share * cost;
+      return Math.max(0, expected - attempt.millis);
     }
     double usual = attempt.expectedMillis > 0 ? 0 : attempt.share * cost;
     return Math.max(usual - attempt.millis, Math.min(OVERDUE * attempt.millis, usual + 1_000));
@@ -155,7 +167,7 @@ final class PhaseForecast {
    * The cost at the pace of the later half of the phase so far, or 0 if it is too soon to tell. It
    * leaves out cold workers, and takes in slots that stood idle for the network or the leader.
    */
-  private double pacedCost(State state, double done, int slots, long now) {
+  private double pacedCost(State state, double cost, double done, int slots, long now) {
     if (state.doneTasks == 0 && state.running.isEmpty()) {
       return 0;
     }
@@ -164,13 +176,16 @@ final class PhaseForecast {
     } else {
       slotMillis += (double) slots * (now - samples.getLast().time);
     }
-    samples.addLast(new Sample(now, slotMillis, done));
+    samples.addLast(new Sample(now, slotMillis, done, state.doneTasks));
     long window = Math.min((now - begunAt) / 2, LONGEST_WINDOW_MILLIS);
     while (samples.getFirst().time < now - window) {
       samples.removeFirst();
     }
     Sample first = samples.getFirst();
     boolean steady = state.doneTasks >= (long) STEADY_WAVES * slots && done > first.done;
-    return steady ? (slotMillis - first.slotMillis) / (done - first.done) : 0;
+    int tasks = Math.max(0, state.doneTasks - first.tasks);
+    double trust = (double) tasks / (tasks + TASKS_FOR_PACE);
+    double paced = (slotMillis - first.slotMillis) / (done - first.done);
+    return steady ? trust * paced + (1 - trust) * cost : 0;
   }
 }

@@ -156,6 +156,42 @@ class AdmissionTest {
   }
 
   @Test
+  void aJobAndItsTokenAreRememberedForAsLongAsItsOutputIsStored() {
+    put(ANN, "/in/a", 0);
+    SubmitJob.Builder job = job("/in", "/kept").setToken("night").setReducers(0);
+    long kept = submit(ANN, job);
+    long purged = submit(ANN, job("/in", "/purged").setReducers(0));
+    remove("/purged");
+    SubmitJob.Builder other = job("/in", "/other").setReplace(true).setReducers(0);
+    IntStream.range(0, 700).forEach(_ -> submit(ANN, other));
+    restart();
+
+    assertThat(submit(ANN, job)).isEqualTo(kept);
+    assertThat(jobs.history(kept).recipe().getInputsList()).containsExactly("/in");
+    assertThatThrownBy(() -> jobs.history(purged)).hasMessageContaining("there is no job");
+    assertThat(jobs.histories().all().count()).isLessThan(610);
+  }
+
+  @Test
+  void anInputThatIsAboutToChangeMustBeNamedWithItsVersion() {
+    put(ANN, "/in/a", 1);
+    put(ANN, "/risk/old", 1);
+    long first = submit(ANN, job("/in", "/risk/new"));
+    assertThatThrownBy(() -> submit(ANN, job("/risk", "/x"))).hasMessageContaining("--after 1");
+    submit(ANN, job("/risk", "/x").setCurrentInput(true));
+    submit(BOB, job("/risk", "/y"));
+    SubmitJob.Builder second = job("/risk", "/z").addAfter(first).setToken("second");
+    long waiting = submit(ANN, second);
+    restart();
+    assertThat(submit(ANN, second)).isEqualTo(waiting);
+
+    cancel(first);
+    assertThat(jobs.history(waiting).state()).isEqualTo(JobState.FAILED);
+    assertThatThrownBy(() -> submit(ANN, second)).hasMessageContaining("won't commit");
+    put(ANN, "/z", 0);
+  }
+
+  @Test
   void foldersAndOutputsStayWithTheirOwner() {
     put(ANN, "/claims/2026/may", 0);
     assertThatThrownBy(() -> put(BOB, "/claims/june", 0)).hasMessage("/claims belongs to ann");

@@ -156,6 +156,11 @@ final class LoadedJob extends Environment {
     context.status(line);
   }
 
+  @Override
+  protected void progress(double fraction) {
+    context.reportedProgress(fraction);
+  }
+
   private static Job construct(ClassLoader loader, String name) throws InvalidJobException {
     try {
       Class<?> type = Class.forName(name, false, loader);

@@ -25,7 +25,8 @@ import org.deskfarm.format.wire.Workload;
 
 /**
  * Runs a job on the calling thread with no cluster, for unit tests. It is the real engine, so the
- * job is read, sorted and combined as it will be at night. Input and output are held in memory.
+ * job is read, sorted and combined as it will be at night. Input and output are held in memory. As
+ * on a cluster, the job has its own copy of its classes, and none of deskfarm's libraries.
  *
  * <pre>{@code
  * var result = LocalJob.of(WordCount.class).input("a.txt", "to be or not to be").run();
@@ -42,6 +43,7 @@ public final class LocalJob {
   }
 
   private final Class<? extends Job> type;
+  private final ClassLoader loader;
   private final Map<String, byte[]> inputs = new LinkedHashMap<>();
   private final Map<String, String> parameters = new TreeMap<>();
   private int reducers = 1;
@@ -51,6 +53,7 @@ public final class LocalJob {
 
   private LocalJob(Class<? extends Job> type) {
     this.type = type;
+    loader = LocalJobLoader.of(type);
   }
 
   public static LocalJob of(Class<? extends Job> type) {
@@ -102,11 +105,15 @@ public final class LocalJob {
    * @throws TaskException if a task fails, with the message that a cluster would give
    */
   public Result run() throws IOException, InvalidJobException {
-    JobShape shape = JobInspector.shape(type.getClassLoader(), type.getName(), parameters);
     Path folder = Files.createTempDirectory("deskfarm-job");
+    Thread thread = Thread.currentThread();
+    ClassLoader own = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
     try {
+      JobShape shape = JobInspector.shape(loader, type.getName(), parameters);
       return run(new LocalWorkloads(folder), shape);
     } finally {
+      thread.setContextClassLoader(own);
       Folders.delete(folder);
     }
   }
@@ -158,7 +165,7 @@ public final class LocalJob {
   private List<TaskOutput> runAll(List<Workload> tasks, Map<String, Long> counters) {
     List<TaskOutput> outputs = new ArrayList<>();
     for (Workload task : tasks) {
-      TaskOutput output = JavaTasks.run(task, type.getClassLoader(), new TaskContext(memoryBytes));
+      TaskOutput output = JavaTasks.run(task, loader, new TaskContext(memoryBytes));
       output.getCountersMap().forEach((name, amount) -> counters.merge(name, amount, Long::sum));
       outputs.add(output);
     }

@@ -124,6 +124,7 @@ final class Clerk implements AutoCloseable {
             .addInputs(path(shelf, submit.input()))
             .setOutput(path(shelf, submit.output()))
             .setReplace(submit.replace())
+            .setCurrentInput(true)
             .setMaps(1 + submit.job() % 11)
             .setReducers(Content.reducers(submit.job()))
             .setPartSuffix(Content.suffix(submit.job()))

@@ -136,6 +136,7 @@ final class ModelAttempt {
     } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
       fail(TaskFailure.Blame.PROGRAM, "this PC is broken");
     } else if (Code.fails(task.getProgram())
+        && (code.kind() == Code.Kind.BROKEN || step == STEPS)
         && flip == BitFlip.NONE
         && name.getSplitsList().contains(0)) {
       fail(TaskFailure.Blame.PROGRAM, "the code is broken");

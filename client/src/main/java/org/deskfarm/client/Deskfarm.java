@@ -1,0 +1,125 @@
+package org.deskfarm.client;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.Source;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.SubmitJob;
+
+/**
+ * A cluster, for Java programs: see docs/java-client.md. This class, {@link JobRun} and {@link
+ * JobReport} keep their methods from release to release. Any number of threads may share one.
+ */
+public final class Deskfarm implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Jobs.Watcher SILENT =
+      new Jobs.Watcher() {
+        @Override
+        public void running(JobStatus job) {}
+
+        @Override
+        public void outOfTouch(String cause) {}
+      };
+
+  /** The cluster said no, or the job is not a valid one. Asking again won't help. */
+  public static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String message, Exception cause) {
+      super(message, cause);
+    }
+  }
+
+  private final Cluster cluster;
+
+  private Deskfarm(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public static Deskfarm connect(Path profile) throws IOException {
+    return connect(profile, PATIENCE);
+  }
+
+  /** Each request waits up to {@code timeout} for a cluster that doesn't answer. */
+  public static Deskfarm connect(Path profile, Duration timeout) throws IOException {
+    return new Deskfarm(Cluster.connect(profile, timeout));
+  }
+
+  /** Stores a file or a folder under a new name, whole or not at all. */
+  public void put(Path local, String remote) throws IOException, InterruptedException {
+    put(local, remote, PutOptions.DEFAULT);
+  }
+
+  /** As {@link #put}, in place of whatever has the name. */
+  public void replace(Path local, String remote) throws IOException, InterruptedException {
+    put(local, remote, PutOptions.DEFAULT.replacing(true));
+  }
+
+  /** Writes a file, or a folder's files in name order, as of one moment. */
+  public void read(String remote, OutputStream out) throws IOException, InterruptedException {
+    ask(
+        () -> {
+          cluster.store().cat(List.of(remote), out);
+          return remote;
+        });
+  }
+
+  /** Returns the job's id. The job goes on if this program ends. */
+  public long submit(JobRun job) throws IOException, InterruptedException {
+    SubmitJob submit;
+    try {
+      submit = job.toSubmit();
+    } catch (InvalidJobException | IllegalArgumentException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()), e);
+    }
+    return ask(() -> cluster.jobs().submit(submit)).getJob();
+  }
+
+  public JobReport status(long job) throws IOException, InterruptedException {
+    return JobReport.of(ask(() -> cluster.jobs().status(job)));
+  }
+
+  /** Waits until the job has ended, however it ends, through any failover or loss of quorum. */
+  public JobReport await(long job) throws IOException, InterruptedException {
+    return JobReport.of(ask(() -> cluster.jobs().await(cluster.jobs().status(job), SILENT)));
+  }
+
+  /** Carries a failed job on from its finished tasks. */
+  public void retry(long job) throws IOException, InterruptedException {
+    ask(() -> cluster.jobs().retry(job, 0));
+  }
+
+  /** The same, with a new memory cap for each task. */
+  public void retry(long job, long memoryBytes) throws IOException, InterruptedException {
+    ask(() -> cluster.jobs().retry(job, Jobs.checkedMemory(memoryBytes)));
+  }
+
+  public void cancel(long job) throws IOException, InterruptedException {
+    ask(() -> cluster.jobs().cancel(job));
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private void put(Path local, String remote, PutOptions options)
+      throws IOException, InterruptedException {
+    ask(() -> cluster.store().put(Source.of(local), remote, options, Progress.IGNORED));
+  }
+
+  private static <T> T ask(Patience.Call<T> call) throws IOException, InterruptedException {
+    try {
+      return call.run();
+    } catch (Refused refused) {
+      throw new RefusedException(refused.toMessage().getMessage(), refused);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.deskfarm.core.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.Collections;
+import java.util.List;
+import org.deskfarm.core.jobs.PhaseForecast.Estimate;
+import org.deskfarm.core.jobs.PhaseForecast.Running;
+import org.deskfarm.core.jobs.PhaseForecast.State;
+import org.junit.jupiter.api.Test;
+
+class PhaseForecastTest {
+  @Test
+  void aLastWaveOfOneTaskTakesAsLongAsAFullOne() {
+    double[] busy = {10, 10, 10, 10};
+    assertThat(PhaseForecast.makespan(busy, 4, 5, 90)).isCloseTo(190, withinPercentage(1));
+    assertThat(PhaseForecast.makespan(busy, 4, 8, 90)).isCloseTo(190, withinPercentage(1));
+    assertThat(PhaseForecast.makespan(busy, 8, 4, 90)).isCloseTo(90, withinPercentage(1));
+  }
+
+  @Test
+  void silentTasksGiveOnlyALowerBoundUnlessTheJobHasRunBefore() {
+    Estimate first = twoWaves(0, 0);
+    assertThat(first.known()).isFalse();
+    assertThat(first.millis()).isBetween(30_000.0, 150_000.0);
+
+    Estimate again = twoWaves(0, 8 * 90_000);
+    assertThat(again.millis()).isCloseTo(150_000, withinPercentage(1));
+    assertThat(again.done()).isCloseTo(1 / 6.0, withinPercentage(1));
+  }
+
+  @Test
+  void tasksOwnProgressOutweighsTheLastRun() {
+    assertThat(twoWaves(90_000, 8 * 10_000).millis()).isCloseTo(150_000, withinPercentage(1));
+  }
+
+  /** Eight tasks of 90 s on four slots, after 30 s. */
+  private static Estimate twoWaves(double expectedMillis, double priorCost) {
+    List<Running> running =
+        Collections.nCopies(4, new Running(1 / 8.0, 30_000, expectedMillis, false));
+    return new PhaseForecast().update(new State(0, 0, 0, running, 1 / 8.0, priorCost), 4, 30_000);
+  }
+}

@@ -1,0 +1,128 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.QuarantineChange;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Winner;
+
+/** Retries, chains, priorities and forecasts: what lets a job be left alone. */
+class UnattendedTest {
+  @EverySeed
+  void aRetryUnderANewLeaderRunsOnlyWhatHadNotFinished(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = failed(scene);
+    List<Winner> kept = scene.winners(job, false);
+    assertThat(kept).isNotEmpty();
+    scene.office.leader().crash();
+
+    assertThat(retry(scene, job).hasRefusal()).isFalse();
+    scene.awaitWinners(job, true, 1);
+    assertThat(scene.winners(job, false)).containsAll(kept);
+    JobFigures figures = scene.awaitCommit(job);
+    assertThat(figures.getFinishedMapsRerun()).isZero();
+    assertThat(figures.getRetries()).isEqualTo(1);
+  }
+
+  @EverySeed
+  void aRetryRedoesTheWorkOfAPcThatWasSetAside(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = failed(scene);
+    String peer = scene.winners(job, false).getFirst().getPeer();
+    var aside =
+        AccessRequest.newBuilder().setQuarantine(QuarantineChange.newBuilder().setPeer(peer));
+    scene.user.<Reply>await("the PC is set aside", done -> scene.user.change(aside, done));
+
+    assertThat(scene.winners(job, false)).noneMatch(winner -> winner.getPeer().equals(peer));
+    retry(scene, job);
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
+  }
+
+  @EverySeed
+  void aRetryNeverReplacesWhatWasWrittenSinceTheFailure(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = failed(scene);
+    String output = scene.status(job).getOutput();
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setOutput(output)));
+
+    assertThat(retry(scene, job).getRefusal().getMessage()).contains(output + " has changed");
+    new Convergence(scene.office).require();
+  }
+
+  @EverySeed
+  void aChainGoesOnWithoutItsClientOrItsLeader(long seed) {
+    var scene = new Scene(seed, 6);
+    SubmitJob.Builder first = scene.job(Code.Kind.STEADY, 2_000, 2);
+    SubmitJob.Builder second = reading(scene, first).addAfter(scene.submit(first));
+    long last = scene.submit(reading(scene, second).addAfter(scene.submit(second)));
+    assertThat(scene.status(last).getWaiting()).isTrue();
+    scene.office.leader().crash();
+
+    JobFigures figures = scene.awaitCommit(last);
+    assertThat(figures.getInputRecords()).isEqualTo(scene.status(1).getFigures().getInputRecords());
+    assertThat(figures.getAfterMillis()).isGreaterThan(4_000);
+  }
+
+  @EverySeed
+  void aChainFailsWithItsFirstJob(long seed) {
+    var scene = new Scene(seed, 6);
+    SubmitJob.Builder first = scene.job(Code.Kind.BROKEN, 2_000, 2);
+    SubmitJob.Builder second = reading(scene, first).addAfter(scene.submit(first));
+    long last = scene.submit(reading(scene, second).addAfter(scene.submit(second)));
+
+    assertThat(scene.awaitEnd(last).getFailure()).isEqualTo("job 2, which it waited for, failed");
+    new Convergence(scene.office).require();
+  }
+
+  @EverySeed
+  void timeLostToOtherJobsIsReportedAndARaisedPriorityEndsIt(long seed) {
+    var scene = new Scene(seed, 4);
+    scene.submit(scene.generator(2_000, 400).setPriority(5));
+    long job = scene.submit(scene.generator(2_000, 40));
+    scene.office.runFor(20_000);
+    assertThat(scene.status(job).getFigures().getQueuedMillis()).isGreaterThan(12_000);
+
+    scene.user.<Reply>await("it is raised", done -> scene.user.setPriority(job, 6, done));
+    scene.awaitCommit(job);
+    assertThat(scene.status(job).getElapsedMillis()).isLessThan(60_000);
+  }
+
+  @EverySeed
+  void aJobThatWillMissItsDeadlineIsLateLongBefore(long seed) {
+    var scene = new Scene(seed, 4);
+    long job = scene.submit(scene.generator(4_000, 80).setDeadlineMillis(50_000));
+    scene.office.runFor(20_000);
+    JobStatus early = scene.status(job);
+    assertThat(early.getLate()).isTrue();
+
+    JobFigures figures = scene.awaitCommit(job);
+    long left = scene.status(job).getElapsedMillis() - early.getElapsedMillis();
+    assertThat(early.getMillisLeft()).isCloseTo(left, within(left / 4));
+    assertThat(figures.getQueuedMillis()).isZero();
+    assertThat(scene.status(job).getLate()).isTrue();
+  }
+
+  private static long failed(Scene scene) {
+    long job = scene.submit(scene.job(Code.Kind.HUNGRY, 2_000, 12).setReplace(true));
+    JobStatus status = scene.awaitEnd(job);
+    assertThat(status.getState()).isEqualTo(JobState.FAILED);
+    assertThat(status.getRetryUntilMillis()).isPositive();
+    return job;
+  }
+
+  private static Reply retry(Scene scene, long job) {
+    return scene.user.await(
+        "it is retried", done -> scene.user.retry(job, Code.AMPLE_MEMORY, done));
+  }
+
+  private static SubmitJob.Builder reading(Scene scene, SubmitJob.Builder earlier) {
+    return scene.job(Code.Kind.STEADY, 500, 2).clearInputs().addInputs(earlier.getOutput());
+  }
+}
