@@ -164,6 +164,13 @@ final class LostOutputs {
   }
 
   private boolean readable(Winner winner) {
-    return Tasks.objects(winner.getOutput()).stream().allMatch(store::readable);
+    // A kept map's runs have parity, but peers that gather don't rebuild. Mapping again is as
+    // cheap.
+    return Tasks.objects(winner.getOutput()).stream()
+        .allMatch(
+            id ->
+                winner.getKeptFrom() == 0
+                    ? store.readable(id)
+                    : !store.presentHolders(id).isEmpty());
   }
 }

@@ -374,6 +374,9 @@ final class MapPlanner {
       }
       var splits = new TreeSet<Integer>();
       for (int split : candidates) {
+        if (!splits.isEmpty() && !job.kept.together(splits.first(), split)) {
+          continue;
+        }
         if (!splits.isEmpty() && full(splits, split, room, backlog)) {
           break;
         }

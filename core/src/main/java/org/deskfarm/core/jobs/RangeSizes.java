@@ -25,6 +25,10 @@ final class RangeSizes {
 
   /** What the maps that have won so far hold of it. */
   long bytes(int range) {
+    if (job.kept.hasBase()) {
+      // It is most of the range, and a far better guide than one day's maps.
+      return job.kept.base(range).stream().mapToLong(run -> run.getObject().getSize()).sum();
+    }
     Band band = job.shuffle.bandOf(range);
     long all = seenInBand[band.getNumber()];
     return all == 0

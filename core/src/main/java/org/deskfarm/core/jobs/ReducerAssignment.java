@@ -126,6 +126,9 @@ final class ReducerAssignment {
         .filter(worker -> !workers.contains(worker))
         .toList()
         .forEach(this::evict);
+    if (job.kept.hasBase() && !homeless.isEmpty()) {
+      settleAtBase(workers);
+    }
     for (Band band : job.shuffle.bands()) {
       int first = band.getFirstRange();
       NavigableSet<Integer> ranges = homeless.subSet(first, true, first + band.getRanges(), false);
@@ -385,5 +388,31 @@ final class ReducerAssignment {
             .addAllRanges(at(worker))
             .addAllBands(job.shuffle.bands());
     worker.order(JobOrder.newBuilder().setGather(gather));
+  }
+
+  /**
+   * Gives ranges to the holders of their kept runs, on any floor, since the base is most of what a
+   * reduce reads. No peer gets more than its share.
+   */
+  private void settleAtBase(Set<WorkerState> workers) {
+    double ranges = homeless.size() + homes.values().stream().mapToInt(Set::size).sum();
+    double perSlot = ranges / Math.max(1, workers.stream().mapToInt(WorkerState::slots).sum());
+    Set<WorkerState> given = new LinkedHashSet<>();
+    for (int range : List.copyOf(homeless)) {
+      BaseReach.holders(job, context, range).stream()
+          .filter(
+              holder ->
+                  workers.contains(holder)
+                      && !at(holder).contains(range)
+                      && at(holder).size() < perSlot * holder.slots())
+          .min(Comparator.comparingDouble(holder -> (double) at(holder).size() / holder.slots()))
+          .ifPresent(
+              holder -> {
+                homeless.remove(range);
+                homes.computeIfAbsent(holder, _ -> new TreeSet<>()).add(range);
+                given.add(holder);
+              });
+    }
+    given.forEach(this::tell);
   }
 }

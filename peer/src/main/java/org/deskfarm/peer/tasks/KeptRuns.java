@@ -3,6 +3,7 @@ package org.deskfarm.peer.tasks;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -72,7 +73,9 @@ final class KeptRuns {
   private static TaskResult foldAndReduce(Workload workload, Worker worker)
       throws IOException, InterruptedException {
     Set<Long> apart = Set.copyOf(workload.getTask().getReduce().getFold().getApartList());
-    Workload.Builder fold = workload.toBuilder().clearExtents();
+    Path scratch = Path.of(workload.getScratch());
+    Path foldScratch = Files.createDirectory(scratch.resolveSibling("fold"));
+    Workload.Builder fold = workload.toBuilder().clearExtents().setScratch(foldScratch.toString());
     Workload.Builder reduce = workload.toBuilder().clearExtents();
     for (Extent extent : workload.getExtentsList()) {
       (apart.contains(extent.getDigest()) ? reduce : fold).addExtents(extent);
@@ -94,7 +97,8 @@ final class KeptRuns {
     TaskOutput.Builder base = folded.getOutput().toBuilder().clearCounters();
     for (MapOutput run : base.getRunsList()) {
       long id = run.getObject().getId();
-      Path file = Path.of(workload.getScratch(), ObjectIds.name(id));
+      Path file =
+          Files.move(foldScratch.resolve(ObjectIds.name(id)), scratch.resolve(ObjectIds.name(id)));
       reduce.addExtents(ObjectIndex.extent(id, file, 0, 1).toBuilder().setDigest(run.getDigest()));
     }
     TaskResult result = worker.run(reduce.build());
