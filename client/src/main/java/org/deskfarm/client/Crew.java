@@ -1,5 +1,7 @@
 package org.deskfarm.client;
 
+import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
@@ -10,8 +12,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one thread's tasks in parallel, within a budget of memory or of cores. The first failure is
- * thrown to that thread, and closing the crew stops whatever still runs.
+ * Runs tasks in parallel, within a budget of memory or of cores. The first failure is
+ * thrown to whoever next starts or awaits one, and closing the crew stops whatever still runs.
  */
 public final class Crew implements AutoCloseable {
   /** Small tasks wait on round trips and on syncs, which this many at once hide. */
@@ -20,6 +22,12 @@ public final class Crew implements AutoCloseable {
   /** Something to do. */
   public interface Task {
     void run() throws IOException, InterruptedException;
+  }
+
+  /** Something to do that needs less of the budget as it goes on. */
+  public interface ShrinkingTask {
+    /** It tells {@code cost} what it costs from then on. */
+    void run(LongConsumer cost) throws IOException, InterruptedException;
   }
 
   private final ExecutorService threads =
@@ -50,14 +58,23 @@ public final class Crew implements AutoCloseable {
 
   /** Waits for room, then starts a task. One that costs more than the budget runs alone. */
   public void start(long cost, Task task) throws IOException, InterruptedException {
-    int share = Math.clamp(cost, budget / MOST_TASKS, budget);
-    free.acquire(share);
+    startShrinking(cost, _ -> task.run());
+  }
+
+  /** As {@link #start}. */
+  public void startShrinking(long cost, ShrinkingTask task) throws IOException, InterruptedException {
+    var share = new AtomicInteger(Math.clamp(cost, budget / MOST_TASKS, budget));
+    free.acquire(share.get());
     throwFailure();
     threads.execute(
         () -> {
           try {
-            task.run();
-            free.release(share);
+            task.run(
+                lower -> {
+                  int kept = Math.clamp(lower, budget / MOST_TASKS, share.get());
+                  free.release(share.getAndSet(kept) - kept);
+                });
+            free.release(share.get());
           } catch (Throwable e) {
             if (failure.compareAndSet(null, e)) {
               // Wakes the owner, whatever it waits for.

@@ -1,5 +1,6 @@
 package org.deskfarm.client.put;
 
+import java.util.function.LongConsumer;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.io.IOException;
@@ -117,25 +118,25 @@ public final class Upload {
   }
 
   private void sendAll() throws IOException, InterruptedException {
-    // Readers share the budget, so there are only several if each will have large files to read.
+    // Each reader fills a buffer, so there are only several if each will have large files to read.
     long largeFiles = source.files.stream().filter(file -> file.size() > POOLED_BYTES).count();
     int affordable = Crew.transferBudget() / 6 / options.chunkSize();
     int readers = Math.clamp(Math.min(largeFiles, affordable), 1, MOST_READERS);
-    Crew.together(Collections.nCopies(readers, () -> readFiles(Crew.transferBudget() / readers)));
+    try (var senders = new Crew(Crew.transferBudget())) {
+      Crew.together(Collections.nCopies(readers, () -> readFiles(senders)));
+      senders.finish();
+    }
     lease.endOfChunks();
   }
 
-  private void readFiles(int budget) throws IOException, InterruptedException {
-    try (var senders = new Crew(budget)) {
-      var reader = new Reader(senders);
-      for (int file = nextFile.getAndIncrement();
-          file < files.length;
-          file = nextFile.getAndIncrement()) {
-        files[file] = reader.read(file);
-      }
-      reader.sendPack();
-      senders.finish();
+  private void readFiles(Crew senders) throws IOException {
+    var reader = new Reader(senders);
+    for (int file = nextFile.getAndIncrement();
+        file < files.length;
+        file = nextFile.getAndIncrement()) {
+      files[file] = reader.read(file);
     }
+    reader.sendPack();
   }
 
   /** One thread's cutting of files. */
@@ -181,7 +182,7 @@ public final class Upload {
         pack.add(file, cut);
         cut.release();
       } else {
-        start((long) cut.bytes().length + length, () -> send(file, cut));
+        start((long) cut.bytes().length + length, cost -> send(file, cut, cost));
       }
     }
 
@@ -189,25 +190,27 @@ public final class Upload {
       Pack full = pack;
       pack = new Pack();
       if (full.bytes() > 0) {
-        start(4L * full.bytes(), () -> send(full));
+        start(4L * full.bytes(), _ -> send(full));
       }
     }
 
-    private void start(long cost, Crew.Task sending) throws IOException {
+    private void start(long cost, Crew.ShrinkingTask sending) throws IOException {
       try {
-        senders.start(cost, sending);
+        senders.startShrinking(cost, sending);
       } catch (InterruptedException e) {
         throw new InterruptedIOException("interrupted");
       }
     }
   }
 
-  private void send(int file, Cut cut) throws IOException, InterruptedException {
+  private void send(int file, Cut cut, LongConsumer cost) throws IOException, InterruptedException {
     int length = cut.chunk().getLength();
     ObjectBuffer spare = length < POOLED_BYTES ? null : spareBuffers.poll();
-    ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 2 + 1_024);
+    ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
     Chunk chunk = cut.seal(lease.newObjectId(), lease.key(), buffer);
     cut.release();
+    // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
+    cost.accept(buffer.capacity());
     store(
         chunk.getObject(),
         buffer,

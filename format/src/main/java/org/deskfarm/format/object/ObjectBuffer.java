@@ -30,6 +30,11 @@ public final class ObjectBuffer implements WritableByteChannel {
     return ByteBuffer.wrap(bytes, 0, length);
   }
 
+  /** The memory that it holds. */
+  public int capacity() {
+    return bytes.length;
+  }
+
   public void clear() {
     length = 0;
   }
