@@ -1,19 +1,19 @@
 package org.deskfarm.client;
 
-import java.util.function.LongConsumer;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks in parallel, within a budget of memory or of cores. The first failure is
- * thrown to whoever next starts or awaits one, and closing the crew stops whatever still runs.
+ * Runs tasks in parallel, within a budget of memory or of cores. The first failure is thrown to
+ * whoever next starts or awaits one, and closing the crew stops whatever still runs.
  */
 public final class Crew implements AutoCloseable {
   /** Small tasks wait on round trips and on syncs, which this many at once hide. */
@@ -62,7 +62,8 @@ public final class Crew implements AutoCloseable {
   }
 
   /** As {@link #start}. */
-  public void startShrinking(long cost, ShrinkingTask task) throws IOException, InterruptedException {
+  public void startShrinking(long cost, ShrinkingTask task)
+      throws IOException, InterruptedException {
     var share = new AtomicInteger(Math.clamp(cost, budget / MOST_TASKS, budget));
     free.acquire(share.get());
     throwFailure();

@@ -1,6 +1,5 @@
 package org.deskfarm.client.put;
 
-import java.util.function.LongConsumer;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Patience;
 import org.deskfarm.client.Progress;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * hundred buckets of consecutive sections. A bucket can then be sorted at once and near the cache,
  * so a record is sorted and encoded only once however many batches the map had.
  *
- * <p>A batch adds a segment to each bucket: the words of a {@link RowPacking}, and the text. The
- * packed columns are the fields, with lengths for texts, and then the low bits of the sections.
+ * <p>A bucket is a queue of segments: the words of a {@link RowPacking}, and the text. The packed
+ * columns are the fields, with lengths for texts, and then the low bits of the sections.
  */
 final class Buckets {
   private static final int MOST_BUCKETS = 256;
@@ -26,17 +26,18 @@ final class Buckets {
 
   private static final class Segment {
     final RowPacking packing;
-    final int rows;
+    final int capacity;
+    int rows;
 
-    /** The first word of each row, then the second, and so on. */
+    /** The first word of each row, then from {@link #capacity} on the second, and so on. */
     final long[] words;
 
     final byte[] text;
 
-    Segment(RowPacking packing, int rows, int textBytes) {
+    Segment(RowPacking packing, long[] words, int textBytes) {
       this.packing = packing;
-      this.rows = rows;
-      words = new long[rows * packing.words()];
+      this.words = words;
+      capacity = words.length / packing.words();
       text = textBytes == 0 ? NO_TEXT : new byte[textBytes];
     }
 
@@ -44,6 +45,9 @@ final class Buckets {
       return (long) words.length * Long.BYTES + text.length + SEGMENT_OVERHEAD_BYTES;
     }
   }
+
+  /** So many of a batch's rows, which go into a segment from a row on. */
+  private record Stretch(Segment segment, int start, int count) {}
 
   /** The sections of a bucket agree in all but this many low bits. */
   final int shift;
@@ -53,6 +57,9 @@ final class Buckets {
   private final int[] rowCounts;
   private final CountingSort byBucket = new CountingSort();
   private final Extremes extremes;
+
+  /** Whether segments are {@link Pages}, which later batches go on filling. */
+  private final boolean paged;
 
   /** A batch's columns as they are packed. Those of numbers are the batch's own. */
   private final long[][] columns;
@@ -65,7 +72,8 @@ final class Buckets {
   private long bytes;
 
   /** There are few enough buckets that a batch of this many rows gives each a fair segment. */
-  Buckets(Layout layout, int sections, long batchRows) {
+  Buckets(Layout layout, int sections, MapMemory memory) {
+    long batchRows = memory.batchBytes() / Long.BYTES / layout.fields();
     this.sections = sections;
     int wanted = Math.clamp(batchRows / 64, 1, MOST_BUCKETS);
     shift = Bits.length(Math.ceilDiv(sections, wanted) - 1);
@@ -73,6 +81,10 @@ final class Buckets {
     for (int bucket = 0; bucket < rowCounts.length; bucket++) {
       segments.add(new ArrayDeque<>());
     }
+    paged =
+        !layout.hasText()
+            && layout.fields() <= Pages.WORDS / 32
+            && (long) count() * Pages.WORDS * Long.BYTES <= memory.heldBytes() / 16;
     columns = new long[layout.fields() + 1][0];
     extremes = new Extremes(columns.length, layout.keyFields());
   }
@@ -104,16 +116,14 @@ final class Buckets {
     findColumns(rows, rowSections);
     RowPacking latest = extremes.add(columns, rows.size);
     packing = latest;
-    List<Segment> added = new ArrayList<>();
+    List<Stretch> added = new ArrayList<>();
     for (int bucket = 0; bucket < count(); bucket++) {
       for (int from = byBucket.start(bucket); from < byBucket.end(bucket); ) {
-        int most = Math.min(byBucket.end(bucket) - from, SEGMENT_ROWS);
-        int count = rows.rowsWithText(byBucket.order, from, most, SEGMENT_TEXT_BYTES);
-        var segment = new Segment(latest, count, textBytes(rows, from, from + count));
-        added.add(segment);
-        segments.get(bucket).add(segment);
+        Segment segment = segmentFor(bucket, latest, rows, from);
+        int count = Math.min(byBucket.end(bucket) - from, segment.capacity - segment.rows);
+        added.add(new Stretch(segment, segment.rows, count));
+        segment.rows += count;
         rowCounts[bucket] += count;
-        bytes += segment.bytes();
         from += count;
       }
     }
@@ -144,8 +154,31 @@ final class Buckets {
       texts.reserveText(segment.text.length);
       System.arraycopy(segment.text, 0, texts.text, texts.textSize, segment.text.length);
       texts.textSize += segment.text.length;
+      if (paged) {
+        Pages.giveBack(segment.words);
+      }
     }
     rowCounts[bucket] -= words.size;
+  }
+
+  /** One with room for a bucket's rows from a position on, or for some of them. */
+  @SuppressWarnings("ReferenceEquality") // Batches share one packing until it no longer fits.
+  private Segment segmentFor(int bucket, RowPacking latest, Rows rows, int from) {
+    Segment segment = segments.get(bucket).peekLast();
+    if (segment != null && segment.packing == latest && segment.rows < segment.capacity) {
+      return segment;
+    } else if (paged) {
+      segment = new Segment(latest, Pages.take(), 0);
+    } else {
+      int most = Math.min(byBucket.end(bucket) - from, SEGMENT_ROWS);
+      int count = rows.rowsWithText(byBucket.order, from, most, SEGMENT_TEXT_BYTES);
+      segment =
+          new Segment(
+              latest, new long[count * latest.words()], textBytes(rows, from, from + count));
+    }
+    segments.get(bucket).add(segment);
+    bytes += segment.bytes();
+    return segment;
   }
 
   private void moveDroppedLast(long[] rowSections, int count) {
@@ -186,11 +219,12 @@ final class Buckets {
     return total;
   }
 
-  private void deal(long[] words, int word, List<Segment> added) {
+  private void deal(long[] words, int word, List<Stretch> added) {
     for (int i = 0, from = 0; i < added.size(); i++) {
-      Segment segment = added.get(i);
-      gather(words, byBucket.order, from, segment.rows, segment.words, word * segment.rows);
-      from += segment.rows;
+      Stretch next = added.get(i);
+      int at = word * next.segment.capacity + next.start;
+      gather(words, byBucket.order, from, next.count, next.segment.words, at);
+      from += next.count;
     }
   }
 
@@ -200,9 +234,9 @@ final class Buckets {
     }
   }
 
-  private void packTexts(Rows rows, List<Segment> added) {
+  private void packTexts(Rows rows, List<Stretch> added) {
     for (int i = 0, next = 0; i < added.size(); i++) {
-      Segment segment = added.get(i);
+      Segment segment = added.get(i).segment;
       for (int at = 0, end = next + segment.rows; next < end; next++) {
         at = rows.copyTexts(byBucket.order[next], segment.text, at);
       }
@@ -214,7 +248,8 @@ final class Buckets {
     int count = segment.rows;
     if (segment.packing == packing) {
       for (int word = 0; word < words.width; word++) {
-        System.arraycopy(segment.words, word * count, words.columns[word], words.size, count);
+        System.arraycopy(
+            segment.words, word * segment.capacity, words.columns[word], words.size, count);
       }
     } else if (packing != null) {
       unpackOld(segment);
@@ -233,7 +268,7 @@ final class Buckets {
       oldColumns = new long[columns.length][oldWords[0].length];
     }
     for (int word = 0; word < segment.packing.words(); word++) {
-      System.arraycopy(segment.words, word * count, oldWords[word], 0, count);
+      System.arraycopy(segment.words, word * segment.capacity, oldWords[word], 0, count);
     }
     segment.packing.unpack(oldWords, count, 0, columns.length, oldColumns);
   }

@@ -17,6 +17,13 @@ final class CountingSort {
       ends = new int[keys];
     }
     Arrays.fill(ends, 0);
+    if (keys == 1) {
+      ends[0] = count;
+      for (int row = 0; row < count; row++) {
+        order[row] = row;
+      }
+      return;
+    }
     count(numbers, count, shift);
     for (int key = 0, start = 0; key < keys; key++) {
       int size = ends[key];

@@ -259,6 +259,11 @@ public final class RecordSink {
   }
 
   private void reserve(int waiting) {
+    if (rows.size + waiting > rows.capacity() && !folding()) {
+      // Growing in small steps would leave several times the batch as garbage.
+      long most = limits.batchBytes / bytesPerRow() + waiting - rows.size;
+      rows.reserveRows((int) Math.min(8L * rows.size, most));
+    }
     rows.reserveRows(waiting);
     if (hashes.length < rows.capacity()) {
       hashes = new long[rows.capacity()];

@@ -17,7 +17,7 @@ class PackedRowsTest {
   void rowsWhoseRangesKeepGrowingComeBackAndSortAsTheirWordsDo() {
     for (int trial = 0; trial < 300; trial++) {
       Layout layout = numbers(random.nextInt(1, 6));
-      var buckets = new Buckets(layout, 1, 1000);
+      var buckets = new Buckets(layout, 1, new MapMemory(trial % 5 == 0 ? 50_000 : 1 << 20, false));
       List<long[]> added = new ArrayList<>();
       long centre = new long[] {0, Long.MAX_VALUE, Long.MIN_VALUE, random.nextLong()}[trial % 4];
       for (int shift = 63; shift >= 0; shift -= random.nextInt(1, 80)) {

@@ -16,6 +16,19 @@ final class LengthClasses {
   private static final int MOST_CLASSES = 1 << MOST_CLASS_BITS;
   private static final int LENGTHS = Bits.WIDEST + 1;
 
+  // A class's shape is the bits that are written, plus this if a highest bit is implied.
+  private static final int IMPLIED = Long.SIZE;
+  private static final int SHAPES = 2 * IMPLIED;
+  private static final long[] MASKS = new long[SHAPES];
+  private static final long[] BASES = new long[SHAPES];
+
+  static {
+    for (int shape = 0; shape < SHAPES; shape++) {
+      MASKS[shape] = ~(-1L << shape);
+      BASES[shape] = (long) (shape / IMPLIED) << shape;
+    }
+  }
+
   /** The classes are fitted again when the bits that a code needs or wastes have moved so much. */
   private static final double NEEDED_DRIFT = 1.5;
 
@@ -76,46 +89,50 @@ final class LengthClasses {
     return (((classes + Words.repeat(0x7f - Bits.WIDEST)) | classes) & Words.HIGH_BITS) == 0;
   }
 
+  /** Turns stored classes into what {@link #read} takes: a byte for each, which indexes tables. */
+  static long shapes(long classes) {
+    long shapes = 0;
+    for (int each = 0, previous = -1; each < MOST_CLASSES; each++) {
+      int longest = longest(classes, each);
+      int width = Long.bitCount(mask(previous, longest));
+      shapes |= (long) (width < longest ? width | IMPLIED : width) << (Byte.SIZE * each);
+      previous = longest;
+    }
+    return shapes;
+  }
+
   /** Reads what {@link #write} wrote, and adds a number to each. */
   static int read(
       int classBits,
-      long classes,
+      long shapes,
       byte[] in,
       int start,
       long added,
       long[] values,
       int from,
       int to) {
-    // For each class, its mask and then its base. A new array's length needs no checking.
-    long[] table = new long[2 * MOST_CLASSES];
-    for (int each = 0, previous = -1; each < 1 << classBits; each++) {
-      int longest = longest(classes, each);
-      long mask = mask(previous, longest);
-      table[each] = mask;
-      table[MOST_CLASSES + each] = added + (~(-1L << longest) - mask);
-      previous = longest;
-    }
-    int classMask = ((1 << classBits) - 1) & (MOST_CLASSES - 1);
+    int classMask = ((1 << classBits) - 1) * Byte.SIZE;
     int bit = start + (to - from) * classBits;
     int classesAt = start;
     int i = from;
     for (; i < to - 1; i += 2) {
-      int both = (int) Bits.peek(in, classesAt);
+      int both = (int) Bits.peek(in, classesAt) * Byte.SIZE;
       classesAt += 2 * classBits;
-      int first = both & classMask;
-      int second = both >>> classBits & classMask;
+      int first = (int) (shapes >>> (both & classMask)) & (SHAPES - 1);
+      int second = (int) (shapes >>> (both >>> classBits & classMask)) & (SHAPES - 1);
       long word = Bits.peek(in, bit);
-      int width = Long.bitCount(table[first]);
-      int widths = width + Long.bitCount(table[second]);
-      values[i] = table[MOST_CLASSES + first] + (word & table[first]);
+      int width = first & ~IMPLIED;
+      int widths = width + (second & ~IMPLIED);
+      values[i] = added + BASES[first] + (word & MASKS[first]);
       word = widths <= Bits.WIDEST ? word >>> width : Bits.peek(in, bit + width);
-      values[i + 1] = table[MOST_CLASSES + second] + (word & table[second]);
+      values[i + 1] = added + BASES[second] + (word & MASKS[second]);
       bit += widths;
     }
     if (i < to) {
-      int last = (int) Bits.peek(in, classesAt) & classMask;
-      values[i] = table[MOST_CLASSES + last] + (Bits.peek(in, bit) & table[last]);
-      bit += Long.bitCount(table[last]);
+      int last =
+          (int) (shapes >>> ((Bits.peek(in, classesAt) * Byte.SIZE) & classMask)) & (SHAPES - 1);
+      values[i] = added + BASES[last] + (Bits.peek(in, bit) & MASKS[last]);
+      bit += last & ~IMPLIED;
     }
     return bit;
   }

@@ -83,7 +83,7 @@ public final class StripCodec {
         Transform.unzigzag(Words.first(Words.at(in, at + 2), baseLength));
     long classes = Words.first(Words.at(in, at + 2 + baseLength), classes(packing));
     MalformedException.unless(LengthClasses.areValid(classes), "a column has an impossible width");
-    states[STATE_WORDS * column + 2] = classes;
+    states[STATE_WORDS * column + 2] = packing > BY_CLASS ? LengthClasses.shapes(classes) : 0;
     return at + 2 + baseLength + classes(packing);
   }
 

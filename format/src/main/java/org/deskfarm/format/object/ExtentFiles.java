@@ -13,7 +13,7 @@ import org.deskfarm.format.wire.Extent;
 
 /** Opens readers on any number of extents, which share a few open files. One serves one task. */
 public final class ExtentFiles implements Closeable {
-  private static final int MOST_OPEN = 64;
+  private static final int MOST_OPEN = 512;
 
   /** Linux cuts a request to fetch bytes short, at the disk's largest transfer. */
   private static final int MOST_CACHED_AT_ONCE = 1 << 20;
@@ -33,6 +33,9 @@ public final class ExtentFiles implements Closeable {
   public SectionReader openChunk(Extent extent, byte[] key, int section) {
     var source =
         new ByteSource() {
+          private boolean checked;
+          private boolean cached;
+
           @Override
           public int read(long position, byte[] into, int offset, int length) throws IOException {
             return ExtentFiles.this.read(extent, position, into, offset, length);
@@ -40,7 +43,13 @@ public final class ExtentFiles implements Closeable {
 
           @Override
           public void willRead(long position, long length) throws IOException {
-            cache(extent, position, length);
+            if (!checked) {
+              cached = isCached(extent);
+              checked = true;
+            }
+            if (!cached) {
+              cache(extent, position, length);
+            }
           }
         };
     return new SectionReader(
@@ -50,6 +59,15 @@ public final class ExtentFiles implements Closeable {
   private synchronized int read(Extent extent, long position, byte[] into, int offset, int length)
       throws IOException {
     return ByteSource.of(file(extent)).read(position, into, offset, length);
+  }
+
+  private synchronized boolean isCached(Extent extent) throws IOException {
+    FileChannel file = file(extent);
+    try (Arena arena = Arena.ofConfined()) {
+      return extent.getPosition() + extent.getLength() <= file.size()
+          && file.map(MapMode.READ_ONLY, extent.getPosition(), extent.getLength(), arena)
+              .isLoaded();
+    }
   }
 
   /**

@@ -229,7 +229,14 @@ public final class ObjectWriter {
   private int startFrame(int room) throws IOException {
     sealPending(0);
     int body = outputLength + Frame.HEADER_BYTES;
-    output = grown(output, body + room + FrameCipher.TAG_BYTES + Frame.CHECKSUM_BYTES);
+    int end = body + room + FrameCipher.TAG_BYTES + Frame.CHECKSUM_BYTES;
+    // An object with several large frames will go on to fill the buffer.
+    output =
+        grown(
+            output,
+            end > output.length && body > FRAME_BYTES / 16
+                ? Math.max(end, FRAME_BYTES + 2 * room)
+                : end);
     return body;
   }
 

@@ -188,7 +188,7 @@ class ObjectCodecTest {
     List<SectionReader> readers = new ArrayList<>();
     List<byte[]> expected = new ArrayList<>();
     try (ExtentFiles files = new ExtentFiles()) {
-      for (long id = 1; id <= 200; id++) {
+      for (long id = 1; id <= 600; id++) {
         expected.add(text(100));
         Path file = folder.resolve("object" + id);
         Files.write(file, encode(id, List.of(noise(9), text(500), expected.getLast())));
