@@ -26,6 +26,7 @@ import org.deskfarm.cli.files.MoveCommand;
 import org.deskfarm.cli.files.PutCommand;
 import org.deskfarm.cli.files.RemoveCommand;
 import org.deskfarm.cli.files.TrashCommand;
+import org.deskfarm.cli.gateway.GatewayCommand;
 import org.deskfarm.cli.jobs.JobCommand;
 import org.deskfarm.cli.jobs.RunCommand;
 import org.deskfarm.cli.jobs.StreamCommand;
@@ -72,6 +73,7 @@ public final class Main {
           StreamCommand.class,
           JobCommand.class,
           StatusCommand.class,
+          GatewayCommand.class,
           DashboardCommand.class,
           MetricsCommand.class,
           DiskFreeCommand.class,

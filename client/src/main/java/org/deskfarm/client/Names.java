@@ -73,7 +73,7 @@ public final class Names {
     return pages(fsck).getLast().getFsck();
   }
 
-  OpenedFiles open(String path) throws Unreachable, InterruptedException {
+  public OpenedFiles open(String path) throws Unreachable, InterruptedException {
     return open(List.of(path));
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.client.get.Download;
+import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.client.get.TableDownload;
 import org.deskfarm.client.put.Comparison;
 import org.deskfarm.client.put.PutOptions;
@@ -132,6 +133,11 @@ public final class Store {
         .filter(peer -> peer.getPresence() == Presence.PRESENT)
         .map(peer -> peer.getInfo().getContact())
         .toList();
+  }
+
+  /** For parts of the files that {@link Names#open} gives. */
+  public RangeReader rangeReader() {
+    return new RangeReader(transfers);
   }
 
   /** Writes nothing unless every name exists. All of them are read as of one moment. */

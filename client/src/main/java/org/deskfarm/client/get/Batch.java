@@ -49,8 +49,14 @@ final class Batch {
     return batches;
   }
 
+  static Batch of(NamedFile file, Chunk chunk) {
+    var batch = new Batch();
+    batch.add(new Part(0, file, chunk));
+    return batch;
+  }
+
   /** Chunks are written at their offsets, so a wrong one would give a wrong file. */
-  private static void requireTiled(NamedFile file) throws IOException {
+  static void requireTiled(NamedFile file) throws IOException {
     long end = 0;
     boolean tiled = true;
     for (Chunk chunk : file.getManifest().getChunksList()) {

@@ -1,0 +1,67 @@
+package org.deskfarm.cli.gateway;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.get.RangeReader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code deskfarm gateway}. */
+@Command(
+    name = "gateway",
+    description = {
+      "Let pandas, R, rclone and other S3 clients on this PC read the store, with your rights.",
+      "Prints an address and new keys, and serves until Ctrl-C."
+    })
+public final class GatewayCommand extends Subcommand implements Callable<Integer> {
+  @Option(names = "--port", paramLabel = "PORT", description = "Default: any free port.")
+  private int port;
+
+  @Option(names = "--json", description = "Print the address and keys as one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    require(port >= 0 && port <= 0xFFFF, "--port must be from 0 to 65535");
+    var signatures = Signatures.withNewKeys();
+    try (Cluster cluster = connect();
+        RangeReader reader = cluster.store().rangeReader()) {
+      // Fails now, and not at the first read, if the cluster is away or refuses this user.
+      cluster.names().list("/");
+      try (var gateway = new Gateway(port, signatures, new StoredFiles(cluster.names(), reader))) {
+        announce(gateway.endpoint(), signatures);
+        Thread.currentThread().join();
+      }
+    }
+    return ExitStatus.DONE;
+  }
+
+  private void announce(String endpoint, Signatures keys) throws IOException {
+    if (json) {
+      var line = new JsonObject();
+      line.addProperty("endpoint", endpoint);
+      line.addProperty("bucket", Bucket.NAME);
+      line.addProperty("access_key", keys.accessKey());
+      line.addProperty("secret_key", keys.secretKey());
+      terminal().result(line.toString());
+      return;
+    }
+    terminal()
+        .result(
+            """
+            AWS_ENDPOINT_URL=%s
+            AWS_ACCESS_KEY_ID=%s
+            AWS_SECRET_ACCESS_KEY=%s
+            AWS_DEFAULT_REGION=us-east-1\
+            """
+                .formatted(endpoint, keys.accessKey(), keys.secretKey()));
+    terminal()
+        .message(
+            "With these variables set, /risk is s3://%s/risk. Keep them to yourself. Ctrl-C ends it."
+                .formatted(Bucket.NAME));
+  }
+}

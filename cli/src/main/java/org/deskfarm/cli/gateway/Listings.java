@@ -1,0 +1,144 @@
+package org.deskfarm.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.deskfarm.format.wire.Entry;
+
+/** Answers ListObjects, in both its versions. */
+final class Listings {
+  private static final int MOST_KEYS = 1_000;
+  private static final int WALKS_KEPT = 8;
+  private static final long WALK_NANOS = 60_000_000_000L;
+
+  private record Page(List<Walk.Item> items, Walk walk, boolean truncated) {
+    List<Entry> files() {
+      return items.stream().map(Walk.Item::file).filter(Objects::nonNull).toList();
+    }
+  }
+
+  private record Paused(Walk walk, long atNanos) {}
+
+  private final Files files;
+  private final Versions versions;
+
+  /** Unfinished listings, so that a folder's pages are of one moment and cost one request. */
+  private final LinkedHashMap<Walk.Query, Paused> paused = new LinkedHashMap<>();
+
+  Listings(Files files, Versions versions) {
+    this.files = files;
+    this.versions = versions;
+  }
+
+  Xml list(Bucket bucket, S3Request request) throws IOException, InterruptedException {
+    boolean second = request.parameter("list-type").equals("2");
+    String token = request.parameter("continuation-token");
+    String after = request.parameter(second ? "start-after" : "marker");
+    var query =
+        new Walk.Query(
+            request.parameter("prefix"),
+            request.parameter("delimiter"),
+            token.isEmpty() ? after : keyOf(token));
+    int most = mostKeys(request.query().getOrDefault("max-keys", "" + MOST_KEYS));
+    Page page = page(query, most);
+    for (long start = System.nanoTime(); !versions.listed(page.files(), start); ) {
+      page = page(query, most);
+    }
+    page.files().forEach(bucket::requireOldEnough);
+
+    boolean encoded = request.parameter("encoding-type").equals("url");
+    UnaryOperator<String> shown = encoded ? S3Request::encodePath : key -> key;
+    var xml = new Xml("ListBucketResult").add("Name", bucket.name());
+    xml.add("Prefix", shown.apply(query.prefix())).add("MaxKeys", most);
+    addIfGiven(xml, "Delimiter", shown.apply(query.delimiter()));
+    addIfGiven(xml, "EncodingType", encoded ? "url" : "");
+    addIfGiven(xml, second ? "StartAfter" : "Marker", shown.apply(after));
+    addIfGiven(xml, "ContinuationToken", token);
+    addIfGiven(xml, "KeyCount", second ? "" + page.items.size() : "");
+    xml.add("IsTruncated", page.truncated);
+    if (page.truncated) {
+      String last = pause(page.walk).after();
+      xml.add(
+          second ? "NextContinuationToken" : "NextMarker",
+          second ? tokenOf(last) : shown.apply(last));
+    }
+    for (Entry file : page.files()) {
+      xml.begin("Contents")
+          .add("Key", shown.apply(file.getPath().substring(1)))
+          .add("LastModified", modified(file))
+          .add("ETag", Files.entityTag(file))
+          .add("Size", file.getSize())
+          .add("StorageClass", "STANDARD")
+          .end();
+    }
+    page.items.stream()
+        .filter(item -> item.file() == null)
+        .forEach(item -> xml.begin("CommonPrefixes").add("Prefix", shown.apply(item.key())).end());
+    return xml;
+  }
+
+  /** In whole seconds, as the header of a read has it. */
+  static Instant modified(Entry file) {
+    return Instant.ofEpochMilli(file.getCreatedMillis()).truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private Page page(Walk.Query query, int most) throws IOException, InterruptedException {
+    Paused known;
+    synchronized (paused) {
+      known = paused.remove(query);
+    }
+    boolean fresh = known != null && System.nanoTime() - known.atNanos < WALK_NANOS;
+    Walk walk = known != null && fresh ? known.walk : new Walk(files, query);
+    List<Walk.Item> items = new ArrayList<>();
+    Walk.Item next = walk.peek();
+    for (; next != null && items.size() < most; next = walk.peek()) {
+      items.add(next);
+      walk.take(next);
+    }
+    return new Page(items, walk, next != null && most > 0);
+  }
+
+  private Walk.Query pause(Walk walk) {
+    Walk.Query rest = walk.rest();
+    synchronized (paused) {
+      paused.put(rest, new Paused(walk, System.nanoTime()));
+      if (paused.size() > WALKS_KEPT) {
+        paused.pollFirstEntry();
+      }
+    }
+    return rest;
+  }
+
+  private static int mostKeys(String asked) {
+    if (!asked.matches("\\d{1,18}")) {
+      throw S3Exception.invalid("max-keys must be a whole number.");
+    }
+    return (int) Math.min(MOST_KEYS, Long.parseLong(asked));
+  }
+
+  private static String tokenOf(String key) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(key.getBytes(UTF_8));
+  }
+
+  private static String keyOf(String token) {
+    try {
+      return new String(Base64.getUrlDecoder().decode(token), UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw S3Exception.invalid("The continuation token is not one of the gateway's.");
+    }
+  }
+
+  private static void addIfGiven(Xml xml, String name, String value) {
+    if (!value.isEmpty()) {
+      xml.add(name, value);
+    }
+  }
+}

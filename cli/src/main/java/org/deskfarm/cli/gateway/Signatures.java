@@ -1,0 +1,144 @@
+package org.deskfarm.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.deskfarm.client.Secrets;
+
+/** Checks AWS Signature Version 4, in a header or in a presigned link, for any region. */
+record Signatures(String accessKey, String secretKey) {
+  private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+  private static final Pattern HEADER =
+      Pattern.compile(
+          ALGORITHM + " +Credential=([^,]+), *SignedHeaders=([^,]+), *Signature=(\\p{XDigit}+)");
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+  private static final Duration SKEW = Duration.ofMinutes(15);
+  private static final HexFormat HEX = HexFormat.of();
+
+  private record Claim(
+      String credential,
+      String headers,
+      String signature,
+      String time,
+      Duration life,
+      String payloadHash) {}
+
+  static Signatures withNewKeys() {
+    return new Signatures(
+        HEX.withUpperCase().formatHex(Secrets.newKey().toByteArray(), 0, 10),
+        HEX.formatHex(Secrets.newKey().toByteArray(), 0, 20));
+  }
+
+  void check(S3Request request, Instant now) {
+    Claim claim = claim(request);
+    String[] credential = claim.credential.split("/", 2);
+    if (credential.length < 2 || !credential[0].equals(accessKey)) {
+      throw new S3Exception(
+          403,
+          "InvalidAccessKeyId",
+          "Unknown key. The gateway prints new ones whenever it starts.");
+    }
+    String scope = credential[1];
+    byte[] key = ("AWS4" + secretKey).getBytes(UTF_8);
+    for (String part : scope.split("/", -1)) {
+      key = hmac(key, part);
+    }
+    String signed =
+        String.join("\n", ALGORITHM, claim.time, scope, hash(canonical(request, claim)));
+    byte[] expected = HEX.formatHex(hmac(key, signed)).getBytes(UTF_8);
+    if (!MessageDigest.isEqual(expected, claim.signature.getBytes(UTF_8))) {
+      throw new S3Exception(403, "SignatureDoesNotMatch", "The signature is not the secret key's.");
+    }
+    Instant time = parse(claim.time);
+    if (now.isBefore(time.minus(SKEW)) || now.isAfter(time.plus(claim.life))) {
+      throw S3Exception.denied("The request has expired, or is dated ahead.");
+    }
+  }
+
+  private static Claim claim(S3Request request) {
+    Matcher header = HEADER.matcher(request.header("Authorization"));
+    if (header.matches()) {
+      String payloadHash = request.header("x-amz-content-sha256");
+      return new Claim(
+          header.group(1),
+          header.group(2),
+          header.group(3),
+          request.header("x-amz-date"),
+          SKEW,
+          payloadHash.isEmpty() ? hash("") : payloadHash);
+    } else if (request.parameter("X-Amz-Algorithm").equals(ALGORITHM)
+        && request.parameter("X-Amz-Expires").matches("\\d{1,6}")) {
+      return new Claim(
+          request.parameter("X-Amz-Credential"),
+          request.parameter("X-Amz-SignedHeaders"),
+          request.parameter("X-Amz-Signature"),
+          request.parameter("X-Amz-Date"),
+          Duration.ofSeconds(Long.parseLong(request.parameter("X-Amz-Expires"))),
+          "UNSIGNED-PAYLOAD");
+    }
+    throw S3Exception.denied(
+        "Sign requests with version 4, and the keys that the gateway printed.");
+  }
+
+  private static String canonical(S3Request request, Claim claim) {
+    Map<String, String> query = new TreeMap<>();
+    request.query().forEach((name, value) -> query.put(S3Request.encode(name), value));
+    query.remove("X-Amz-Signature");
+    var headers = new StringBuilder();
+    for (String name : claim.headers.split(";", -1)) {
+      String values =
+          request.headers().getOrDefault(name, List.of()).stream()
+              .map(value -> value.strip().replaceAll(" +", " "))
+              .collect(joining(","));
+      headers.append(name).append(':').append(values).append('\n');
+    }
+    return String.join(
+        "\n",
+        request.method(),
+        S3Request.encodePath(request.path()),
+        query.entrySet().stream()
+            .map(pair -> pair.getKey() + "=" + S3Request.encode(pair.getValue()))
+            .collect(joining("&")),
+        headers,
+        claim.headers,
+        claim.payloadHash);
+  }
+
+  private static Instant parse(String time) {
+    try {
+      return TIME.parse(time, Instant::from);
+    } catch (DateTimeParseException e) {
+      throw S3Exception.denied("The request has no x-amz-date.");
+    }
+  }
+
+  private static String hash(String text) {
+    return HEX.formatHex(Secrets.sha256().digest(text.getBytes(UTF_8)));
+  }
+
+  private static byte[] hmac(byte[] key, String text) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(key, "HmacSHA256"));
+      return mac.doFinal(text.getBytes(UTF_8));
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every Java platform has HmacSHA256", e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.deskfarm.cli.gateway;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.deskfarm.client.Names;
+import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.PackedManifest;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's files. Each request asks the leader, so none is stale or outlasts a right. */
+final class StoredFiles implements Files {
+  private static final int MANIFESTS_KEPT = 64;
+
+  private final Names names;
+  private final RangeReader reader;
+  private final LinkedHashMap<Entry, NamedFile> opened = new LinkedHashMap<>(16, 0.75f, true);
+
+  StoredFiles(Names names, RangeReader reader) {
+    this.names = names;
+    this.reader = reader;
+  }
+
+  @Override
+  public List<Entry> list(String folder) throws IOException, InterruptedException {
+    return matches(folder).stream()
+        .filter(entry -> entry.getPath().startsWith(folder))
+        .filter(entry -> entry.getPath().indexOf('/', folder.length()) < 0)
+        .toList();
+  }
+
+  @Override
+  public @Nullable Entry find(String path) throws IOException, InterruptedException {
+    return matches(path).stream()
+        .filter(entry -> !entry.getFolder() && entry.getPath().equals(path))
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
+  public void read(Entry file, long from, long to, RangeReader.Target target)
+      throws IOException, InterruptedException {
+    reader.read(open(file), from, to, target);
+  }
+
+  private NamedFile open(Entry entry) throws IOException, InterruptedException {
+    synchronized (opened) {
+      NamedFile known = opened.get(entry);
+      if (known != null) {
+        return known;
+      }
+    }
+    NamedFile file =
+        names.open(entry.getPath()).getFilesList().stream()
+            .filter(each -> each.getPath().equals(entry.getPath()))
+            .filter(each -> PackedManifest.startOf(each.getManifest()) == entry.getStart())
+            .findAny()
+            .orElseThrow(() -> S3Exception.changed(entry.getPath() + " has just been replaced."));
+    synchronized (opened) {
+      opened.put(entry, file);
+      if (opened.size() > MANIFESTS_KEPT) {
+        opened.pollFirstEntry();
+      }
+    }
+    return file;
+  }
+
+  private List<Entry> matches(String path) throws IOException, InterruptedException {
+    try {
+      return names.list(path);
+    } catch (Refused refused) {
+      if (refused.reason() == Reason.NOT_FOUND || refused.reason() == Reason.INVALID) {
+        return List.of();
+      }
+      throw refused;
+    }
+  }
+}

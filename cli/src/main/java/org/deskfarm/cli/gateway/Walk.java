@@ -1,0 +1,82 @@
+package org.deskfarm.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import org.deskfarm.format.wire.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through the keys that have a prefix, in S3's order. It lists a folder when it gets there.
+ */
+final class Walk {
+  /** A file, or with no file, a prefix that several keys may share. */
+  record Item(String key, @Nullable Entry file) {}
+
+  /** The keys after {@code after}, with those that have the delimiter past the prefix rolled up. */
+  record Query(String prefix, String delimiter, String after) {}
+
+  private static final Comparator<String> BY_BYTES =
+      Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
+
+  private final Files files;
+  private final Query query;
+
+  /** In order. Those with no file are folders. */
+  private final Deque<Item> pending = new ArrayDeque<>();
+
+  private String last;
+
+  Walk(Files files, Query query) throws IOException, InterruptedException {
+    this.files = files;
+    this.query = query;
+    last = query.after;
+    enter(query.prefix.substring(0, query.prefix.lastIndexOf('/') + 1));
+  }
+
+  /** The next item, which stays the next until it is {@link #take taken}. Null at the end. */
+  @Nullable Item peek() throws IOException, InterruptedException {
+    while (!pending.isEmpty()) {
+      Item item = pending.getFirst();
+      int cut =
+          query.delimiter.isEmpty() ? -1 : item.key.indexOf(query.delimiter, query.prefix.length());
+      Item shown =
+          cut < 0 ? item : new Item(item.key.substring(0, cut + query.delimiter.length()), null);
+      boolean isNew = BY_BYTES.compare(shown.key, last) > 0;
+      boolean descend = cut < 0 && item.file == null;
+      if (isNew && !descend) {
+        return shown;
+      }
+      pending.removeFirst();
+      if (descend && (isNew || last.startsWith(item.key))) {
+        enter(item.key);
+      }
+    }
+    return null;
+  }
+
+  void take(Item item) {
+    last = item.key;
+  }
+
+  /** The query for what is left. */
+  Query rest() {
+    return new Query(query.prefix, query.delimiter, last);
+  }
+
+  private void enter(String folder) throws IOException, InterruptedException {
+    files.list("/" + folder).stream()
+        .map(
+            entry ->
+                entry.getFolder()
+                    ? new Item(entry.getPath().substring(1) + "/", null)
+                    : new Item(entry.getPath().substring(1), entry))
+        .filter(item -> item.key.startsWith(query.prefix))
+        .sorted(Comparator.comparing(Item::key, BY_BYTES.reversed()))
+        .forEach(pending::addFirst);
+  }
+}

@@ -1,0 +1,102 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Analysts' own tools on a real cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class AnalystsIT {
+  private final Map<String, String> variables = new HashMap<>();
+  private Path folder;
+  private Farm farm;
+  private Deskfarm gateway;
+
+  @BeforeAll
+  void start(@TempDir Path temporary) throws Exception {
+    AnalystTools.assumeInstalled();
+    folder = temporary;
+    farm = Farm.start(folder, 3);
+    gateway = farm.begin("gateway", "--json");
+    Farm.eventually("the gateway is up", () -> gateway.out().endsWith("\n"));
+    JsonObject line = JsonParser.parseString(gateway.out()).getAsJsonObject();
+    variables.put("DESKFARM_PROFILE", farm.profile().toString());
+    variables.put("AWS_ENDPOINT_URL", line.get("endpoint").getAsString());
+    variables.put("AWS_ACCESS_KEY_ID", line.get("access_key").getAsString());
+    variables.put("AWS_SECRET_ACCESS_KEY", line.get("secret_key").getAsString());
+    variables.put("AWS_DEFAULT_REGION", "us-east-1");
+    assertThat(line.get("bucket").getAsString()).isEqualTo("deskfarm");
+  }
+
+  @AfterAll
+  void stop() throws Exception {
+    if (gateway != null) {
+      gateway.process.destroy();
+    }
+    if (farm != null) {
+      farm.close();
+    }
+  }
+
+  @Test
+  void rcloneCopiesATreeOfOddNames() throws Exception {
+    Path tree = Files.createDirectories(folder.resolve("tree/many")).resolveSibling("");
+    var random = new Random(1);
+    for (String name : List.of("a b", "a+b", "50%", "x&<y>", "[1]*", "q?=#", "~'(é)😀")) {
+      byte[] bytes = new byte[random.nextInt(3_000_000)];
+      random.nextBytes(bytes);
+      Files.write(tree.resolve(name), bytes);
+    }
+    for (int file = 0; file < 1_100; file++) {
+      Files.writeString(tree.resolve("many/" + file), "x".repeat(file % 3));
+    }
+    bash(
+        """
+        deskfarm put tree /tree --chunk-size 300000
+        export RCLONE_CONFIG=/dev/null RCLONE_S3_ENDPOINT=$AWS_ENDPOINT_URL RCLONE_S3_ENV_AUTH=true
+        export RCLONE_S3_PROVIDER=Other
+        unset AWS_CA_BUNDLE
+        rclone copy :s3:deskfarm/tree copy --multi-thread-cutoff 1M --multi-thread-chunk-size 1M
+        diff -r tree copy
+        rclone check --s3-list-version 2 --s3-list-url-encode true --fast-list tree :s3:deskfarm/tree
+        """);
+  }
+
+  @Test
+  void pandasPyarrowAndRReadFiles() throws Exception {
+    bash("python \"$SCRIPTS/gateway.py\" files");
+    bash(
+        """
+        Rscript -e 'library(arrow); s3 <- S3FileSystem$create(endpoint_override = Sys.getenv("AWS_ENDPOINT_URL"))
+          stopifnot(sum(read_csv_arrow(s3$path("deskfarm/files/paid.csv"))$paid) == 45 * 20000)
+          stopifnot(sum(read_parquet(s3$path("deskfarm/files/paid.parquet"))$paid) == 45 * 20000)'
+        """);
+  }
+
+  @Test
+  void theGatewayKeepsToTheProtocolAndOnlyReads() throws Exception {
+    bash("python \"$SCRIPTS/gateway.py\" protocol");
+  }
+
+  @Test
+  void readersNeverMixTwoVersions() throws Exception {
+    bash("python \"$SCRIPTS/gateway.py\" versions");
+  }
+
+  private Deskfarm.Result bash(String script) throws Exception {
+    return AnalystTools.bash(folder, variables, script);
+  }
+}

@@ -1,0 +1,149 @@
+package org.deskfarm.client.get;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.deskfarm.client.Crew;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.transfer.Transfers;
+
+/**
+ * Reads any part of a stored file, for any number of threads. A chunk can only be checked whole,
+ * and readers come back for its next megabyte, so the latest chunks are kept decoded.
+ */
+public final class RangeReader implements AutoCloseable {
+  private static final int BUDGET = Crew.transferBudget();
+  private static final int MOST_AHEAD = 6;
+  private static final int THREADS = 12;
+
+  /** A reader that asks for less at a file's start may want only its header. */
+  private static final int PEEK_BYTES = 1 << 20;
+
+  /** What a cached chunk costs beside its bytes. */
+  private static final int OVERHEAD_BYTES = 1024;
+
+  private final Transfers transfers;
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(
+          THREADS, Thread.ofPlatform().name("read-", 0).daemon().factory());
+  private final AtomicInteger readers = new AtomicInteger();
+
+  // Guarded by this. A chunk names its object, whose id is never used again.
+  private final LinkedHashMap<Chunk, Future<byte[]>> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private long cachedBytes;
+
+  /** Opened only once there are bytes to write, so that a failure can still be told instead. */
+  public interface Target {
+    OutputStream open() throws IOException;
+  }
+
+  public RangeReader(Transfers transfers) {
+    this.transfers = transfers;
+  }
+
+  /** Writes the bytes from {@code from} up to {@code to}, each only after it has been checked. */
+  public void read(NamedFile file, long from, long to, Target target)
+      throws IOException, InterruptedException {
+    Batch.requireTiled(file);
+    List<Chunk> chunks = file.getManifest().getChunksList();
+    OutputStream out = from < to ? null : target.open();
+    readers.incrementAndGet();
+    try {
+      long at = from;
+      for (int index = indexOf(chunks, from); at < to; index++) {
+        Chunk chunk = chunks.get(index);
+        byte[] bytes = await(chunk, start(file, index, to));
+        int count = (int) (Math.min(to, chunk.getOffset() + bytes.length) - at);
+        out = out == null ? target.open() : out;
+        out.write(bytes, (int) (at - chunk.getOffset()), count);
+        at += count;
+      }
+    } finally {
+      readers.decrementAndGet();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  /** Reads ahead within the range, and past it for a reader that seems to go straight through. */
+  private synchronized Future<byte[]> start(NamedFile file, int index, long to) {
+    List<Chunk> chunks = file.getManifest().getChunksList();
+    boolean sequential = index == 0 ? to >= PEEK_BYTES : cache.containsKey(chunks.get(index - 1));
+    Future<byte[]> wanted = fetch(file, chunks.get(index));
+    long room = BUDGET / 2L / readers.get() - chunks.get(index).getLength();
+    for (Chunk next : chunks.subList(index + 1, Math.min(chunks.size(), index + 1 + MOST_AHEAD))) {
+      room -= next.getLength();
+      if (room >= 0 && (sequential || next.getOffset() < to)) {
+        var _ = fetch(file, next);
+      }
+    }
+    return wanted;
+  }
+
+  private Future<byte[]> fetch(NamedFile file, Chunk chunk) {
+    Future<byte[]> bytes = cache.get(chunk);
+    if (bytes == null) {
+      bytes = threads.submit(() -> decode(file, chunk));
+      cache.put(chunk, bytes);
+      cachedBytes += chunk.getLength() + OVERHEAD_BYTES;
+      while (cachedBytes > BUDGET && cache.size() > 1) {
+        forget(cache.firstEntry().getKey());
+      }
+    }
+    return bytes;
+  }
+
+  private synchronized void forget(Chunk chunk) {
+    if (cache.remove(chunk) != null) {
+      cachedBytes -= chunk.getLength() + OVERHEAD_BYTES;
+    }
+  }
+
+  private byte[] await(Chunk chunk, Future<byte[]> bytes) throws IOException, InterruptedException {
+    try {
+      return bytes.get();
+    } catch (ExecutionException e) {
+      forget(chunk);
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    }
+  }
+
+  private byte[] decode(NamedFile file, Chunk chunk) throws IOException, InterruptedException {
+    Batch batch = Batch.of(file, chunk);
+    var filled = new Filled(chunk.getLength());
+    batch.fetch(transfers).unseal(batch.parts().getFirst(), filled);
+    return filled.bytes();
+  }
+
+  private static int indexOf(List<Chunk> chunks, long offset) {
+    Chunk sought = Chunk.newBuilder().setOffset(offset).build();
+    int found =
+        Collections.binarySearch(chunks, sought, Comparator.comparingLong(Chunk::getOffset));
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** Gives its array away without a copy. */
+  private static final class Filled extends ByteArrayOutputStream {
+    Filled(int size) {
+      super(size);
+    }
+
+    byte[] bytes() {
+      return buf;
+    }
+  }
+}
