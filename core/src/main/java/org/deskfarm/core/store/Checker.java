@@ -30,7 +30,7 @@ final class Checker {
 
   /** Each page has the totals so far. */
   Pages.Answer check(String typed) {
-    return new Check(TreeWalk.files(catalogue.names.selection().matches(typed), (_, _) -> true));
+    return new Check(TreeWalk.all(catalogue.names.selection().matches(typed)));
   }
 
   private final class Check extends FilePages {

@@ -23,7 +23,9 @@ final class Reads {
     typed.addFirst(request.getPath());
     var opened = OpenedFiles.newBuilder();
     var files = new FileList.Builder();
-    var walk = new TreeWalk(files, (_, _) -> true, opened::addEmptyFolders);
+    var walk =
+        new TreeWalk(files, (_, _) -> true, opened::addEmptyFolders)
+            .withKeptStates(request.getKeptStates());
     for (String each : typed) {
       var matches = names.selection().matches(each);
       matches.forEach(walk::add);

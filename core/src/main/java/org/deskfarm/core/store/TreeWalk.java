@@ -10,13 +10,14 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Refusal;
 
 /**
- * Lists the files of a tree in the order of their whole paths, without building those paths. Kept
- * states are passed over, and refused if they are named.
+ * Lists the files of a tree in the order of their whole paths, without building those paths. Unless
+ * they are asked for, kept states are passed over, and refused if they are named.
  */
 final class TreeWalk {
   private final FileList.Builder files;
   private final BiPredicate<String, String> wanted;
   private final Consumer<String> emptyFolders;
+  private boolean keptStates;
 
   /**
    * Leaves out the descendants that aren't wanted, given their folder and name, and all under them.
@@ -28,12 +29,27 @@ final class TreeWalk {
     this.emptyFolders = emptyFolders;
   }
 
+  TreeWalk withKeptStates(boolean wanted) {
+    keptStates = wanted;
+    return this;
+  }
+
   /** The files at and under these paths, each once. */
   static FileList files(Map<String, Inode> named, BiPredicate<String, String> wanted) {
+    return files(named, wanted, false);
+  }
+
+  /** The same with every name, and with kept states. */
+  static FileList all(Map<String, Inode> named) {
+    return files(named, (_, _) -> true, true);
+  }
+
+  private static FileList files(
+      Map<String, Inode> named, BiPredicate<String, String> wanted, boolean keptStates) {
     var ordered = new TreeMap<String, Inode>();
     named.forEach((path, node) -> ordered.put(node.isFolder() ? Paths.prefix(path) : path, node));
     var files = new FileList.Builder();
-    var walk = new TreeWalk(files, wanted, _ -> {});
+    var walk = new TreeWalk(files, wanted, _ -> {}).withKeptStates(keptStates);
     boolean nested = false;
     String folder = null;
     for (String path : ordered.keySet()) {
@@ -47,7 +63,7 @@ final class TreeWalk {
   void add(String path, Inode node) {
     if (node.isFolder()) {
       addFolder(path, node);
-    } else if (node.isKeptState()) {
+    } else if (node.isKeptState() && !keptStates) {
       throw new Refused(
           Refusal.Reason.INVALID,
           path + " is the kept state of an incremental job, which only that job can read");
@@ -70,7 +86,7 @@ final class TreeWalk {
                 String next = waiting.remove();
                 addFolder(Paths.join(path, next), folder.child(next));
               }
-              if (child.isKeptState() || !wanted.test(path, name)) {
+              if ((child.isKeptState() && !keptStates) || !wanted.test(path, name)) {
                 return;
               }
               if (child.isFolder()) {

@@ -16,6 +16,7 @@ import org.deskfarm.core.jobs.Tasks;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.SnapshotHead;
@@ -29,6 +30,9 @@ import org.deskfarm.format.wire.Winner;
 final class Books {
   /** The chunks of each file at or under each name at the top, in the files' order. */
   final Map<String, List<List<Long>>> files = new TreeMap<>();
+
+  /** The kept states at the top of the tree. */
+  final Map<String, KeptState> states = new TreeMap<>();
 
   final Map<Long, JobImage> jobs = new TreeMap<>();
   final Map<Long, List<String>> holders = new HashMap<>();
@@ -95,6 +99,9 @@ final class Books {
     for (int left = preorder.next().getChildren(); left > 0; left--) {
       NodeFact top = preorder.next();
       files.put("/" + top.getName(), filesOf(top, preorder));
+      if (top.hasKeptState()) {
+        states.put("/" + top.getName(), KeptState.parseFrom(top.getKeptState()));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Program;
@@ -21,6 +22,8 @@ record Code(Kind kind, long taskMillis) {
     RANDOM,
     /** Draws afresh for a rare record only, so that most runs of a map agree. */
     FICKLE,
+    /** Gives a key that depends on the record, its file's name and the map's parameters. */
+    NAMED,
     /** Its first map always throws. */
     BROKEN,
     /** Its first map fails, unless the job has been retried with {@link #AMPLE_MEMORY}. */
@@ -43,6 +46,12 @@ record Code(Kind kind, long taskMillis) {
         .putParameters("kind", kind.name())
         .putParameters("millis", Long.toString(taskMillis))
         .build();
+  }
+
+  /** What a {@link Kind#NAMED} map gives. It looks at every parameter that it can see. */
+  static int namedKey(long record, String path, Map<String, String> parameters) {
+    return Math.floorMod(
+        ObjectIds.hash(ObjectIds.hash(record) + path.hashCode() + parameters.hashCode()), KEYS);
   }
 
   int key(long record, RandomGenerator random) {

@@ -75,6 +75,10 @@ final class Convergence {
   }
 
   private void removeEverything() {
+    for (String state : office.history.books().states.keySet()) {
+      user.<Reply>await(
+          "a state was removed", done -> NightlyTraffic.remove(user, state, false, done));
+    }
     for (long job : ledger.jobs.suspended()) {
       user.<Reply>await("a failed job's work was given up", done -> user.cancel(job, done));
     }

@@ -41,6 +41,9 @@ final class Fences {
 
   /** Promise 4. */
   void ordered(StartAttempt order) {
+    if (order.getName().getCheck()) {
+      return;
+    }
     for (Winner winner : rivals(order.getTask().getJob(), order.getName())) {
       office.trace.require(
           winner.getOutput().getRunsCount() == 0

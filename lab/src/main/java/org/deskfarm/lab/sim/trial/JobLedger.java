@@ -170,6 +170,7 @@ final class JobLedger {
     long id = status.getJob();
     trace.note("job", id, "is", status.getState(), status.getFailure());
     names.reservationChanged(job.spec.getOutput());
+    office.ledger.states.ended(status);
     job.outcomes.add(Optional.of(status));
     enter(job, status.getRetryUntilMillis() == 0 ? Phase.OVER : Phase.SUSPENDED);
     if (job.phase == Phase.SUSPENDED) {
@@ -198,7 +199,8 @@ final class JobLedger {
         Stream.concat(spec.getInputsList().stream(), Stream.of(output))
                 .anyMatch(name -> names.touchedSince(askedAt, name))
             || earlier.stream().anyMatch(job -> job.changedAt >= askedAt)
-            || grants.everForbidden(logged, spec.getPriority(), askedAt);
+            || grants.everForbidden(logged, spec.getPriority(), askedAt)
+            || office.ledger.states.mayRefuse(spec, askedAt, reply);
     if (overtaken && reply.hasRefusal()) {
       return;
     }
@@ -221,6 +223,7 @@ final class JobLedger {
       enter(job, deferred ? Phase.WAITING : Phase.RUNNING);
       jobs.put(reply.getJob().getStatus().getJob(), job);
       live.put(reply.getJob().getStatus().getJob(), job);
+      office.ledger.states.began(reply.getJob().getStatus(), spec, read);
       names.reservationChanged(output);
     }
   }

@@ -31,6 +31,7 @@ final class Ledger {
   private record Put(BeginPut request, List<Long> chunks) {}
 
   final Names names;
+  final StateChecks states;
   final JobLedger jobs;
   private final Office office;
   private final Trace trace;
@@ -45,6 +46,7 @@ final class Ledger {
     trace = office.trace;
     contents = office.contents;
     names = new Names(office.history);
+    states = new StateChecks(office, names);
     jobs = new JobLedger(office, names, this::commit);
   }
 
@@ -76,6 +78,7 @@ final class Ledger {
     } else if (!reply.hasRefusal()) {
       access(record.getAccess());
     }
+    states.applied(record);
   }
 
   /** A client was told that its change was made. */
@@ -87,6 +90,7 @@ final class Ledger {
   boolean needs(long object) {
     long job = contents.job(object);
     return promised().anyMatch(id -> id == object)
+        || states.needs(object)
         || (jobs.keeps(job)
             && office.history.books().winners(job).stream()
                 .anyMatch(winner -> Books.objects(winner).contains(object)));
@@ -107,7 +111,8 @@ final class Ledger {
         }
       }
       case REMOVE -> {
-        if (granted(reply, names.exists(record.getRemove().getPath()))) {
+        if (!StateChecks.isState(record.getRemove().getPath())
+            && granted(reply, names.exists(record.getRemove().getPath()))) {
           names.remove(record.getRemove().getPath(), record.getRemove().getPurge());
         }
       }

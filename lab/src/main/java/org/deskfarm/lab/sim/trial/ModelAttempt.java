@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,7 +68,9 @@ final class ModelAttempt {
         Stream.concat(
             task.getShippedList().stream().flatMap(f -> f.getManifest().getChunksList().stream()),
             task.getMap().getSplitsList().stream().flatMap(s -> s.getChunksList().stream()));
-    fetch(Books.objects(chunks), FETCH_TRIES);
+    List<Long> objects = new ArrayList<>(Books.objects(chunks));
+    task.getReduce().getBaseList().forEach(run -> objects.add(run.getObject().getId()));
+    fetch(objects, FETCH_TRIES);
   }
 
   /** With no result, the attempt counts against nobody. */
@@ -150,7 +153,7 @@ final class ModelAttempt {
       TaskOutput output =
           task.hasReduce()
               ? engine.reduce(name.getRange() - order.getBand().getFirstRange(), pieces)
-              : engine.map();
+              : engine.map(name.getCheck());
       done.getResultBuilder().setOutput(output);
       stage = Stage.STORING;
       ticket.computed();

@@ -26,7 +26,8 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   private static final int ROWS_PER_CHUNK = 12;
   private static final int ROWS_PER_RUN = 10;
 
-  TaskOutput map() {
+  /** A check stores nothing. */
+  TaskOutput map(boolean check) {
     MapTask map = task.getMap();
     Code code = Code.of(task.getProgram());
     List<List<Long>> splits =
@@ -36,8 +37,10 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
     var output = TaskOutput.newBuilder();
     List<Row> rows = new ArrayList<>();
     for (List<Long> split : splits) {
+      String path =
+          map.getGenerators() > 0 ? "" : map.getSplits(output.getSplitHashesCount()).getPath();
       List<Row> emitted =
-          split.stream().map(record -> new Row(code.key(record, random), record, 0)).toList();
+          split.stream().map(record -> new Row(key(code, record, path), record, 0)).toList();
       output.addSplitHashes(hash(emitted));
       rows.addAll(emitted);
     }
@@ -45,25 +48,64 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
     output.putCounters(Code.COUNTER, rows.size());
     if (map.getSampleKeys() > 0) {
       return sample(rows);
+    } else if (check) {
+      return output.build();
     }
     return (task.getReducers() == 0 ? part(output, rows) : shuffle(output, rows)).build();
   }
 
   /** Reads one section of each run that was gathered, as a real reduce does. */
   TaskOutput reduce(int section, List<FetchPlanner.Want> runs) {
+    ReduceTask order = task.getReduce();
+    List<Piece> pieces = new ArrayList<>();
+    runs.forEach(run -> pieces.add(new Piece(run.object(), section, run.digest())));
+    order.getBaseList().forEach(run -> pieces.add(Piece.of(run)));
+    var output = TaskOutput.newBuilder();
+    if (order.hasFold()) {
+      List<Piece> old =
+          pieces.stream()
+              .filter(piece -> !order.getFold().getApartList().contains(piece.digest))
+              .toList();
+      TaskOutput.Builder fold = output.getFoldBuilder();
+      List<Row> rows =
+          read(old, fold).stream().map(row -> new Row(row.key(), row.record(), 0)).toList();
+      addRun(
+          fold,
+          task.getAttempt() + ObjectIds.PER_ATTEMPT / 2,
+          Band.newBuilder().setRanges(1).build(),
+          rows);
+      pieces.removeAll(old);
+      pieces.add(Piece.of(fold.getRuns(0)));
+    }
+    return part(output, read(pieces, output)).build();
+  }
+
+  private record Piece(long object, int section, long digest) {
+    static Piece of(MapOutput base) {
+      return new Piece(base.getObject().getId(), 0, base.getDigest());
+    }
+  }
+
+  /** Returns the pieces' rows in order, and notes what was read. */
+  private List<Row> read(List<Piece> pieces, TaskOutput.Builder output) {
     List<Row> rows = new ArrayList<>();
-    for (FetchPlanner.Want run : runs) {
-      contents.rows(run.object()).stream()
-          .filter(row -> row.section() == section && inRange(row))
+    for (Piece piece : pieces) {
+      contents.rows(piece.object).stream()
+          .filter(row -> row.section() == piece.section && inRange(row))
           .forEach(rows::add);
     }
     rows.sort(Comparator.comparingInt(Row::key));
-    var output =
-        TaskOutput.newBuilder()
-            .setPiecesDigest(runs.stream().mapToLong(FetchPlanner.Want::digest).sum())
-            .setRecordsRead(rows.size())
-            .setRecordsHash(hash(rows));
-    return part(output, rows).build();
+    output
+        .setPiecesDigest(pieces.stream().mapToLong(Piece::digest).sum())
+        .setRecordsRead(rows.size())
+        .setRecordsHash(hash(rows));
+    return rows;
+  }
+
+  private int key(Code code, long record, String path) {
+    return code.kind() == Code.Kind.NAMED
+        ? Code.namedKey(record, path, task.getProgram().getParametersMap())
+        : code.key(record, random);
   }
 
   private TaskOutput sample(List<Row> rows) {
@@ -104,15 +146,15 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
       // A large output doesn't fit one run.
       int cut = placed.size() > ROWS_PER_RUN ? ROWS_PER_RUN : 0;
       if (cut > 0) {
-        addRun(output, band, placed.subList(0, cut));
+        addRun(output, task.getAttempt(), band, placed.subList(0, cut));
       }
-      addRun(output, band, placed.subList(cut, placed.size()));
+      addRun(output, task.getAttempt(), band, placed.subList(cut, placed.size()));
     }
     return output;
   }
 
-  private void addRun(TaskOutput.Builder output, Band band, List<Row> rows) {
-    long id = task.getAttempt() + output.getRunsCount();
+  private void addRun(TaskOutput.Builder output, long firstId, Band band, List<Row> rows) {
+    long id = firstId + output.getRunsCount();
     MapOutput.Builder run =
         output
             .addRunsBuilder()

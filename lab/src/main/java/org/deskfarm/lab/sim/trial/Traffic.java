@@ -13,7 +13,7 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 
 /** Users who do one random thing after another, to a few names that they all share. */
-final class Traffic {
+final class Traffic implements Users {
   private static final int NAMES = 8;
   private static final int MOST_JOBS = 4;
   private static final long POLL_MILLIS = 200;
@@ -40,11 +40,13 @@ final class Traffic {
     var _ = new Administrator(office, () -> stopped);
   }
 
-  void stop() {
+  @Override
+  public void stop() {
     stopped = true;
   }
 
-  boolean finished() {
+  @Override
+  public boolean finished() {
     return busy == 0;
   }
 

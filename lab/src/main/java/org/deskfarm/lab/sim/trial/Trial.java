@@ -18,6 +18,9 @@ public final class Trial {
   /** From this seed on, floors are joined by a narrow trunk, so that jobs map for each band. */
   static final long FIRST_BANDED = 2_000_000;
 
+  /** From this seed on, the jobs are incremental. Every other office has a narrow trunk. */
+  static final long FIRST_NIGHTLY = 3_000_000;
+
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
   private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
@@ -34,7 +37,7 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
-      play(office, seed >= FIRST_BANDED);
+      play(office, banded(seed), seed >= FIRST_NIGHTLY);
     } catch (AssertionError violation) {
       failure = violation.getMessage();
     } catch (RuntimeException fault) {
@@ -47,7 +50,7 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (seed >= FIRST_BANDED) {
+    if (banded(seed)) {
       int pcs = BANDED_SIZES[random.nextInt(BANDED_SIZES.length)];
       return new Office.Plan(
           pcs,
@@ -55,7 +58,7 @@ public final class Trial {
           1 + random.nextInt(2),
           BANDED_TRUNKS[random.nextInt(BANDED_TRUNKS.length)]);
     }
-    int[] sizes = seed < FIRST_CROWD ? SIZES : CROWDS;
+    int[] sizes = seed < FIRST_CROWD || seed >= FIRST_NIGHTLY ? SIZES : CROWDS;
     return new Office.Plan(
         sizes[random.nextInt(sizes.length)],
         1 + random.nextInt(2),
@@ -63,16 +66,21 @@ public final class Trial {
         random.nextInt(3) == 0 ? NARROW_TRUNK : 0);
   }
 
-  private static void play(Office office, boolean banded) {
+  private static boolean banded(long seed) {
+    return seed >= FIRST_BANDED && (seed < FIRST_NIGHTLY || seed % 2 == 0);
+  }
+
+  private static void play(Office office, boolean banded, boolean nightly) {
     var first = new User(office);
     first.await("the code was put", first::putCode);
-    var traffic = new Traffic(office, 3, banded);
+    Users traffic = nightly ? new NightlyTraffic(office, first) : new Traffic(office, 3, banded);
     var faults = new Faults(office, banded);
     faults.runFor(STORM_MILLIS);
     office.trace.note("the faults stop");
     traffic.stop();
     faults.mend();
     office.await("every user has an answer", 120_000, traffic::finished);
+    traffic.afterFaults();
     new Convergence(office).require();
     LastingFaults.strike(office);
   }

@@ -36,7 +36,7 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 final class User {
   static final String NAME = "analyst";
   private static final String CODE_PATH = "/.code/" + NAME + "/job.jar";
-  private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+  static final ByteString KEY = ByteString.copyFrom(new byte[32]);
   private static final long RETRY_MILLIS = 500;
 
   final Station station;
