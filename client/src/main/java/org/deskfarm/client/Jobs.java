@@ -81,6 +81,9 @@ public final class Jobs {
     if (MapsByLines.linesPerMap(job.getProgram()) > 0) {
       checkReadAtSubmit(job, job.getInputsList(), "--lines-per-map");
     }
+    if (job.hasIncremental()) {
+      submit.setPureMap(true).getIncrementalBuilder().setKey(Secrets.newKey());
+    }
     submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);

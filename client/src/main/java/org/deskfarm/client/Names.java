@@ -78,10 +78,18 @@ public final class Names {
   }
 
   OpenedFiles open(List<String> paths) throws Unreachable, InterruptedException {
-    var open =
+    return open(
         OpenFiles.newBuilder()
             .setPath(paths.getFirst())
-            .addAllMorePaths(paths.subList(1, paths.size()));
+            .addAllMorePaths(paths.subList(1, paths.size())));
+  }
+
+  /** With kept states too, whose copies can be checked but not read. */
+  OpenedFiles openForCheck(String path) throws Unreachable, InterruptedException {
+    return open(OpenFiles.newBuilder().setPath(path).setKeptStates(true));
+  }
+
+  private OpenedFiles open(OpenFiles.Builder open) throws Unreachable, InterruptedException {
     var opened = OpenedFiles.newBuilder();
     for (StoreReply reply : pages(StoreRequest.newBuilder().setOpen(open))) {
       OpenedFiles.Builder page = reply.getOpened().toBuilder();

@@ -102,7 +102,7 @@ public final class Store {
    */
   public FsckReport verify(String remote) throws IOException, InterruptedException {
     Map<Long, String> paths = new HashMap<>();
-    for (NamedFile file : names.open(remote).getFilesList()) {
+    for (NamedFile file : names.openForCheck(remote).getFilesList()) {
       for (Chunk chunk : file.getManifest().getChunksList()) {
         paths.put(chunk.getObject().getId(), file.getPath());
       }

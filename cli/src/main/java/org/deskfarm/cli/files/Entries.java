@@ -44,6 +44,6 @@ final class Entries {
   }
 
   private static String type(Entry entry) {
-    return entry.getFolder() ? "folder" : "file";
+    return entry.getFolder() ? "folder" : entry.getKeptState() ? "state" : "file";
   }
 }

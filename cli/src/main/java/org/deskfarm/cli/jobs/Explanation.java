@@ -122,6 +122,9 @@ final class Explanation {
     if (findings.isEmpty()) {
       findings.add("No time was lost to skew, departures, failures or absent PCs.");
     }
+    if (!job.getKeptState().isEmpty()) {
+      findings.addFirst("Kept state: " + JobText.reuse(job) + ".");
+    }
     return findings;
   }
 

@@ -55,6 +55,11 @@ public final class JobJson {
     json.addProperty("output_records", figures.getOutputRecords());
     json.addProperty("shuffle_bytes", figures.getShuffleBytes());
     json.addProperty("local_input_bytes", figures.getLocalInputBytes());
+    json.addProperty("kept_state", job.getKeptState().isEmpty() ? null : job.getKeptState());
+    json.addProperty("reused_input_bytes", figures.getReusedInputBytes());
+    String note = job.getReuseNote().isEmpty() ? null : job.getReuseNote();
+    json.addProperty("full_run_reason", figures.getReusedInputBytes() > 0 ? null : note);
+    json.addProperty("partial_reuse_reason", figures.getReusedInputBytes() > 0 ? note : null);
     json.addProperty("largest_range_bytes", figures.getLargestRangeBytes());
     json.addProperty("attempts", figures.getAttempts());
     json.addProperty("running_attempts", job.getRunningAttempts());

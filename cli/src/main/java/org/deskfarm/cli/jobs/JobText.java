@@ -7,6 +7,7 @@ import static org.deskfarm.cli.text.Units.percent;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -88,7 +89,14 @@ final class JobText {
     String time = duration(job.getElapsedMillis());
     return switch (job.getState()) {
       case COMMITTED ->
-          ended + " " + job.getOutput() + " in " + time + ": " + records(job.getFigures());
+          ended
+              + " "
+              + job.getOutput()
+              + " in "
+              + time
+              + ": "
+              + records(job.getFigures())
+              + (job.getKeptState().isEmpty() ? "" : "; " + reuse(job));
       case FAILED -> ended + " after " + time + ": " + job.getFailure();
       default -> ended + " after " + time;
     };
@@ -99,6 +107,22 @@ final class JobText {
         + " in, "
         + count(figures.getOutputRecords(), "record")
         + " out";
+  }
+
+  /** How much kept state spared the job, and why no more. Empty unless the job is incremental. */
+  static String reuse(JobStatus job) {
+    long reused = job.getFigures().getReusedInputBytes();
+    if (job.getKeptState().isEmpty()) {
+      return "";
+    } else if (reused == 0) {
+      return "a full run: " + job.getReuseNote();
+    }
+    return String.format(
+        Locale.ROOT,
+        "%.1f%% of the input reused from %s%s",
+        Math.floor(1000.0 * reused / job.getInputBytes()) / 10,
+        job.getKeptState(),
+        job.getReuseNote().isEmpty() ? "" : "; " + job.getReuseNote());
   }
 
   /** Empty if the job reads all that its input folders hold, litter aside. */
@@ -135,6 +159,9 @@ final class JobText {
       table.row("after", earlierJobs(job));
     }
     table.row("input", bytes(job.getMappedBytes()) + " of " + bytes(job.getInputBytes()) + " read");
+    if (!job.getKeptState().isEmpty()) {
+      table.row("kept state", reuse(job));
+    }
     table.row("output", job.getOutput());
     if (job.hasOutputDigest()) {
       String altered = job.getOutputAltered() ? " as committed; its files have since changed" : "";

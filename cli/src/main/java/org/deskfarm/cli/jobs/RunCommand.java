@@ -58,7 +58,13 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
-    return submit(job);
+    return submit(
+        job.hasIncremental()
+            ? job.toBuilder()
+                .setIncremental(
+                    job.getIncremental().toBuilder().setFolds(program.shape().combines()))
+                .build()
+            : job);
   }
 
   private JavaJob program(List<ShippedFile> shipped) throws IOException, InvalidJobException {

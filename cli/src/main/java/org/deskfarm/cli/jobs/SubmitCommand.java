@@ -137,9 +137,16 @@ abstract class SubmitCommand extends Subcommand {
   @Mixin private Waiting waiting = new Waiting();
 
   @Mixin private ReadingOptions reading = new ReadingOptions();
+  @Mixin private StateOptions kept = new StateOptions();
 
   final Map<String, String> parameters() {
-    return assignments("--param", parameters);
+    Map<String, String> all = assignments("--param", parameters);
+    all.putAll(reduceParameters());
+    return all;
+  }
+
+  private Map<String, String> reduceParameters() {
+    return assignments("--reduce-param", kept.reduceParameters);
   }
 
   /** Splits each at its first equals sign. Picocli's own splitting gives quotes a meaning. */
@@ -178,7 +185,7 @@ abstract class SubmitCommand extends Subcommand {
     if (taskTimeout != null) {
       program.setTimeoutMillis(taskTimeout.toMillis());
     }
-    return job.build();
+    return checked(() -> kept.apply(job, reduceParameters().keySet())).build();
   }
 
   /** A job that has no reduce stage keeps its 0 under auto. */

@@ -15,6 +15,7 @@ import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
 import picocli.CommandLine.Command;
@@ -48,7 +49,9 @@ public final class DiskFreeCommand extends Subcommand implements Callable<Intege
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      List<PeerStatus> peers = cluster.status().getPeersList();
+      ClusterStatus status = cluster.status();
+      long kept = status.getKeptStateBytes();
+      List<PeerStatus> peers = status.getPeersList();
       Map<String, List<PeerStatus>> byFloor =
           peers.stream()
               .collect(
@@ -61,15 +64,25 @@ public final class DiskFreeCommand extends Subcommand implements Callable<Intege
               .map(floor -> Room.of(floor.getKey(), floor.getValue()))
               .toList();
       Room total = Room.of("all", peers);
-      format.print(terminal(), () -> json(floors, total), () -> table(floors, total));
+      format.print(
+          terminal(),
+          () -> json(floors, total, kept),
+          () ->
+              table(floors, total)
+                  + (kept == 0
+                      ? ""
+                      : "Of that, kept state: "
+                          + Units.bytes(kept)
+                          + ", before copies and parity.\n"));
     }
     return ExitStatus.DONE;
   }
 
-  private static JsonElement json(List<Room> floors, Room total) {
+  private static JsonElement json(List<Room> floors, Room total, long keptBytes) {
     var byName = new JsonObject();
     floors.forEach(floor -> byName.add(floor.floor, floor.json()));
     JsonObject json = total.json();
+    json.addProperty("kept_state_bytes", keptBytes);
     json.add("floors", byName);
     return json;
   }

@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;
@@ -54,6 +55,7 @@ final class JobExecution implements Winners.Listener {
   private final Runnable changed;
   private final Runnable roomMade;
   private final Disputes disputes;
+  private final BaseReach base;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
 
   /** The peers that have been sent the boundaries of the ranges. */
@@ -67,6 +69,7 @@ final class JobExecution implements Winners.Listener {
   private long nextAttempt;
   private boolean awaitingLog;
   private boolean layingOut;
+  private boolean judging;
   private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
@@ -89,6 +92,7 @@ final class JobExecution implements Winners.Listener {
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
     disputes = new Disputes(job, this::distrust);
+    base = new BaseReach(job, context);
     openFeeds();
     job.winners.watch(this);
     tickedAt = context.now();
@@ -212,7 +216,10 @@ final class JobExecution implements Winners.Listener {
     if (task.hasRange()) {
       return start.setBand(job.shuffle.bandOf(task.getRange()));
     }
-    if (task.getSample()) {
+    if (task.getCheck()) {
+      // Its hashes are of all that it emits, so it keeps as little of that as it can.
+      start.getTaskBuilder().getMapBuilder().addBandsBuilder().setRanges(1);
+    } else if (task.getSample()) {
       start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
     } else if (!informed.add(attempt.worker)) {
       start.setSameBoundaries(true).getTaskBuilder().getMapBuilder().clearBoundaries();
@@ -251,7 +258,12 @@ final class JobExecution implements Winners.Listener {
       return;
     }
     AttemptDone done = counters.admit(report, job.history.counterNames());
-    if (attempt.task.getSample()) {
+    if (attempt.task.getCheck()) {
+      planner.purity.reported(done, worker.name());
+      attempt.reported = true;
+      remove(attempt);
+      reviewKeptRuns();
+    } else if (attempt.task.getSample()) {
       planner.sampled(attempt, done.getResult().getOutput().getSample());
       attempt.reported = true;
       remove(attempt);
@@ -329,6 +341,7 @@ final class JobExecution implements Winners.Listener {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
     }
     tickedAt = now;
+    reviewKeptRuns();
     if (awaitingLog) {
       return;
     }
@@ -367,6 +380,28 @@ final class JobExecution implements Winners.Listener {
     context
         .everyWorker()
         .forEach(worker -> worker.order(JobOrder.newBuilder().setForget(job.id())));
+  }
+
+  private void reviewKeptRuns() {
+    if (judging) {
+      return;
+    }
+    PurityVerdict verdict = planner.purity.dueVerdict();
+    var record = JobRecord.newBuilder();
+    if (verdict != null) {
+      record.setPurity(verdict);
+    } else if (base.lost()) {
+      record.getRevokeBuilder().addAttempts(KeptWork.BASE);
+    } else {
+      return;
+    }
+    judging = true;
+    append(
+        record,
+        () -> {
+          judging = false;
+          roomMade.run();
+        });
   }
 
   private void openFeeds() {
@@ -445,7 +480,7 @@ final class JobExecution implements Winners.Listener {
    * Leaves out what the log has no use for. A run's digest comes to stand for all that is known of
    * it, so that it differs between any two runs that a reduce couldn't use alike.
    */
-  private static AttemptDone.Builder forLedger(AttemptDone done) {
+  private AttemptDone.Builder forLedger(AttemptDone done) {
     AttemptDone.Builder logged = done.toBuilder();
     TaskOutput.Builder output = logged.getResultBuilder().getOutputBuilder();
     long place = ObjectIds.hash(Tasks.key(done.getTask()));
@@ -454,7 +489,7 @@ final class JobExecution implements Winners.Listener {
       run.setDigest(ObjectIds.hash(++place + ObjectIds.hash(run.getDigest() + content)))
           .clearSectionBytes();
     }
-    if (done.getTask().getBands() == 0) {
+    if (done.getTask().getBands() == 0 && !job.kept.active()) {
       output.clearSplitHashes();
     }
     return logged;
@@ -464,7 +499,7 @@ final class JobExecution implements Winners.Listener {
   private void oustIfWrittenWrong(TaskFailure failure) {
     if (failure.getBlame() == TaskFailure.Blame.CORRUPTION && failure.getDamagedObject() != 0) {
       job.winners.maps().stream()
-          .filter(map -> Tasks.objects(map.getOutput()).contains(failure.getDamagedObject()))
+          .filter(map -> job.kept.objectsOf(map).anyMatch(id -> id == failure.getDamagedObject()))
           .findAny()
           .ifPresent(
               map ->

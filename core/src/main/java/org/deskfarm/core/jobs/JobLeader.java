@@ -130,7 +130,7 @@ public final class JobLeader implements SessionManager.Listener {
   }
 
   public void describe(ClusterStatus.Builder status) {
-    status.setRunningJobs(jobs.running().size());
+    status.setRunningJobs(jobs.running().size()).setKeptStateBytes(jobs.storage().states().bytes());
     for (PeerStatus.Builder peer : status.getPeersBuilderList()) {
       Session session = context.sessionManager.session(peer.getInfo().getContact().getName());
       WorkerState worker = session == null ? null : context.worker(session);

@@ -52,6 +52,7 @@ final class Planner {
 
   final ReducerAssignment homes;
   final Sampler sampler;
+  final PurityCheck purity;
   final RangeSizes sizes;
 
   private final Job job;
@@ -85,6 +86,7 @@ final class Planner {
     sizer = new MapSizer(job, context);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
+    purity = new PurityCheck(job, context, index);
     crossings = new Crossings(context);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
@@ -165,6 +167,7 @@ final class Planner {
             || !retries.isEmpty()
             || !reruns.isEmpty()
             || !stragglers.isEmpty()
+            || purity.hasWork()
             || (reducing() && !job.winners.complete())
         : sampler.hasWork();
   }
@@ -213,6 +216,7 @@ final class Planner {
     }
     if (search == Search.LOCAL) {
       TaskName urgent = urgent(worker);
+      urgent = urgent == null && trusted(worker, now) ? purity.next(worker) : urgent;
       if (urgent != null) {
         return urgent;
       }
@@ -237,7 +241,10 @@ final class Planner {
   void started(Attempt attempt) {
     TaskName task = attempt.task;
     WorkerState worker = attempt.worker;
-    if (task.getSample()) {
+    if (task.getCheck()) {
+      purity.started(task);
+      return;
+    } else if (task.getSample()) {
       sampler.started(task);
       return;
     }
@@ -297,7 +304,9 @@ final class Planner {
   }
 
   void ended(Attempt attempt) {
-    if (attempt.task.getSample()) {
+    if (attempt.task.getCheck()) {
+      purity.ended(attempt.task);
+    } else if (attempt.task.getSample()) {
       sampler.ended();
     } else {
       release(attempt.task);

@@ -32,6 +32,13 @@ class SeedsTest {
   }
 
   @Test
+  void incrementalJobsGiveWhatFullRunsWould() {
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_NIGHTLY, Trial.FIRST_NIGHTLY + 59, 2);
+
+    assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
