@@ -78,6 +78,7 @@ public final class JobJson {
     json.addProperty("maps_done_seconds", seconds(figures.getMapsDoneMillis()));
     json.add("map_task_seconds", of(figures.getMapTimes()));
     json.add("reduce_task_seconds", of(figures.getReduceTimes()));
+    json.addProperty("warning", job.getWarning().isEmpty() ? null : job.getWarning());
     json.add("stall", job.hasStall() ? of(job.getStall()) : null);
     var counters = new JsonObject();
     new TreeMap<>(figures.getCountersMap()).forEach(counters::addProperty);

@@ -169,6 +169,9 @@ final class JobText {
     }
     table.row("maps", job.getMapsDone() + " done");
     table.row("reducers", job.getReducersDone() + " of " + job.getReducers() + " done");
+    if (!job.getWarning().isEmpty()) {
+      table.row("warning", job.getWarning());
+    }
     if (job.hasStall()) {
       table.row("stalled", stall(job.getStall()));
     }

@@ -14,6 +14,7 @@ public final class JobWatch implements Jobs.Watcher, AutoCloseable {
   private boolean stalled;
   private boolean outOfTouch;
   private boolean late;
+  private boolean warned;
 
   public JobWatch(Terminal terminal) {
     this.terminal = terminal;
@@ -35,6 +36,10 @@ public final class JobWatch implements Jobs.Watcher, AutoCloseable {
     if (job.getLate() && !late) {
       terminal.message("job " + job.getJob() + " is set to miss its deadline; it goes on");
       late = true;
+    }
+    if (!job.getWarning().isEmpty() && !warned) {
+      terminal.message("job " + job.getJob() + ": " + job.getWarning());
+      warned = true;
     }
     stalled = job.hasStall();
     awaitedPeers = absent;

@@ -50,6 +50,7 @@ final class JobExecution implements Winners.Listener {
   final Job job;
   final Planner planner;
   final LostOutputs losses;
+  final Headway headway;
 
   private final SchedulerContext context;
   private final Runnable changed;
@@ -91,6 +92,7 @@ final class JobExecution implements Winners.Listener {
     this.changed = changed;
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
+    headway = new Headway(context.now());
     disputes = new Disputes(job, this::distrust);
     base = new BaseReach(job, context);
     openFeeds();
@@ -301,7 +303,7 @@ final class JobExecution implements Winners.Listener {
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
     informed.remove(worker);
-    if (planner.left(worker) && context.sessionManager.crowded()) {
+    if (planner.left(worker)) {
       losses.allNeeded(context.now());
     }
     for (Attempt attempt : List.copyOf(worker.attempts)) {
@@ -318,9 +320,8 @@ final class JobExecution implements Winners.Listener {
     if (job.winners.complete()) {
       job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> losses.needed(p, now));
     }
-    if (context.sessionManager.crowded()
-        ? !context.sessionManager.settled()
-        : now - tickedAt >= LostOutputs.LEAST_GRACE_MILLIS) {
+    headway.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
+    if (!context.sessionManager.settled()) {
       losses.restart(now);
     }
     losses.review(now);
@@ -549,6 +550,9 @@ final class JobExecution implements Winners.Listener {
   }
 
   private void waste(Attempt attempt) {
+    if (attempt.setback != Span.Outcome.DROPPED) {
+      headway.lostAttempt();
+    }
     tally.setWastedTaskMillis(tally.getWastedTaskMillis() + context.now() - attempt.startedAt);
   }
 

@@ -1,8 +1,10 @@
 package org.deskfarm.core.jobs;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.ObjectLocations;
+import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ShippedFile;
@@ -21,6 +23,7 @@ final class JobStatusView {
   static JobStatus.Builder of(JobExecution run, SchedulerContext context) {
     JobStatus.Builder status = run.job.history.status().toBuilder();
     status.setRunningAttempts(run.attempts().size()).setTaskStatus(run.taskStatus());
+    status.setWarning(roomWarning(run, context));
     Stall stall = stall(run, context.store).toBuilder().setObstacle(obstacle(run, context)).build();
     if ((stall.getChunks() > 0 || !stall.getObstacle().isEmpty())
         && context.sessionManager.settled()) {
@@ -48,7 +51,27 @@ final class JobStatusView {
                 .anyMatch(
                     each ->
                         each.stage == Stage.STORING && !each.reported && each.stageSince < since);
-    return refused ? "its output can't be stored: " + refusal : "";
+    return refused ? "its output can't be stored: " + refusal : run.headway.obstacle(context.now());
+  }
+
+  /** Known as soon as a sample, or else the first map, has shown how large the shuffle is. */
+  private static String roomWarning(JobExecution run, SchedulerContext context) {
+    // Three copies of each run, and what the reducers gather.
+    double needed = (Replication.COPIES + 1) * run.planner.shuffleBytesToCome();
+    long free =
+        context.sessionManager.present().stream()
+            .mapToLong(peer -> peer.disk().getFreeBytes())
+            .sum();
+    if (needed <= free || !context.sessionManager.settled()) {
+      return "";
+    }
+    return String.format(
+        Locale.ROOT,
+        "it may not fit: its shuffle needs about %,.0f MB more of temporary room, and the PCs"
+            + " present have %,d MB free. Spare copies and parity make way first, and then it waits"
+            + " for room",
+        needed / 1e6,
+        free / 1_000_000);
   }
 
   private static Stall stall(JobExecution run, ObjectLocations store) {

@@ -33,6 +33,7 @@ final class MapSizer {
   private final SchedulerContext context;
   private final Map<Session, Integer> finishedOn = new HashMap<>();
   private double sampledExpansion = USUAL_EXPANSION;
+  private boolean sampled;
   private long inputBytes;
   private long emittedBytes;
   private long millis;
@@ -50,6 +51,11 @@ final class MapSizer {
 
   void sampled(double expansion) {
     sampledExpansion = expansion;
+    sampled = true;
+  }
+
+  boolean expansionKnown() {
+    return sampled || inputBytes > 0;
   }
 
   /** Of any task. */

@@ -150,6 +150,16 @@ final class Planner {
     return (long) (1000 * maps.secondsLeft(backlog));
   }
 
+  /** From the maps that have yet to start. 0 while there is nothing to go by. */
+  double shuffleBytesToCome() {
+    return !sizer.expansionKnown()
+        ? 0
+        : Tasks.bands(job.shuffle.allBands())
+            .mapToDouble(
+                band -> sizer.expansion() * bands.share(1 << band) * backlog.pendingWeight(band))
+            .sum();
+  }
+
   long reducedMillis() {
     return speculator.reduces.totalMillis();
   }

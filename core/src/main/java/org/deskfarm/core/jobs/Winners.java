@@ -252,7 +252,9 @@ final class Winners {
     long hash = 0;
     for (Winner map : maps()) {
       if ((shuffle.bandsOf(map.getTask()) >> band.getNumber() & 1) != 0) {
-        map.getTask().getSplitsList().forEach(covered::set);
+        for (int i = 0; i < map.getTask().getSplitsCount(); i++) {
+          covered.set(map.getTask().getSplits(i));
+        }
         claimed += map.getTask().getSplitsCount();
       }
       for (MapOutput run : map.getOutput().getRunsList()) {
