@@ -285,6 +285,7 @@ final class Job {
     kept.unreserve();
     leases.forEach(storage::closeLease);
     leases.clear();
+    storage.setInputIdle(id(), true);
     leaseHolder = 0;
     var held = Suspension.newBuilder().setExpires(storage.elapsedMillis() + keepMillis);
     guardedPaths()
@@ -335,6 +336,7 @@ final class Job {
       spec = changed.build();
     }
     retryBudget.clear();
+    storage.setInputIdle(id(), false);
     openLease(resumption.getLeader());
     history.resumed(time);
   }

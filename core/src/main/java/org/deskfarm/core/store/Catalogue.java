@@ -184,6 +184,11 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public void setInputIdle(long job, boolean idle) {
+    inputs.setIdle(job, idle);
+  }
+
+  @Override
   public void releaseInput(long job) {
     inputs.release(job);
   }

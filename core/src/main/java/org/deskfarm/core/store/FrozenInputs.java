@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.InputFact;
 import org.deskfarm.format.wire.JobInputFact;
@@ -38,8 +39,13 @@ final class FrozenInputs {
     final boolean inSteps;
     final long footprint;
 
-    /** How many of the files, the first, count this job among their readers. */
+    /** How many of the files, the first, this job keeps. */
     int pinned;
+
+    /** How many of those, the first, it only holds. The others count it among their readers. */
+    int held;
+
+    boolean idle;
 
     boolean ended;
 
@@ -77,6 +83,12 @@ final class FrozenInputs {
     advance(job, input, input.inSteps ? CHUNKS_PER_STEP : Long.MAX_VALUE);
   }
 
+  void setIdle(long job, boolean idle) {
+    Input input = requireNonNull(byJob.get(job));
+    input.idle = idle;
+    advance(job, input, CHUNKS_PER_STEP);
+  }
+
   /** The newest job goes first, since it often pins what an ended one is about to unpin. */
   void step() {
     long budget = CHUNKS_PER_STEP;
@@ -100,16 +112,40 @@ final class FrozenInputs {
     long budget = chunks;
     while (budget > 0 && input.pinned != (input.ended ? 0 : input.files.count())) {
       Inode file = input.files.node(input.ended ? --input.pinned : input.pinned++);
-      boolean firstOrLast = input.ended ? --file.readers == 0 : file.readers++ == 0;
-      if (firstOrLast) {
-        file.packed().forEachObject(input.ended ? holdings::unpin : holdings::pin);
-        budget -= file.packed().chunkCount();
+      if (input.held > input.pinned) {
+        input.held--;
+        budget -= forEachObject(file, holdings::release);
+      } else {
+        budget -= input.ended ? leave(file) : read(file);
+      }
+    }
+    while (budget > 0 && !input.ended && input.held != (input.idle ? input.pinned : 0)) {
+      if (input.idle) {
+        Inode file = input.files.node(input.held++);
+        budget -= forEachObject(file, holdings::hold) + leave(file);
+      } else {
+        Inode file = input.files.node(--input.held);
+        budget -= read(file) + forEachObject(file, holdings::release);
       }
     }
     if (input.ended && input.pinned == 0) {
       byJob.remove(job);
     }
     return budget;
+  }
+
+  /** These three return how many chunks they touched. */
+  private int read(Inode file) {
+    return file.readers++ == 0 ? forEachObject(file, holdings::pin) : 0;
+  }
+
+  private int leave(Inode file) {
+    return --file.readers == 0 ? forEachObject(file, holdings::unpin) : 0;
+  }
+
+  private static int forEachObject(Inode file, LongConsumer action) {
+    file.packed().forEachObject(action);
+    return file.packed().chunkCount();
   }
 
   /**
@@ -155,7 +191,11 @@ final class FrozenInputs {
           var head = JobInputFact.newBuilder().setJob(job).setPinned(input.pinned);
           out.add(
               StoreFact.newBuilder()
-                  .setJobInput(head.setInSteps(input.inSteps).setEnded(input.ended)));
+                  .setJobInput(
+                      head.setIdle(input.idle)
+                          .setHeld(input.held)
+                          .setInSteps(input.inSteps)
+                          .setEnded(input.ended)));
           for (int run = 0; run < files.runs(); run++) {
             for (int from = files.start(run); from < files.start(run + 1); from += FILES_PER_FACT) {
               int to = Math.min(files.start(run + 1), from + FILES_PER_FACT);
@@ -183,6 +223,9 @@ final class FrozenInputs {
       }
       var input = new Input(files.build(), head.getInSteps());
       input.ended = head.getEnded();
+      input.idle = head.getIdle();
+      input.held = head.getHeld();
+      input.pinned = input.held;
       while (input.pinned < head.getPinned()) {
         input.files.node(input.pinned++).readers++;
       }

@@ -37,6 +37,9 @@ public interface JobStorage {
 
   FileList input(long job);
 
+  /** An idle job's input is kept, but repair and the PCs' habits don't count it as being read. */
+  void setInputIdle(long job, boolean idle);
+
   void releaseInput(long job);
 
   /** Takes over the jobs' own copies of their inputs, from a snapshot of version 1. */

@@ -37,6 +37,9 @@ import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TimePassed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +97,28 @@ class AdmissionTest {
     assertThat(catalogue.copies(purged)).isEqualTo(3);
     cancel(second);
     assertThat(catalogue.copies(purged)).isZero();
+  }
+
+  @Test
+  void aFailedJobKeepsItsInputWithoutReadingItUntilItsTimeIsUp() {
+    put(ANN, "/in/a", 2);
+    put(ANN, "/in/b", 1);
+    long job = submit(ANN, job("/in", "/out"));
+    long chunk = splits(job).getFirst().getChunks(0).getObject().getId();
+    var failure = TaskFailed.newBuilder().setAlone(true).setKeepMillis(1_000);
+    failure.getTaskBuilder().addSplits(0);
+    failure.getResultBuilder().getFailureBuilder().setBlame(TaskFailure.Blame.INPUT);
+    jobs.apply(JobRecord.newBuilder().setJob(job).setFailed(failure).build(), ANN, 1);
+    remove("/in");
+    restart();
+    assertThat(catalogue.copies(chunk)).isEqualTo(3);
+    assertThat(requireNonNull(jobs.suspended(job)).splits.count()).isEqualTo(3);
+    assertThat(requireNonNull(jobs.suspended(job)).expired()).isFalse();
+
+    store(ADMIN, StoreRecord.newBuilder().setTimePassed(TimePassed.newBuilder().setMillis(1_000)));
+    assertThat(requireNonNull(jobs.suspended(job)).expired()).isTrue();
+    jobs.apply(JobRecord.newBuilder().setJob(job).setAbandon("its time is up").build(), ANN, 1);
+    assertThat(catalogue.copies(chunk)).isZero();
   }
 
   @Test
