@@ -96,5 +96,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Giving a PC back](owners.md) within two seconds
 - [Who signs certificates](who-signs.md), and how a revocation travels
 - [Keeping jobs from the peer's key](confining-jobs.md)
+- [A job that is left alone](unattended.md): retries, chains, grants and history
+- [Forecasting a job's end](forecast.md)
+- [Feature levels](feature-levels.md), for upgrades without a stop
 - [Rolling out](rollout.md) under systemd and Wine
 - [What the dashboard may cost the coordinator](dashboard.md)
