@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -352,7 +353,13 @@ final class Job {
     storage.releaseInput(id());
     kept.release();
     code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
-    winners.all().forEach(winner -> Tasks.objects(winner.getOutput()).forEach(storage::release));
+    var written = new LongArrayList();
+    winners.all().forEach(winner -> written.addAll(Tasks.objects(winner.getOutput())));
+    if (shuffle.legacy()) {
+      written.forEach((long object) -> storage.release(object));
+    } else {
+      storage.releaseSoon(written);
+    }
     leases.forEach(storage::closeLease);
   }
 

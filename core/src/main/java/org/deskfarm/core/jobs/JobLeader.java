@@ -120,7 +120,7 @@ public final class JobLeader implements SessionManager.Listener {
     context.paceTrunk();
     scheduler.tick();
     chains.startDue();
-    retries.review(admission.takeMemoryWanted());
+    retries.review(admission.takeMemoryWanted() || scheduler.heldUpBySuspended());
     forecasts.tick();
     answerHeld();
   }
@@ -203,6 +203,9 @@ public final class JobLeader implements SessionManager.Listener {
     JobExecution run = scheduler.run(history.id());
     JobStatus.Builder status =
         run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
+    if (run == null && jobs.running(history.id()) != null) {
+      status.getStallBuilder().setObstacle("other large jobs have the coordinator's memory");
+    }
     status.setElapsedMillis(Math.max(0, context.loop.wallClock() - status.getSubmittedMillis()));
     return forecasts.describe(status).build();
   }

@@ -1,8 +1,11 @@
 package org.deskfarm.core.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.Planner.Search;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.Footprint;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Gather;
@@ -71,6 +75,8 @@ final class Scheduler {
   private final Runnable changed;
   private final Map<Long, JobExecution> runs = new LinkedHashMap<>();
 
+  private final Map<Long, Long> workBytes = new HashMap<>();
+
   /** Peers that may have room since the last pass. */
   private final Set<WorkerState> stirred = new LinkedHashSet<>();
 
@@ -106,14 +112,45 @@ final class Scheduler {
         stirAll();
       }
     }
+    beginJobs();
+  }
+
+  /** Whether a job waits for memory that only suspended jobs can give up. */
+  boolean heldUpBySuspended() {
+    return jobs.running().size() > runs.size()
+        && runs.values().stream().allMatch(run -> memory(run.job) == 0);
+  }
+
+  private void beginJobs() {
+    workBytes.keySet().removeIf(id -> jobs.running(id) == null && jobs.suspended(id) == null);
+    long taken = jobs.suspended().stream().mapToLong(this::memory).sum();
+    List<MemoryBudget.Claim> waiting = new ArrayList<>();
     for (Job job : jobs.running()) {
-      if (!runs.containsKey(job.id())) {
-        runs.put(job.id(), new JobExecution(job, context, changed, this::stirAll));
-        JobEventLog.announce(job.history.status());
-        stirAll();
+      if (runs.containsKey(job.id())) {
+        taken += memory(job);
+      } else if (job.winners.mapped() > 0) {
+        // It began under an earlier leader, or before a retry.
+        taken += memory(job);
+        begin(job);
+      } else {
+        waiting.add(new MemoryBudget.Claim(job.id(), job.spec.getPriority(), memory(job)));
       }
     }
+    var grant =
+        MemoryBudget.grant(waiting, taken, waiting.isEmpty() ? 0 : context.store.memoryForJobs());
+    grant.jobs().forEach(id -> begin(requireNonNull(jobs.running(id))));
+    context.store.reserveMemoryForJobs(grant.reservedBytes());
     context.store.shuffling(runs.values().stream().anyMatch(this::large));
+  }
+
+  private void begin(Job job) {
+    runs.put(job.id(), new JobExecution(job, context, changed, this::stirAll));
+    JobEventLog.announce(job.history.status());
+    stirAll();
+  }
+
+  private long memory(Job job) {
+    return workBytes.computeIfAbsent(job.id(), _ -> Footprint.ofWork(job.splits.files()));
   }
 
   void reported(Session session, Report report) {
@@ -166,6 +203,9 @@ final class Scheduler {
   }
 
   void tick() {
+    if (jobs.running().size() > runs.size()) {
+      beginJobs();
+    }
     vainLooks = 0;
     context.surveyBudget = SURVEY_BUDGET;
     if (adopted()) {

@@ -4,6 +4,7 @@ import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +113,7 @@ public final class Catalogue implements JobStorage {
   @Override
   public void checkRoom(FileList input) {
     if (memoryLimit != null) {
-      memoryLimit.check("this job", Footprint.ofJob(input));
+      memoryLimit.checkJob(input);
     }
   }
 
@@ -211,6 +212,11 @@ public final class Catalogue implements JobStorage {
   @Override
   public void unpin(long object) {
     holdings.unpin(object);
+  }
+
+  @Override
+  public void releaseSoon(LongList held) {
+    holdings.deferred.release(held);
   }
 
   @Override
@@ -319,7 +325,11 @@ public final class Catalogue implements JobStorage {
     peers.timePassed(passed).forEach(holdings::lose);
     habits.timePassed(passed.getMillis(), objects.pinnedBytes());
     habits.read(passed.getReadList());
-    inputs.step();
+    if (holdings.deferred.pending()) {
+      holdings.deferred.step();
+    } else {
+      inputs.step();
+    }
     trash.expire();
     code.expire();
     puts.expire();

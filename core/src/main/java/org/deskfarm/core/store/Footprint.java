@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot while it writes the next, so what is in a snapshot counts twice more.
  * journal/job-input.md says where the figures come from. Only the leader's refusals depend on them.
  */
-final class Footprint {
+public final class Footprint {
   /** The peer itself, the sessions, the log since the last snapshot, and room to collect in. */
   static final long RESERVE = 150_000_000;
 
@@ -59,11 +59,14 @@ final class Footprint {
         + chunksToCome * ARRIVED_CHUNK;
   }
 
+  /** While it waits. */
   static long ofJob(FileList input) {
-    return JOB
-        + (long) input.count() * JOB_PER_FILE
-        + (long) input.runs() * JOB_PER_FOLDER
-        + input.chunks() * JOB_PER_CHUNK;
+    return JOB + (long) input.count() * JOB_PER_FILE + (long) input.runs() * JOB_PER_FOLDER;
+  }
+
+  /** What a job adds once it has begun. A small job's is part of what any job takes. */
+  public static long ofWork(FileList input) {
+    return Math.max(0, input.chunks() * JOB_PER_CHUNK - JOB);
   }
 
   private static long ofManifest(long bytes, long chunks) {

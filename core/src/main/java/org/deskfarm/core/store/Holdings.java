@@ -2,6 +2,7 @@ package org.deskfarm.core.store;
 
 import static org.deskfarm.format.Replication.COPIES;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class Holdings {
   private final ObjectTable table;
   private final Peers peers;
   final Groups groups;
+  final DeferredWork deferred;
   private long repairBytes;
   private @Nullable Watcher watcher;
 
@@ -35,6 +37,7 @@ final class Holdings {
     this.table = table;
     this.peers = peers;
     groups = new Groups(table, peers, leases, this::changed, this::discard);
+    deferred = new DeferredWork(table, groups, this::release);
   }
 
   void watch(@Nullable Watcher watcher) {
@@ -56,6 +59,15 @@ final class Holdings {
     table.addHolds(object.getId(), 1);
     holders(copies).forEach(peer -> table.addCopy(object.getId(), peer));
     changed(object.getId());
+  }
+
+  /** Takes chunks as committed. Records of protocol 1 planned all their parity at once. */
+  void protect(LongList chunks, Kind kind, boolean legacy) {
+    if (legacy) {
+      groups.protect(chunks, kind);
+    } else {
+      deferred.protect(chunks, kind);
+    }
   }
 
   void hold(long id) {
@@ -152,12 +164,14 @@ final class Holdings {
   void save(Snapshot.Writer out) {
     table.save(out);
     groups.save(out);
+    deferred.save(out);
     out.add(StoreFact.newBuilder().setRepairBytes(repairBytes));
   }
 
   void load(Snapshot.Reader in) {
     table.load(in);
     groups.load(in);
+    deferred.load(in);
     repairBytes = in.next().getRepairBytes();
   }
 

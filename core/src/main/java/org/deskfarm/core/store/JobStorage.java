@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,10 @@ public interface JobStorage {
    */
   FileList legacyInput(List<String> paths);
 
-  /** For the leader: refuses unless one more job with this input fits in every seat's memory. */
+  /**
+   * For the leader: refuses unless a job with this input can wait, and later run, in every seat's
+   * memory.
+   */
   void checkRoom(FileList input);
 
   /** Keeps these files for a job, whatever becomes of their names, until {@link #releaseInput}. */
@@ -55,6 +59,9 @@ public interface JobStorage {
 
   /** Gives up the hold that {@link #add} took. An object that nothing keeps is garbage. */
   void release(long object);
+
+  /** The same for many objects, over the next records if they are too many for this one. */
+  void releaseSoon(LongList objects);
 
   /**
    * For the leader: refuses unless the user's job may write to this tidy path, and says whose the

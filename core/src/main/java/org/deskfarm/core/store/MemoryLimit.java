@@ -4,6 +4,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Replica;
@@ -17,6 +18,7 @@ import org.deskfarm.format.wire.Seating;
 final class MemoryLimit {
   private final Catalogue catalogue;
   private final Replica.Log log;
+  private long reservedForJobs;
 
   MemoryLimit(Catalogue catalogue, Replica.Log log) {
     this.catalogue = catalogue;
@@ -25,26 +27,47 @@ final class MemoryLimit {
 
   /** Refuses unless this many more bytes fit. */
   void check(String what, long bytes) {
+    check(what, bytes, catalogue.footprint() + reservedForJobs);
+  }
+
+  /** Refuses unless the job can wait now, and run once the others have ended. */
+  void checkJob(FileList input) {
+    check("this job", Footprint.ofJob(input));
+    check("this job", Footprint.ofJob(input) + Footprint.ofWork(input), catalogue.footprint());
+  }
+
+  long forJobs() {
+    return smallestSeat().map(PeerInfo::getMemoryBytes).orElse(Long.MAX_VALUE)
+        - catalogue.footprint();
+  }
+
+  void reserveForJobs(long bytes) {
+    reservedForJobs = bytes;
+  }
+
+  private void check(String what, long bytes, long used) {
+    PeerInfo seat = smallestSeat().orElse(null);
+    if (seat != null && !holds(seat, used + bytes)) {
+      throw new Refused(
+          INVALID,
+          "%s would need %d MB of the coordinator's memory, and %d MB of the limit of %d MB are in use (the seat on PC %s). Wait for jobs to end, remove files and empty the trash, or have DESKFARM_PEER_MEMORY raised on the PCs that may hold a seat"
+              .formatted(
+                  what,
+                  megabytes(bytes),
+                  megabytes(used),
+                  megabytes(seat.getMemoryBytes()),
+                  seat.getContact().getName()));
+    }
+  }
+
+  private Optional<PeerInfo> smallestSeat() {
     Seating seating = log.seating();
-    long used = catalogue.footprint();
-    Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
+    return Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
         .map(seat -> catalogue.peers.named(seat.getName()))
         .filter(Objects::nonNull)
         .map(peer -> peer.info)
-        .filter(seat -> !holds(seat, used + bytes))
-        .min(Comparator.comparingLong(PeerInfo::getMemoryBytes))
-        .ifPresent(
-            seat -> {
-              throw new Refused(
-                  INVALID,
-                  "%s would need %d MB of the coordinator's memory, and %d MB of the limit of %d MB are in use (the seat on PC %s). Wait for jobs to end, remove files and empty the trash, or have DESKFARM_PEER_MEMORY raised on the PCs that may hold a seat"
-                      .formatted(
-                          what,
-                          megabytes(bytes),
-                          megabytes(used),
-                          megabytes(seat.getMemoryBytes()),
-                          seat.getContact().getName()));
-            });
+        .filter(seat -> seat.getMemoryBytes() > 0)
+        .min(Comparator.comparingLong(PeerInfo::getMemoryBytes));
   }
 
   /** A peer that is only modelled states no memory. */

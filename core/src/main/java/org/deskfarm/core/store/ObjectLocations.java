@@ -30,6 +30,12 @@ public interface ObjectLocations {
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 
+  /** What the smallest seat has left for the {@linkplain Footprint#ofWork work of jobs}. */
+  long memoryForJobs();
+
+  /** Puts may not take this much of it. */
+  void reserveMemoryForJobs(long bytes);
+
   /** Why writes are being refused; empty if none has been lately. */
   String writeRefusal();
 

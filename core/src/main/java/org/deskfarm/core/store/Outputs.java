@@ -75,7 +75,7 @@ final class Outputs {
     }
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
     chunks.forEach(holdings::hold);
-    holdings.groups.protect(chunks, Kind.OUTPUT);
+    holdings.protect(chunks, Kind.OUTPUT, legacy);
     names.attach(path, folder, legacy ? Inode.SHARED : owner, true);
   }
 
@@ -151,6 +151,8 @@ final class Outputs {
   }
 
   private boolean writtenByJob(PackedManifest file) {
-    return file.chunkCount() == 0 || table.kind(file.object(0)) == Kind.OUTPUT;
+    return file.chunkCount() == 0
+        || table.kind(file.object(0)) == Kind.OUTPUT
+        || holdings.deferred.becomes(file.object(0), Kind.OUTPUT);
   }
 }

@@ -151,7 +151,7 @@ final class Puts {
       code.add(put.path(), node.manifest());
     } else {
       names.attach(put.path(), node, owned ? owner : Inode.SHARED, false);
-      holdings.groups.protect(ids, Kind.PUT);
+      holdings.protect(ids, Kind.PUT, !owned);
     }
     for (Put rival : byLease.values()) {
       if (rival.path().equals(put.path())) {

@@ -48,6 +48,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final StoreQueries queries;
   private final ReplicaReports replicaReports;
   private final Decisions decisions;
+  private final MemoryLimit memory;
   private final Demands demands;
   private long tickedAt;
   private long unloggedMillis;
@@ -76,7 +77,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             placer,
             demands,
             () -> loop.execute(queries::retryHeld));
-    var memory = new MemoryLimit(catalogue, log);
+    memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, members, locator, memory);
     catalogue.memoryLimit = memory;
     catalogue.holdings.watch(replicaReports);
@@ -138,7 +139,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     placer.balance.tick(now);
     replicaReports.repairer.tick();
     unloggedMillis += passed;
-    if (unloggedMillis >= CLOCK_STEP_MILLIS) {
+    // Deferred work advances by one batch with each record of time.
+    if (unloggedMillis >= CLOCK_STEP_MILLIS || catalogue.holdings.deferred.pending()) {
       logTime();
       abortSilentPutsIfFull();
     }
@@ -275,6 +277,16 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     if (!shuffling) {
       placer.depots.emptied();
     }
+  }
+
+  @Override
+  public long memoryForJobs() {
+    return memory.forJobs();
+  }
+
+  @Override
+  public void reserveMemoryForJobs(long bytes) {
+    memory.reserveForJobs(bytes);
   }
 
   @Override

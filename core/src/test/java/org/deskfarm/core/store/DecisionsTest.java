@@ -117,6 +117,25 @@ class DecisionsTest {
     assertThat(restored.objects.count()).isZero();
   }
 
+  @Test
+  void aLargePutGetsItsParityInStepsThatSurviveASnapshotAndAPurge() {
+    List<Long> ids = putLarge("/a", 3 * DeferredWork.BATCH);
+    Catalogue purged = Catalogue.restore(office.catalogue.snapshot());
+    assertThat(purged.holdings.deferred.becomes(ids.getLast(), Kind.PUT)).isTrue();
+
+    office.run(1_000);
+    assertThat(ids).allMatch(id -> office.catalogue.objects.kind(id) == Kind.PUT);
+    assertThat(office.catalogue.holdings.deferred.pending()).isFalse();
+
+    var purge = Remove.newBuilder().setPath("/a").setPurge(true);
+    purged.apply(StoreRecord.newBuilder().setRemove(purge).build(), FakeOffice.ANN, 1);
+    var time = StoreRecord.newBuilder().setTimePassed(TimePassed.getDefaultInstance()).build();
+    while (purged.holdings.deferred.pending()) {
+      purged.apply(time, FakeOffice.ANN, 1);
+    }
+    assertThat(purged.objects.count()).isZero();
+  }
+
   /** Straight into the catalogue, with no bytes on any disk. */
   private List<Long> putLarge(String path, int chunks) {
     int lease = office.begin(BeginPut.newBuilder().setPath(path)).getLease();
