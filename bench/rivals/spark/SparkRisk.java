@@ -17,7 +17,8 @@ import scala.Tuple2;
 /**
  * The risk job in Spark SQL, with one shuffle and hash aggregation. Given the input and a codec for
  * the output, it runs one job for each output folder named on standard input, and prints its time.
- * A name that ends in .parquet gets the parsed columns instead, and later jobs read those.
+ * A name that ends in .parquet gets the parsed columns instead, and later jobs read those. A line
+ * "INPUT OUTPUT" adds that input to a table of claims, and answers from the table.
  */
 public final class SparkRisk {
   private static final String COLUMNS =
@@ -37,6 +38,25 @@ public final class SparkRisk {
       """
           .formatted((1L << Transaction.ID_BITS) - 1);
 
+  /** The table is bucketed as its query groups, so that no night shuffles the history. */
+  private static final String FOLD =
+"""
+SELECT policy, year, claim, count(*) AS transactions, sum(paid) AS paid, max(ord) AS ord,
+  max_by(reserve, ord) AS reserve, sum(ord & %d) AS ids
+FROM (SELECT /*+ REPARTITION(policy, year) */ * FROM transactions)
+GROUP BY policy, year, claim
+"""
+          .formatted((1L << Transaction.ID_BITS) - 1);
+
+  private static final String FROM_TABLE =
+"""
+WITH claims AS (
+  SELECT policy, year, sum(transactions) AS transactions, sum(paid) AS paid,
+    max_by(reserve, ord) AS reserve, sum(ids) AS ids
+  FROM kept GROUP BY policy, year, claim)
+"""
+          + QUERY.substring(QUERY.indexOf("SELECT concat_ws"));
+
   private SparkRisk() {}
 
   public static void main(String[] args) throws IOException {
@@ -45,8 +65,23 @@ public final class SparkRisk {
     String parquet = null;
     for (String output; (output = outputs.readLine()) != null; ) {
       long submitted = System.nanoTime();
-      var transactions = parquet == null ? parse(spark, args[0]) : spark.read().parquet(parquet);
-      if (output.endsWith(".parquet")) {
+      String[] words = output.split(" ");
+      var transactions =
+          parquet == null
+              ? parse(spark, words.length > 1 ? words[0] : args[0])
+              : spark.read().parquet(parquet);
+      if (words.length > 1) {
+        transactions.createOrReplaceTempView("transactions");
+        int buckets = Integer.parseInt(spark.conf().get("spark.sql.shuffle.partitions"));
+        spark
+            .sql(FOLD)
+            .write()
+            .mode("append")
+            .bucketBy(buckets, "policy", "year")
+            .option("path", "/kept")
+            .saveAsTable("kept");
+        spark.sql(FROM_TABLE).write().option("compression", args[1]).text(words[1]);
+      } else if (output.endsWith(".parquet")) {
         // Fewer and larger files than the input has blocks.
         int files = 2 * spark.sparkContext().defaultParallelism();
         transactions.coalesce(files).write().parquet(output);

@@ -122,6 +122,11 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       description = "At full size: more jobs over the same input, at a lower priority.")
   private int otherJobs;
 
+  @Option(
+      names = "--incremental",
+      description = "The job keeps its work, and maps only each day's new claims.")
+  private boolean incremental;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   private long seed = 1;
 
@@ -185,8 +190,11 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     require(cpuPerGigabyte > 0 && cpuPerGigabyte <= 1e6, "--cpu-per-gb must be over 0, to 1000000");
     require(maps >= 0 && maps <= 1_000_000, "--maps must be from 0 to 1000000");
     require(reducers >= 0 && reducers <= 10_000, "--reducers must be from 0 to 10000");
+    require(
+        !incremental || (reads == null && policy == Scenario.Policy.DESKFARM),
+        "--incremental goes with neither --reads nor another --policy");
     checkFullSize();
-    var job = new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers);
+    var job = new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers, incremental);
     Trace absences = trace == null ? new Trace(List.of()) : Trace.read(trace, peers);
     var scenario =
         new Scenario(hardware(), office, absences, policy, data.bytes(), count, job, days, seed);

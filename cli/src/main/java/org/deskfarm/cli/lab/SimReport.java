@@ -68,6 +68,11 @@ final class SimReport {
     if (night.calmMillis() > 0) {
       json.addProperty("calm_minutes", night.calmMillis() / 60_000.0);
     }
+    if (night.firstRunMillis() > 0) {
+      json.addProperty("first_run_minutes", night.firstRunMillis() / 60_000.0);
+      json.addProperty(
+          "reused_share", (double) job.getFigures().getReusedInputBytes() / job.getInputBytes());
+    }
     json.addProperty("roofline_minutes", night.rooflineSeconds() / 60);
     json.addProperty("leader_longest_action_ms", night.leader().longestActionMillis());
     json.addProperty("leader_cores", night.leader().cores());
@@ -83,6 +88,9 @@ final class SimReport {
     table.row("The slowest night's job", Units.duration(night.job().getElapsedMillis()));
     if (night.calmMillis() > 0) {
       table.row("  with nobody leaving", Units.duration(night.calmMillis()));
+    }
+    if (night.firstRunMillis() > 0) {
+      table.row("  the run that made its state", Units.duration(night.firstRunMillis()));
     }
     table.row("  the least that its PCs allow", hours(night.rooflineSeconds() / 3_600));
     table.row("  chunks", night.chunks());

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs;
 
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.StateName;
@@ -33,6 +34,7 @@ final class StateNames {
             .setLargestSplitBytes(job.getLargestSplitBytes());
     return StateName.newBuilder()
         .setUser(user)
+        .setRelease(Releases.own().getVersion())
         .setCode(JobDigests.sha256(code.build()))
         .setParameters(
             JobDigests.sha256(
@@ -46,6 +48,8 @@ final class StateNames {
   static @Nullable String difference(StateName kept, StateName job) {
     if (!kept.getUser().equals(job.getUser())) {
       return "the state was made by " + kept.getUser();
+    } else if (!kept.getRelease().equals(job.getRelease())) {
+      return "deskfarm " + kept.getRelease() + " made the state";
     } else if (!kept.getCode().equals(job.getCode())) {
       return "the job's code or shipped files have changed";
     } else if (!kept.getParameters().equals(job.getParameters())) {

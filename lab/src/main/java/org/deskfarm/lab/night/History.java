@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.Replication;
@@ -18,6 +20,8 @@ import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.KeptState;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.StoreRecord;
@@ -30,6 +34,10 @@ import org.deskfarm.lab.office.Evening;
  */
 final class History {
   static final String FOLDER = "/claims";
+
+  /** The claims that an incremental job has not seen. It sorts after the history. */
+  static final String TODAY = "/today";
+
   static final ByteString KEY = ByteString.copyFrom(new byte[32]);
 
   /** About a day's claims, and a whole number of parity groups. */
@@ -37,6 +45,7 @@ final class History {
 
   private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
   private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
+  private static final int DAYS = 1_200;
   private static final int DRAWS = 8;
 
   /** The PCs that are taken to be alike agree on who is there after so long. */
@@ -50,6 +59,9 @@ final class History {
   final int[] heldOnlyOn = new int[2];
 
   int orphans;
+
+  /** How long ago the next put was made: one each day. */
+  private Duration age = Duration.ZERO;
 
   private final Site site;
   private final Evening evening;
@@ -75,47 +87,77 @@ final class History {
   }
 
   void load(Seat seat) {
-    site.pcs.forEach(pc -> seat.load(StoreRecord.newBuilder().setJoined(pc.info)));
+    age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
+    site.pcs.forEach(pc -> seat.load(StoreRecord.newBuilder().setJoined(pc.info), age));
     long all = Math.ceilDiv(site.scenario.dataBytes(), LENGTH);
     for (int first = 0; first < chunks; first += CHUNKS_PER_FILE) {
       put(seat, FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
+      age = age.minusDays(1);
     }
     for (long first = chunks; first < all; first += CHUNKS_PER_FILE) {
       put(seat, "/older/" + first, (int) Math.min(CHUNKS_PER_FILE, all - first), false);
     }
   }
 
+  /**
+   * Adds a day's claims, and the state that a run over the history left, as a day has spread it.
+   */
+  void loadNextDay(Seat seat, KeptState state) {
+    age = Duration.ZERO;
+    put(seat, TODAY, Math.ceilDiv(chunks, DAYS), false);
+    KeptState.Builder stored = state.toBuilder();
+    List<ObjectRef.Builder> runs = StateFile.runs(stored);
+    int lease =
+        put(
+            seat,
+            StateFile.PATH,
+            runs.stream().mapToLong(ObjectRef.Builder::getSize).toArray(),
+            false);
+    IntStream.range(0, runs.size())
+        .forEach(run -> runs.get(run).setId(ObjectIds.first(lease) + run));
+    seat.restore(StateFile.write(seat.snapshot(), stored.build()));
+  }
+
   private void put(Seat seat, String path, int count, boolean read) {
+    put(seat, path, LongStream.generate(() -> SIZE).limit(count).toArray(), read);
+  }
+
+  /** Stores objects of these sizes, and returns their lease. */
+  private int put(Seat seat, String path, long[] sizes, boolean read) {
+    int count = sizes.length;
     var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
-    int lease = seat.load(StoreRecord.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
+    int lease =
+        seat.load(StoreRecord.newBuilder().setBeginPut(begin), age).getPutBegun().getLease();
     var add = AddChunks.newBuilder().setLease(lease);
     for (int i = 0; i < count; i++) {
       long id = ObjectIds.first(lease) + i;
       PutChunk.Builder put = add.addChunksBuilder();
       Chunk.Builder chunk = put.getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
-      chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(SIZE);
+      chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
       List<Pc> holders = drawHolders();
       for (Pc holder : holders) {
-        holder.write(id, SIZE);
+        holder.write(id, sizes[i]);
         put.addCopies(holder.copy());
       }
       if (read) {
         countReach(holders);
       }
     }
-    seat.load(StoreRecord.newBuilder().setAddChunks(add));
+    seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
     var file = PutFile.newBuilder().setSize((long) count * LENGTH);
     seat.load(
         StoreRecord.newBuilder()
-            .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)));
+            .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
+        age);
     // The commit has planned an object of parity for each chunk, under the next lease.
     for (int i = 0; i < count; i++) {
       long id = ObjectIds.first(lease + 1) + i;
       Pc holder = any(site.pcs);
-      holder.write(id, ObjectWriter.paritySize(SIZE));
+      holder.write(id, ObjectWriter.paritySize(sizes[i]));
       var built = CopiesChanged.newBuilder().setHolder(holder.copy()).addGained(id);
-      seat.load(StoreRecord.newBuilder().setCopies(built));
+      seat.load(StoreRecord.newBuilder().setCopies(built), age);
     }
+    return lease;
   }
 
   private List<Pc> drawHolders() {

@@ -48,7 +48,8 @@ final class MapRun extends TaskRun {
     for (Split split : order.getTask().getMap().getSplitsList()) {
       Chunk chunk = split.getChunks(0);
       long bytes = chunk.getLength() / split.getSlices();
-      bytes = sample ? Math.min(bytes, SAMPLED_BYTES_PER_SPLIT) : bytes;
+      bytes =
+          sample && !order.getName().getCheck() ? Math.min(bytes, SAMPLED_BYTES_PER_SPLIT) : bytes;
       inputBytes += bytes;
       if (pc.holds(chunk.getObject().getId())) {
         localBytes += bytes;
@@ -126,7 +127,9 @@ final class MapRun extends TaskRun {
     Task task = order.getTask();
     long emitted = (long) (inputBytes * RiskCosts.SHUFFLED);
     var output = TaskOutput.newBuilder();
-    if (shares == null) {
+    if (order.getName().getCheck()) {
+      return output.addSplitHashes(ObjectIds.hash(order.getName().getSplits(0))).build();
+    } else if (shares == null) {
       int keys = task.getMap().getSampleKeys();
       output
           .getSampleBuilder()

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
@@ -47,39 +48,79 @@ public final class Night {
   private final long startMillis;
   private final Consumer<String> progress;
 
-  private Night(Scenario scenario, Evening evening, long startMillis, Consumer<String> progress) {
+  /** What the job starts with, and afterwards what it has left. */
+  private @Nullable KeptState state;
+
+  private Night(
+      Scenario scenario,
+      Evening evening,
+      long startMillis,
+      @Nullable KeptState state,
+      Consumer<String> progress) {
+    this.state = state;
     site = new Site(scenario, scenario.seed() + evening.day());
     this.evening = evening;
     this.startMillis = startMillis;
     this.progress = progress;
   }
 
-  /** With an exodus, the job is played twice: first with nobody leaving, to find its calm time. */
+  /**
+   * With an exodus, the job is played twice: first with nobody leaving, to find its calm time. An
+   * incremental job is played once before that, without the last day, to make its state.
+   */
   public static NightReport play(
       Scenario scenario,
       Evening evening,
       @Nullable Exodus exodus,
       int otherJobs,
       Consumer<String> progress) {
+    if (!scenario.job().incremental()) {
+      return play(scenario, evening, exodus, otherJobs, null, progress);
+    }
+    progress.accept("the run that makes the state");
+    var first = new Night(scenario, evening, Evening.JOB_START, null, progress);
+    NightReport made = first.play(0);
+    KeptState state = first.state;
+    if (state == null) {
+      return made;
+    }
+    progress.accept("the next night");
+    return play(scenario, evening, exodus, otherJobs, state, progress).afterFirstRun(made);
+  }
+
+  private static NightReport play(
+      Scenario scenario,
+      Evening evening,
+      @Nullable Exodus exodus,
+      int otherJobs,
+      @Nullable KeptState state,
+      Consumer<String> progress) {
     if (exodus == null) {
-      return new Night(scenario, evening, Evening.JOB_START, progress).play(otherJobs);
+      return new Night(scenario, evening, Evening.JOB_START, state, progress).play(otherJobs);
     }
     NightReport calm =
-        new Night(scenario, evening.calm(), Evening.EXODUS_START, progress).play(otherJobs);
+        new Night(scenario, evening.calm(), Evening.EXODUS_START, state, progress).play(otherJobs);
     long start = Evening.EXODUS_START - (long) (exodus.part * calm.job().getElapsedMillis());
-    return new Night(scenario, evening, start, progress).play(otherJobs).after(calm);
+    return new Night(scenario, evening, start, state, progress).play(otherJobs).after(calm);
   }
 
   private NightReport play(int otherJobs) {
     var history = new History(site, evening, startMillis);
     var seat = new Seat(site.timeline, site.pcs.size());
     history.load(seat);
+    if (state != null) {
+      history.loadNextDay(seat, state);
+    }
     seat.lead();
     open(seat);
-    Roofline roofline = Roofline.of(site, history);
+    Roofline roofline =
+        state == null ? Roofline.of(site, history) : Roofline.ofNextNight(site, state);
     var gauges = new Gauges(site);
     seat.resetMeters();
     JobStatus job = submit(seat, "/risk", 0);
+    if (state != null) {
+      site.reuses(job.getJob(), state);
+    }
     IntStream.range(0, otherJobs).forEach(other -> submit(seat, "/other-" + other, -1));
     long heapBytes = 0;
     for (long toldAt = 0;
@@ -95,6 +136,7 @@ public final class Night {
         progress.accept(gauges.describe(job));
       }
     }
+    state = site.scenario.job().incremental() ? StateFile.read(seat.snapshot()) : null;
     seat.stop();
     var leader =
         new NightReport.Leader(
@@ -105,6 +147,7 @@ public final class Night {
     return new NightReport(
         job,
         history.chunks,
+        0,
         0,
         roofline.seconds(),
         roofline.bottleneck(),
@@ -148,6 +191,12 @@ public final class Night {
     job.getProgramBuilder()
         .setRecords(RecordKind.CSV_ROWS)
         .setMemoryBytes(RiskCosts.TASK_MEMORY_BYTES);
+    if (options.incremental() && priority == 0) {
+      job.getIncrementalBuilder().setState(StateFile.PATH).setKey(History.KEY).setFolds(true);
+    }
+    if (state != null) {
+      job.addInputs(History.TODAY);
+    }
     if (options.reducers() > 0) {
       job.setReducers(options.reducers());
     }

@@ -9,6 +9,7 @@ import org.deskfarm.lab.office.Bottleneck;
  *
  * @param job the leader's last word on the nightly job
  * @param calmMillis with an exodus, what the job took without it; otherwise 0
+ * @param firstRunMillis of an incremental job, what the run that made its state took; otherwise 0
  * @param localReadShare of the input that had a holder present, what was read on one
  * @param unevenness the largest range without its busiest key, over an even share
  * @param falseDepartures how often the leader dismissed a peer that was there
@@ -17,6 +18,7 @@ public record NightReport(
     JobStatus job,
     int chunks,
     long calmMillis,
+    long firstRunMillis,
     double rooflineSeconds,
     Bottleneck bottleneck,
     double localReadShare,
@@ -40,10 +42,19 @@ public record NightReport(
   }
 
   NightReport after(NightReport calm) {
+    return with(calm.job.getElapsedMillis(), firstRunMillis);
+  }
+
+  NightReport afterFirstRun(NightReport first) {
+    return with(calmMillis, first.job.getElapsedMillis());
+  }
+
+  private NightReport with(long calm, long firstRun) {
     return new NightReport(
         job,
         chunks,
-        calm.job.getElapsedMillis(),
+        calm,
+        firstRun,
         rooflineSeconds,
         bottleneck,
         localReadShare,

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.night;
 
+import org.deskfarm.lab.office.Prices;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 
@@ -8,6 +9,10 @@ final class RiskCosts {
   static final double STORED = 0.245;
   static final double SHUFFLED = 0.13;
   static final double OUTPUT = 0.013;
+
+  /** A folded base, over the shuffle that it stands for. */
+  static final double FOLDED = Prices.FOLDED_BYTES;
+
   static final long TASK_MEMORY_BYTES = 1L << 30;
 
   /** A map whose output outgrows its memory writes runs of about this size. */
@@ -42,6 +47,14 @@ final class RiskCosts {
 
   double reducing(double shuffledBytes) {
     return scale * shuffledBytes / SHUFFLED * REDUCING;
+  }
+
+  double reducingBase(double baseBytes) {
+    return Prices.FOLDED_REDUCE * reducing(baseBytes / FOLDED);
+  }
+
+  double folding(double shuffledBytes) {
+    return Prices.FOLD * reducing(shuffledBytes);
   }
 
   double moving(double bytes) {

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.KeptState;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.lab.office.Bottleneck;
 import org.deskfarm.lab.office.Hardware;
 
@@ -71,6 +74,26 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     }
     Roofline mapping = Collections.max(limits, Comparator.comparingDouble(Roofline::seconds));
     return new Roofline(mapping.seconds + reducing, mapping.bottleneck);
+  }
+
+  /**
+   * With kept state: reducing it all, where the busiest key is one task. The day's maps are left
+   * out.
+   */
+  static Roofline ofNextNight(Site site, KeptState state) {
+    Hardware hardware = site.scenario.hardware();
+    double pcs =
+        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(Pc::present).count());
+    double input = (double) site.scenario.job().readBytes();
+    double base = (double) StateRuns.objects(state.getBase()).mapToLong(ObjectRef::getSize).sum();
+    double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);
+    double cpu = site.costs.reducingBase(base) + site.costs.reducing(recent);
+    double cores = cpu * Math.max(Keys.BUSIEST_SHARE, 1 / (pcs * hardware.processor().cores()));
+    double disks =
+        (base + recent + Replication.COPIES * input * RiskCosts.OUTPUT) / disk(hardware, pcs);
+    return cores > disks
+        ? new Roofline(cores, Bottleneck.CORES)
+        : new Roofline(disks, Bottleneck.DISKS);
   }
 
   private static double disk(Hardware hardware, double pcs) {

@@ -2,6 +2,7 @@ package org.deskfarm.lab.night;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -77,10 +78,20 @@ final class Seat implements Replica.Log, Loop {
             .build();
   }
 
-  /** For what was stored before the night. */
-  StoreReply load(StoreRecord.Builder record) {
+  /** For what was stored so long before the night. Later records must not be older. */
+  StoreReply load(StoreRecord.Builder record, Duration age) {
     var entry = LogRecord.newBuilder().setStore(record).setUser(ANALYST.name());
-    return accepted(coordinator.apply(entry.setTimeMillis(wallClock()).build())).getStore();
+    return accepted(coordinator.apply(entry.setTimeMillis(wallClock() - age.toMillis()).build()))
+        .getStore();
+  }
+
+  List<ByteString> snapshot() {
+    return coordinator.snapshot();
+  }
+
+  /** Before it leads. */
+  void restore(List<ByteString> snapshot) {
+    coordinator.restore(snapshot);
   }
 
   void lead() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.Scenario;
@@ -72,6 +73,11 @@ final class Site {
   Keys.Shares shares(Task map) {
     return shares.computeIfAbsent(
         map.getJob(), _ -> keys.shares(map.getReducers(), map.getMap().getBoundariesList()));
+  }
+
+  /** A job that reuses a state has its ranges before any map. */
+  void reuses(long job, KeptState state) {
+    shares.put(job, keys.shares(state.getReducers(), state.getLayout().getBoundariesList()));
   }
 
   Keys.Shares shares(long job) {

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
@@ -35,6 +36,9 @@ final class NightlyJob {
   private final JobPlan plan;
   private final Reduces reduces;
   private final Capacity capacity;
+  private final Set<ObjectRef> kept;
+  private final double reduceCost;
+  private final double mappedShare;
 
   private final Deque<ObjectRef> unmapped = new ArrayDeque<>();
   private final Map<Bottleneck, Double> waited = new EnumMap<>(Bottleneck.class);
@@ -49,7 +53,11 @@ final class NightlyJob {
   private double seconds;
   private double step;
 
-  NightlyJob(Office office, Scenario scenario, Store store, List<ObjectRef> input) {
+  /** {@code input} has the kept runs too, which are read and not mapped. */
+  NightlyJob(
+      Office office, Scenario scenario, Store store, List<ObjectRef> input, KeptRuns.Reuse reuse) {
+    kept = Set.copyOf(reuse.runs());
+    reduceCost = reuse.reduceCost();
     this.office = office;
     this.store = store;
     hardware = scenario.hardware();
@@ -61,7 +69,11 @@ final class NightlyJob {
         .values()
         .forEach(unmapped::addAll);
 
-    double inputBytes = input.stream().mapToLong(ObjectRef::getSize).sum() * COMPRESSION;
+    double fresh =
+        input.stream().filter(chunk -> !kept.contains(chunk)).mapToLong(ObjectRef::getSize).sum()
+            * COMPRESSION;
+    double inputBytes = fresh + reuse.inputBytes();
+    mappedShare = fresh / inputBytes;
 
     plan = new JobPlan(scenario, inputBytes, office.present);
     capacity = new Capacity(office, hardware, plan);
@@ -118,7 +130,7 @@ final class NightlyJob {
   }
 
   private Bottleneck map() {
-    hasRoom = hasRoom || spareBytes() >= plan.temporaryBytes();
+    hasRoom = hasRoom || spareBytes() >= plan.temporaryBytes() * mappedShare;
     if (!hasRoom) {
       return Bottleneck.ROOM;
     }
@@ -152,13 +164,17 @@ final class NightlyJob {
   private Bottleneck reduce() {
     return reduces.done()
         ? Bottleneck.TRUNK
-        : reduces.advance(step, Math.max(0, capacity.cpu), workers.size());
+        : reduces.advance(
+            step / reduceCost, Math.max(0, capacity.cpu) / reduceCost, workers.size());
   }
 
   private boolean map(ObjectRef chunk) {
     List<Desk> holders = store.presentHolders(chunk);
     if (holders.isEmpty() ? !rebuild(chunk, anyWorker()) : !read(chunk, holders)) {
       return false;
+    }
+    if (kept.contains(chunk)) {
+      return true;
     }
     double raw = chunk.getSize() * COMPRESSION;
     mappedBytes += raw;

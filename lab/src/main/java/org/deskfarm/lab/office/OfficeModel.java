@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.lab.sim.Timeline;
+import org.jspecify.annotations.Nullable;
 
 /** Plays an office's days and nights against the product's store. A seed replays exactly. */
 public final class OfficeModel {
@@ -19,6 +21,7 @@ public final class OfficeModel {
   private final Office office;
   private final Timeline timeline;
   private final Store store;
+  private final @Nullable KeptRuns kept;
   private double mostCopies;
   private List<IntList> holders = List.of();
 
@@ -31,6 +34,10 @@ public final class OfficeModel {
           case DESKFARM, COPIES -> new ProductStore(office, scenario);
           case HDFS, CARBONITE -> new CopyingStore(office, scenario);
         };
+    kept =
+        scenario.job().incremental() && store instanceof ProductStore product
+            ? new KeptRuns(product)
+            : null;
   }
 
   /**
@@ -77,10 +84,18 @@ public final class OfficeModel {
     runUntil(start);
     List<ObjectRef> input = input();
     holders = office.holders(input);
-    store.reading(input, true);
-    var job = new NightlyJob(office, scenario, store, input);
+    KeptRuns.Reuse reuse = kept == null ? KeptRuns.Reuse.NONE : kept.tonight();
+    List<ObjectRef> read =
+        Stream.concat(input.stream().skip(reuse.claims()), reuse.runs().stream()).toList();
+    // A job pins all its input, whether or not it maps it.
+    List<ObjectRef> pinned = Stream.concat(input.stream(), reuse.runs().stream()).toList();
+    store.reading(pinned, true);
+    var job = new NightlyJob(office, scenario, store, read, reuse);
     boolean onTime = finish(job, start + Clock.NIGHT);
-    store.reading(input, false);
+    store.reading(pinned, false);
+    if (kept != null && onTime) {
+      kept.committed(reuse, input);
+    }
     long jobMillis = onTime ? timeline.millis() - start : Clock.NIGHT;
     runUntil((day + 1) * DAY + Clock.MORNING);
     long beforeMorning = office.backgroundBytes();

@@ -30,6 +30,17 @@ public final class Prices {
 
   private static final double WARMING_BYTES = 350e6;
 
+  /**
+   * A folded base's bytes, and what reducing it costs, over those of the shuffle that it stands
+   * for.
+   */
+  public static final double FOLDED_BYTES = 0.33;
+
+  public static final double FOLDED_REDUCE = 0.4;
+
+  /** Folding a shuffle into a base, over reducing it. */
+  public static final double FOLD = 1.0;
+
   private Prices() {}
 
   /** What a PC loses to cold code over its first so many bytes of input. */

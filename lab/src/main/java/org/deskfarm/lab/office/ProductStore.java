@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
@@ -77,12 +78,7 @@ final class ProductStore implements Store {
     List<ObjectRef> chunks = writeBare(storedBytes, byBand);
     output = chunks;
     if (scenario.policy() == Scenario.Policy.DESKFARM) {
-      var manifest = Manifest.newBuilder().setSize(chunks.size());
-      chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
-      var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest).build();
-      catalogue.reserve(OUTPUT, ModelLog.USER, true);
-      catalogue.publish(OUTPUT, ModelLog.USER.name(), List.of(part));
-      chunks.forEach(object -> catalogue.release(object.getId()));
+      commit(OUTPUT, chunks);
     } else {
       bareOutput.forEach(object -> catalogue.release(object.getId()));
       bareOutput.clear();
@@ -100,7 +96,21 @@ final class ProductStore implements Store {
     return readable(claims);
   }
 
-  private double readable(List<ObjectRef> chunks) {
+  /** Stores kept runs, which are protected as a job's output is. */
+  List<ObjectRef> keep(String path, long storedBytes) {
+    List<ObjectRef> runs = writeBare(storedBytes, true);
+    commit(path, runs);
+    return runs;
+  }
+
+  void purge(String path) {
+    var _ =
+        ask(
+            StoreRequest.newBuilder()
+                .setRemove(Remove.newBuilder().setPath(path).setRecursive(true).setPurge(true)));
+  }
+
+  double readable(List<ObjectRef> chunks) {
     return chunks.stream()
         .mapToInt(chunk -> office.coordinator.store.readable(chunk.getId()) ? 1 : 0)
         .average()
@@ -209,5 +219,14 @@ final class ProductStore implements Store {
 
   private static Chunk chunk(ObjectRef object, int number) {
     return Chunk.newBuilder().setObject(object).setOffset(number).setLength(1).build();
+  }
+
+  private void commit(String path, List<ObjectRef> chunks) {
+    var manifest = Manifest.newBuilder().setSize(chunks.size());
+    chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
+    var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest).build();
+    catalogue.reserve(path, ModelLog.USER, true);
+    catalogue.publish(path, ModelLog.USER.name(), List.of(part));
+    chunks.forEach(object -> catalogue.release(object.getId()));
   }
 }

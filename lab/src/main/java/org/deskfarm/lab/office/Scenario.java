@@ -58,9 +58,19 @@ public record Scenario(
    *
    * @param readBytes how much of the newest claims it reads
    * @param maps how many it asks for, or 0; likewise {@code reducers}
+   * @param incremental whether it keeps its work, and maps only each day's new claims
    */
   public record Job(
-      long readBytes, double cpuSecondsPerGigabyte, Start start, int maps, int reducers) {}
+      long readBytes,
+      double cpuSecondsPerGigabyte,
+      Start start,
+      int maps,
+      int reducers,
+      boolean incremental) {
+    public Job(long readBytes, double cpuSecondsPerGigabyte, Start start, int maps, int reducers) {
+      this(readBytes, cpuSecondsPerGigabyte, start, maps, reducers, false);
+    }
+  }
 
   /** Measured on generated claims. */
   static final double COMPRESSION = 4.2;

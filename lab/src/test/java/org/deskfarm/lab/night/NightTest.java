@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.office.Hardware;
@@ -46,12 +47,27 @@ class NightTest {
     assertThat(again.job()).isEqualTo(night.job());
   }
 
+  @Test
+  void theNextNightReadsItsBaseWhereItLiesAndIsFarShorter() {
+    NightReport night = Night.play(scenario(3, 0, true), evening(-60_000, 0), null, 0, _ -> {});
+
+    JobFigures figures = night.job().getFigures();
+    assertThat(night.committed()).isTrue();
+    assertThat((double) figures.getReusedInputBytes())
+        .isGreaterThan(0.99 * night.job().getInputBytes());
+    assertThat(night.seconds() * 1_000).isLessThan(night.firstRunMillis() / 3.0);
+  }
+
   private static Scenario scenario(int gigabytesPerPc, int reducers) {
+    return scenario(gigabytesPerPc, reducers, false);
+  }
+
+  private static Scenario scenario(int gigabytesPerPc, int reducers, boolean incremental) {
     long data = 1_000_000_000L * gigabytesPerPc * PEERS;
     var processor = new Processor(2, 1, 0);
     var hardware =
         new Hardware(PEERS, processor, 100_000_000_000L, 100_000_000, 1_000_000_000, 960_000_000);
-    var job = new Scenario.Job(data, 9, Scenario.Start.COLD, 0, reducers);
+    var job = new Scenario.Job(data, 9, Scenario.Start.COLD, 0, reducers, incremental);
     var trace = new Trace(List.of());
     return new Scenario(
         hardware, Scenario.Routine.CALM, trace, Scenario.Policy.DESKFARM, data, PEERS, job, 1, 1);

@@ -26,6 +26,21 @@ class OfficeModelTest {
   }
 
   @Test
+  void keptStateShortensEveryNightButTheFirst() {
+    Forecast kept =
+        run(
+            Policy.DESKFARM,
+            Routine.SAME,
+            3,
+            TRUNK,
+            new Scenario.Job(DATA, 11, Scenario.Start.COLD, 0, 0, true));
+
+    assertThat(kept.nightsOnTime()).isEqualTo(3);
+    assertThat(kept.violations()).isZero();
+    assertThat(kept.days().getLast().jobHours()).isLessThan(kept.days().getFirst().jobHours() / 3);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     assertThat(run(Routine.ANY, 1, DATA, TRUNK)).isEqualTo(run(Routine.ANY, 1, DATA, TRUNK));
   }
@@ -65,10 +80,16 @@ class OfficeModelTest {
   }
 
   private static Forecast run(Policy policy, Routine routine, int nights, long reads, long trunk) {
+    return run(
+        policy, routine, nights, trunk, new Scenario.Job(reads, 11, Scenario.Start.COLD, 0, 0));
+  }
+
+  private static Forecast run(
+      Policy policy, Routine routine, int nights, long trunk, Scenario.Job job) {
     var hardware =
         new Hardware(
             PEERS, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, trunk);
-    var job = new Scenario.Job(reads, 11, Scenario.Start.COLD, 0, 0);
+
     var scenario =
         new Scenario(
             hardware, routine, new Trace(List.of()), policy, DATA, 8 * PEERS, job, nights, 1);
