@@ -43,6 +43,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Parity](parity.md): how wide, how much, and on top of how many copies
 - [Computing parity](parity-sums.md) where the terms lie
 - [Habits](habits.md): what an office's store should and shouldn't copy
+- [One order for repair](repair-order.md), a narrow trunk, and the office's traffic
+- [Reading by day](mornings.md), and the number of seats
 - [Two copies on each floor](two-copies-a-floor.md), and when repair yields to a job
 - [Optional bytes give way](headroom.md) on full disks
 - [Keeping the catalogue true to the disks](reconciling.md)
@@ -63,6 +65,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Where a storm's seconds go](storm.md)
 - [One bulk connection](transport.md) for each pair of peers
 - [How long a transfer waits](silent-holders.md) for a silent peer
+- [PCs that answer pings but move no data](gray-failures.md), and one failure detector at every size
 
 ## The engine
 

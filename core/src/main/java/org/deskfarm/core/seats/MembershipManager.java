@@ -365,7 +365,9 @@ final class MembershipManager {
   }
 
   private static int size(Replica.Leadership leadership) {
-    return leadership.members() / 100 * 100;
+    // Two digits, since each new seating is sent to every peer.
+    int members = leadership.members();
+    return members - members % (members < 100 ? 1 : members < 1_000 ? 10 : 100);
   }
 
   private void publish(List<PeerInfo> candidates) {

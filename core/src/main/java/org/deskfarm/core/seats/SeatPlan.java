@@ -55,8 +55,9 @@ final class SeatPlan {
     source = candidates;
   }
 
+  /** More than nine would gain little (journal/mornings.md). */
   private static int votersFor(int peers) {
-    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : 7;
+    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : peers < 16 ? 7 : 9;
   }
 
   /**
@@ -144,7 +145,7 @@ final class SeatPlan {
 
   /**
    * An eighth voter would raise the quorum to five, and the standby may have gone with the seat,
-   * unnoticed as yet. Six voters need four, as seven do, and likewise for three and five.
+   * unnoticed as yet. Six voters need four, as seven do, and likewise for other odd numbers.
    */
   private boolean vacatesFirst() {
     return voters.size() % 2 == 1;

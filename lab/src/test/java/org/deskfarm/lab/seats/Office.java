@@ -126,7 +126,7 @@ final class Office {
 
   /** Waits until every seat, and every standby's place that can be, is held by a running peer. */
   void awaitFullSeats() {
-    int voters = size() < 3 ? 1 : size() < 5 ? 3 : size() < 9 ? 5 : 7;
+    int voters = size() < 3 ? 1 : size() < 5 ? 3 : size() < 9 ? 5 : size() < 16 ? 7 : 9;
     for (int step = 0; step < 300; step++) {
       timeline.runFor(50);
       long running = pcs.stream().filter(pc -> pc.loop.running()).count();

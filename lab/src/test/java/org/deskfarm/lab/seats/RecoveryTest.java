@@ -57,7 +57,7 @@ class RecoveryTest {
 
     Recovery.Survey survey = survey();
     assertThat(survey.sources().getFirst().sealed()).isTrue();
-    assertThat(survey.silentHolders()).hasSize(9);
+    assertThat(survey.silentHolders()).hasSize(11);
     recover(survey);
     assertThat(admin.change()).isEqualTo(3);
 

@@ -28,6 +28,20 @@ final class SeatsBenchmark {
             seed -> Trials.stormStallMillis(seed, peers, saturated));
       }
     }
+    report(
+        "4 of 24 at once", seeds, seed -> Trials.exodusStallMillis(seed, 24, 4 / 24.0, false, 0));
+    report(
+        "8 of 24 at once", seeds, seed -> Trials.exodusStallMillis(seed, 24, 8 / 24.0, false, 0));
+    report(
+        "8 of 24 in 2 s",
+        seeds,
+        seed -> Trials.exodusStallMillis(seed, 24, 8 / 24.0, false, 2_000));
+    report("a floor at once", seeds, seed -> Trials.exodusStallMillis(seed, 24, 0.5, true, 0));
+    report("a floor in 2 s", seeds, seed -> Trials.exodusStallMillis(seed, 24, 0.5, true, 2_000));
+    report(
+        "48 of 64 in 10 s", seeds, seed -> Trials.exodusStallMillis(seed, 64, 0.75, false, 10_000));
+    report(
+        "48 of 64 in 60 s", seeds, seed -> Trials.exodusStallMillis(seed, 64, 0.75, false, 60_000));
     long[] failed =
         LongStream.range(0, seeds).parallel().filter(SeatsBenchmark::failsChaos).toArray();
     System.out.println("chaos: " + failed.length + " of " + seeds + " seeds failed");

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SeatsTest {
   @ParameterizedTest
-  @CsvSource({"1,1,0", "2,1,1", "3,3,0", "4,3,1", "5,5,0", "8,5,2", "9,7,2", "24,7,2"})
+  @CsvSource({"1,1,0", "2,1,1", "3,3,0", "4,3,1", "5,5,0", "8,5,2", "9,7,2", "15,7,2", "24,9,2"})
   void theGroupGrowsWithTheCluster(int peers, int seats, int standbys) {
     var office = new Office(1, peers);
     assertThat(office.client().change()).isEqualTo(1);
@@ -37,7 +37,7 @@ class SeatsTest {
     var office = new Office(1, 40);
     office.timeline.runFor(400_000);
     assertThat(office.seats().stream().map(pc -> pc.info.getSwitchName()))
-        .hasSize(7)
+        .hasSize(9)
         .doesNotHaveDuplicates();
     Seating settled = office.seating();
     office.timeline.runFor(100_000);

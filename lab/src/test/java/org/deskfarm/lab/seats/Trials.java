@@ -100,6 +100,29 @@ final class Trials {
   }
 
   /**
+   * The longest wait for a commit while this share of the peers, or else all of one floor, go for
+   * good at random times within the span. Half of them give notice.
+   */
+  static long exodusStallMillis(
+      long seed, int peers, double share, boolean floor, long spanMillis) {
+    var office = new Office(seed, peers);
+    RandomGenerator random = new SplittableRandom(seed);
+    List<Pc> going = new ArrayList<>(random.nextBoolean() ? office.pcs : office.pcs.reversed());
+    if (!floor) {
+      Collections.shuffle(going, random);
+    }
+    for (Pc pc : going.subList(0, (int) Math.round(share * peers))) {
+      office.timeline.after(
+          random.nextLong(1 + spanMillis), random.nextBoolean() ? pc::crash : pc::leave);
+    }
+    long start = office.timeline.millis();
+    Client client = office.client().keepBusy(200);
+    office.timeline.runFor(spanMillis + 6_000);
+    office.assertOneHistory();
+    return longestGap(client, start, office.timeline.millis());
+  }
+
+  /**
    * Half a minute of every fault that the seats promise to survive, on a bad network. Then all is
    * mended, and the cluster must work. Returns a digest of the run.
    */

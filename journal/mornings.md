@@ -1,0 +1,67 @@
+# Reading by day, when three quarters of the PCs are in use
+
+## The problem
+
+On 1,000 peers, after 75% had left over a minute, 31 of 421 chunks of last night's output were out of reach, although repair had copied tens of GB.
+A small job then waited for good on its code. And a new output had no parity for as long as other jobs ran.
+
+With a share *f* away, a group of 32 chunks in four copies and 32 parity objects has 32(1 − *f* − *f*⁴) blocks to spare: 14 at a half, 2 at 70%, and −2 at 75%.
+So no layout of five copies' worth survives that morning, and something must be copied as people arrive. Repair did that only once parity had failed.
+By then a quarter of the group's chunks had no holder left to copy from. It also looked only at the objects of the peer that had left, and spent its room on whatever came first.
+
+## Options
+
+| Keep in reach by | Room, in copies | Traffic | Verdict |
+|---|---|---|---|
+| Always two copies present | 1.6 | 1.6 | Calculated. There is room for 1 |
+| Rebuilding absent chunks as the spare blocks run out | 0.3 | 10 | Calculated. Too slow for a minute's exodus |
+| Building the absent parity again | 0.6 | 2 to 3 | Calculated. A third of all reads are then rebuilds |
+| **Copying last copies once the cover is thin, and rebuilding only when it is bare** | 0.85 | 0.85 | Measured below |
+
+The real planner among 64 fake peers, of which 48 leave in 60 s; 20 mornings for each cell. The figures are mornings with part of the input, and part of the output, out of reach.
+
+| Thin at; bare at (spare blocks of 32) | 200 chunks in, 20 out | 100 in, 100 out | Traffic for the latter, in copies |
+|---|---|---|---|
+| 16; 4 | 4, 0 | 1, 0 | 1.11 |
+| **10; 4** | 1, 1 | 0, 0 | 1.33 |
+| 10; 6 | 1, 1 | 1, 0 | 1.85 |
+| 8; 4 | 0, 0 | 1, 2 | 1.65 |
+| 5; 4 | 1, 1 | 0, 2 | 2.14 |
+
+The differences are within chance. Starting late costs rebuilds, and starting early uses up the room. Results then got a larger reserve of room, and 60 more mornings with
+100 chunks in and 20 out lost the output in none and part of the input in 2. So a miss remains possible, in perhaps one morning of 50, when the exodus takes one minute. On 24 peers, whose layout leaves half as much room,
+the output was read in 20 of 20 mornings and all the input in 11.
+
+## What is wanted by day
+
+Seats move in the morning too, so a list in the leader's memory would be lost just when it is needed. Ids rise with time, so "the newest so many bytes" needs no record and no clock.
+Reads do need one: they go into the record that logs the passing of time. The budget is in bytes for each PC, because the rescues fall on the PCs that stay.
+
+**Habits.** In the model's `busy` office, the rescues took the morning's traffic from 1.8 to 8.8 TB. The catalogue now learns which PCs stay when most go, and parity and one copy prefer those.
+That gave 4.3 TB over the same first two weeks. A wrong guess: the preference first ranked below spreading a group over switches, and with 84 switches that nearly always decided.
+
+## Seats
+
+The chance that a majority of the seats is among PCs that go at one instant, or that don't come back after a dark night. Calculated.
+
+| Seats | 4 of 24 go | 8 of 24 | Each PC with a chance of 10% | Of 30% |
+|---|---|---|---|---|
+| 5 | 1.8% | 19% | 0.86% | 16% |
+| 7 | 0.33% | 13% | 0.27% | 13% |
+| **9** | 0 | 9.1% | 0.09% | 9.9% |
+| 11 | 0 | 5.5% | 0.03% | 7.8% |
+
+`SeatsBenchmark`, with the real seat code and 200 seeds for each cell. Half of those that go give notice. The figures are runs with a wait of over 3 s for a commit.
+
+| Seats | 8 of 24 at once | In 2 s | One of two floors at once | In 2 s | 48 of 64 in 10 s; in 60 s | A storm on 24 saturated PCs |
+|---|---|---|---|---|---|---|
+| 7 | 6 | 0 | 69 | 0 | 0; 0 | 0 |
+| **9** | 5 | 0 | 58 | 0 | 0; 0 | 2 (3.8 s at worst) |
+| 11 | 5 | 0 | 34 | 0 | 0; 0 | 0 |
+
+Seats move faster than people do, so only what takes many PCs in one instant matters. Nine, from 16 PCs on, survive any four. Each further pair gains a quarter, and costs two more
+PCs the catalogue's memory and the keys. The place matters more than the number: seats on PCs that are away a tenth of the time are a hundred times safer than on those away 30%, and new seats already go to the PCs that have been
+away least. On two floors, one always has the majority. Only a third place for a seat would survive the loss of either.
+
+A wrong guess: the median of a storm's longest wait rose from 0.15 to 1.05 s with nine seats, and we blamed Raft's change of members. Prompting the followers at once changed nothing. The waits
+last as long as the leader's patience with a sleeping keeper of the sealed copy, so we take that for the cause; twelve peers with seven seats have them too.

@@ -1,0 +1,44 @@
+# One order for repair, and what it leaves undone
+
+## The problem
+
+Fault seed 2,001,492 was still protecting outputs 120 s after its faults had ended, over a 200 Mb/s trunk. Such seeds had been meant to have 40 to
+100 Mb/s, where 5 of 60 missed the limit. And the office model's `any` sent 17 TB a day in the background, against a target of 15.
+
+## The narrow trunk
+
+We expected that parity read too much across floors. A log of every order showed otherwise: of 506 MB that crossed, 22 were for parity. But the
+trunk carried about 3 MB/s of repair's 11.5, in bursts a second apart. Copies and parity shared one line of the queue. Parity waits until its floor
+has the copies, and a pass gave up after 24 objects that had to wait. So a pass seldom reached a copy.
+
+| Change, each on top of the last | Seeds that miss the limit |
+|---|---|
+| Before | 5 of 60 at 40 to 100 Mb/s |
+| Copies and parity have a line each, and the trash gets neither (not measured apart) | 2 of 120, all at 40 Mb/s |
+| With three floors, the floor that has one copy gets the next, so a chunk crosses once. A chunk that is all on one floor may use the idle share of last copies | 0 of 200, at 40, 60 and 100 Mb/s |
+
+In both of those two seeds the trunk's half share was full throughout. One had 260 MB to send one way, which is 113 s of it.
+
+The queue is now a table. What an object needs picks the row, and how soon it will be read picks the column. That replaced a second need for outputs'
+protection, a flag that put some objects in front, and an output's wait of up to an hour for a gap between jobs.
+
+## The office's traffic
+
+4,000 PCs, 60 TB, seed 601, in TB on a day from the tenth on.
+
+| | `any` |
+|---|---|
+| Before | 16.2 to 17.5 |
+| Covered last copies are rescued from one hour before the usual job until it has run, not from two hours before until an hour after. None of the trash or of outputs | 13.6 to 14.4 |
+
+Then an output stopped getting two copies on each floor. It is written three times on its reducer's floor, so that took two more copies and a trim:
+1.1 TB a night. Two on each floor serve the maps, and an output is seldom mapped. The coarse job moved to both floors in the same change, so
+[the manual's figures](../docs/office-model.md#results) don't show its share. What remains in `any`, from four days of a quarter-size office: 6.1 TB of rescues before the job, 3.9 of parity
+and 1.1 of fourth copies for the output, and about 1.2 of the job's own rebuilds.
+
+Still copied though nobody may read it: old history when the job reads only the newest (`sim --reads`), and map output whose reducers have all gathered it.
+
+## Borrowed room
+
+A copy that evens out the floors may pass the limit of six copies, since another is then trimmed. If a holder was away, nothing could be trimmed.
+Now nothing is borrowed while a holder is away, and a store that is over its limit trims a chunk that has four copies present and more than it should in all.
