@@ -41,6 +41,8 @@ final class NightlyIT {
 
       pay(SECOND, 10);
       assertThat(paidBy(SECOND, environment)).isEqualTo(12);
+      assertThat(Files.readString(folder.resolve("risk-" + SECOND + ".json")))
+          .containsPattern("\"reused_input_bytes\": *[1-9]");
       Files.delete(result(FIRST));
       assertThat(paidBy(FIRST, environment)).as("an earlier day, fetched again").isEqualTo(2);
 
