@@ -96,6 +96,30 @@ class AnalystsIT {
     bash("python \"$SCRIPTS/gateway.py\" versions");
   }
 
+  @Test
+  void parquetGivesWhatTheSameRowsGiveAsCsv() throws Exception {
+    bash(
+        """
+        deskfarm gen claims claims --size 8MB --seed 1
+        python "$SCRIPTS/parquet.py"
+        for form in claims parquet; do
+          deskfarm put $form /$form --chunk-size 100000
+          deskfarm run risk --input /$form --output /risk-$form --reducers 2 --report $form.json
+          deskfarm cat /risk-$form | sort >risk-$form
+          deskfarm stream --csv-columns loss_date,policy_id,paid_cents --mapper cat --reducers 0 \\
+            --maps 40 --input /$form --output /some-$form
+          deskfarm cat /some-$form | sort >some-$form
+          deskfarm get /$form $form.csv --table
+        done
+        test -s risk-claims
+        cmp risk-claims risk-parquet
+        cmp some-claims some-parquet
+        python -c 'import pandas; assert pandas.read_csv("claims.csv").equals(pandas.read_csv("parquet.csv"))'
+        deskfarm get /parquet back
+        diff -r parquet back
+        """);
+  }
+
   private Deskfarm.Result bash(String script) throws Exception {
     return AnalystTools.bash(folder, variables, script);
   }

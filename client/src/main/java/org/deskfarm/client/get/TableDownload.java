@@ -1,13 +1,11 @@
 package org.deskfarm.client.get;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.client.Progress;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.engine.TaskException;
@@ -64,15 +62,8 @@ public final class TableDownload {
         var table = new CsvExport(options, out);
         long start = 0;
         for (NamedFile file : files) {
-          long size = file.getManifest().getSize();
-          try (InputStream bytes = Files.newInputStream(fetched)) {
-            bytes.skipNBytes(start);
-            table.add(
-                Source.ofFetched(
-                    file,
-                    BoundedInputStream.builder().setInputStream(bytes).setMaxCount(size).get()));
-          }
-          start += size;
+          table.add(Source.ofFetched(file, fetched, start));
+          start += file.getManifest().getSize();
         }
         table.finish();
       } catch (TaskException e) {

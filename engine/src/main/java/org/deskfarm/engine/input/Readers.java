@@ -26,11 +26,25 @@ public final class Readers {
   }
 
   public LineReader lines(Source source) throws IOException {
+    if (source.parquet() != null) {
+      throw new TaskException(
+          Blame.INPUT,
+          source.path()
+              + ": the file is a Parquet file, which has rows and no lines; read it with"
+              + " --csv-columns, or with a Java CsvJob");
+    }
     return new LineReader(source, this);
   }
 
+  /** For counting records: the header is taken unseen. */
+  public static RecordInput alone(Source source, RecordKind kind, TextOptions options)
+      throws IOException {
+    var readers = new Readers(kind, options);
+    return kind == RecordKind.CSV_ROWS ? readers.open(source, _ -> {}) : readers.lines(source);
+  }
+
   /** For a job that may ask for any column, and is known to name these. */
-  public RowReader rows(Source source, List<Column> named) throws IOException {
+  public RowInput rows(Source source, List<Column> named) throws IOException {
     return open(source, rows -> rows.checkHeader(named));
   }
 
@@ -38,7 +52,7 @@ public final class Readers {
    * For a reader that needs all these columns. With none, it takes fields by their places, so every
    * file must have the same header.
    */
-  public RowReader rowsWith(Source source, List<Column> needed) throws IOException {
+  public RowInput rowsWith(Source source, List<Column> needed) throws IOException {
     return open(
         source,
         rows -> {
@@ -111,8 +125,10 @@ public final class Readers {
     }
   }
 
-  private RowReader open(Source source, Consumer<RowReader> check) throws IOException {
-    var rows = new RowReader(source, this);
+  private RowInput open(Source source, Consumer<RowInput> check) throws IOException {
+    Source.Parquet parquet = source.parquet();
+    RowInput rows =
+        parquet != null ? new ParquetRows(source, parquet, this) : new RowReader(source, this);
     try {
       check.accept(rows);
       return rows;

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.input;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Predicate;
 import org.deskfarm.api.BadRecordException;
@@ -15,14 +14,8 @@ import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
 
-/**
- * Steps through a source's records, and is itself the current one.
- *
- * <p>Opening and {@link #next} throw {@link TaskException} if the input is malformed or a stored
- * object is damaged.
- */
-public abstract sealed class RecordReader implements InputRecord, Closeable
-    permits LineReader, RowReader {
+/** Reads the records of a text. */
+public abstract sealed class RecordReader implements RecordInput permits LineReader, RowReader {
   final Window window;
   final TextOptions options;
 
@@ -76,8 +69,10 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
         : new LineReader(source, options);
   }
 
-  /** Moves to the next record, and returns false if there is none. */
-  public abstract boolean next() throws IOException;
+  @Override
+  public final int recordBytes() {
+    return window.end - window.start + 1;
+  }
 
   /** The record as it was written, without its line end. */
   public final Text text() {
@@ -123,14 +118,9 @@ public abstract sealed class RecordReader implements InputRecord, Closeable
     return true;
   }
 
-  /** How much of the source has been read, from 0 to 1. */
+  @Override
   public final double progress() {
     return Math.min(1, (double) opened.counted().count() / Math.max(1, source.size()));
-  }
-
-  /** The failure of a task that found the current record malformed. */
-  public final TaskException blame(BadRecordException cause) {
-    return new TaskException(Blame.INPUT, location() + ": " + cause.getMessage(), cause);
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
-import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Table;
@@ -18,7 +17,7 @@ import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a source's CSV rows, leaving out the header, the rows above it, and those with no data. */
-public final class RowReader extends RecordReader implements Row {
+public final class RowReader extends RecordReader implements RowInput {
   final Header header;
   final RowSplitter splitter;
   final Numbers numbers;
@@ -70,6 +69,7 @@ public final class RowReader extends RecordReader implements Row {
    * Moves past the rows that come next, if they are stored as a table, and returns them. That is
    * much the quickest way to read them, but {@link #next} gives the same rows.
    */
+  @Override
   public @Nullable TableRows nextTable() throws IOException {
     if (!window.isUsedUp() || !readTable(tableRows.table, this::isReadAlike)) {
       return null;
@@ -118,11 +118,17 @@ public final class RowReader extends RecordReader implements Row {
   }
 
   /** The same for every row of the file. */
+  @Override
   public int fieldCount() {
     return fieldCount;
   }
 
-  /** A column's place from 0. */
+  @Override
+  public RowBatch batches() {
+    return new TextBatch(this);
+  }
+
+  @Override
   public int placeOf(Column column) {
     return places.of(column);
   }
@@ -141,6 +147,7 @@ public final class RowReader extends RecordReader implements Row {
   }
 
   /** As {@link #field}, with dates and numbers {@link PlainValues respelled}. */
+  @Override
   public Text plainField(int index) {
     if (plainValues == null) {
       plainValues = new PlainValues(this);
@@ -203,7 +210,8 @@ public final class RowReader extends RecordReader implements Row {
   /**
    * A header that has one of the job's columns is a header. Any other must at least look like one.
    */
-  void checkHeader(List<Column> named) {
+  @Override
+  public void checkHeader(List<Column> named) {
     if (header.declared() || fieldCount == 0 || named.stream().anyMatch(places::has)) {
       return;
     }
@@ -220,7 +228,8 @@ public final class RowReader extends RecordReader implements Row {
     }
   }
 
-  void requireColumns(List<Column> needed) {
+  @Override
+  public void requireColumns(List<Column> needed) {
     try {
       if (fieldCount > 0) {
         needed.forEach(places::of);

@@ -54,17 +54,17 @@ public final class SampleShare {
   }
 
   /** Counts a reader's current record. */
-  public void addRecord(RecordReader reader) {
+  public void addRecord(RecordInput reader) {
     if (limit != Long.MAX_VALUE) {
-      add(reader, reader.text().length() + 1);
+      add(reader, reader.recordBytes());
     }
   }
 
-  public void addTable(RecordReader reader, TableRows rows) {
+  public void addTable(RecordInput reader, TableRows rows) {
     add(reader, rows.table.textLength());
   }
 
-  private void add(RecordReader reader, int bytes) {
+  private void add(RecordInput reader, int bytes) {
     textBytes += bytes;
     storedBytes = Math.round(reader.progress() * source.size());
   }

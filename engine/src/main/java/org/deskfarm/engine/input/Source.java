@@ -3,13 +3,18 @@ package org.deskfarm.engine.input;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.format.table.TableSource;
+import org.deskfarm.format.text.FileKind;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
@@ -41,6 +46,14 @@ public final class Source {
     }
   }
 
+  /** The row groups of a Parquet file whose middles lie from one offset up to another. */
+  record Parquet(FileBytes bytes, long from, long to) {}
+
+  /** Gives null if the source is of another format. */
+  private interface ParquetOpener {
+    @Nullable Parquet open() throws IOException;
+  }
+
   private interface Opener {
     Span open(RecordKind kind) throws IOException;
   }
@@ -49,11 +62,19 @@ public final class Source {
   private final long start;
   private final long size;
   private final Opener opener;
+  private final ParquetOpener parquet;
 
   /** How to read this file, if it was stored with options. */
   final @Nullable TextOptions reading;
 
-  private Source(String path, long start, long size, @Nullable TextOptions reading, Opener opener) {
+  private Source(
+      String path,
+      long start,
+      long size,
+      @Nullable TextOptions reading,
+      Opener opener,
+      ParquetOpener parquet) {
+    this.parquet = parquet;
     this.reading = reading;
     this.path = path;
     this.start = start;
@@ -72,30 +93,62 @@ public final class Source {
       var stored = new StoredSplit(split, extents);
       TextOptions reading = split.hasReading() ? split.getReading() : null;
       sources.add(
-          new Source(split.getPath(), stored.start(), stored.size(), reading, stored::open));
+          new Source(
+              split.getPath(),
+              stored.start(),
+              split.getTailCount() > 0
+                  ? rowGroupBytes(split) / Math.max(1, split.getSlices())
+                  : stored.size(),
+              reading,
+              stored::open,
+              () -> parquet(split, extents)));
     }
     return sources;
   }
 
   public static Source ofFile(Path file) throws IOException {
+    long size = Files.size(file);
     return new Source(
         file.toString(),
         0,
-        Files.size(file),
+        size,
         null,
-        _ -> Span.ofWholeFile(Files.newInputStream(file)));
+        _ -> Span.ofWholeFile(Files.newInputStream(file)),
+        () -> parquet(FileBytes.of(file, 0, size)));
   }
 
-  /** A stored file, whose bytes the caller has fetched. */
-  public static Source ofFetched(NamedFile file, InputStream bytes) {
+  /** A stored file, whose bytes the caller has fetched into a local one, from a position on. */
+  public static Source ofFetched(NamedFile file, Path local, long position) {
     Manifest manifest = file.getManifest();
     TextOptions reading = manifest.hasReading() ? manifest.getReading() : null;
-    return new Source(file.getPath(), 0, manifest.getSize(), reading, _ -> Span.ofWholeFile(bytes));
+    long size = manifest.getSize();
+    Opener opener =
+        _ -> {
+          InputStream rest = Channels.newInputStream(FileChannel.open(local).position(position));
+          return Span.ofWholeFile(
+              BoundedInputStream.builder().setInputStream(rest).setMaxCount(size).get());
+        };
+    return new Source(
+        file.getPath(),
+        0,
+        size,
+        reading,
+        opener,
+        () -> parquet(FileBytes.of(local, position, size)));
   }
 
   public static Source ofBytes(String name, byte[] bytes) {
+    return ofBytes(name, bytes, null);
+  }
+
+  static Source ofBytes(String name, byte[] bytes, @Nullable TextOptions reading) {
     return new Source(
-        name, 0, bytes.length, null, _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)));
+        name,
+        0,
+        bytes.length,
+        reading,
+        _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)),
+        () -> parquet(FileBytes.of(bytes)));
   }
 
   public String path() {
@@ -114,5 +167,39 @@ public final class Source {
 
   Span open(RecordKind kind) throws IOException {
     return opener.open(kind);
+  }
+
+  /** Null unless the file is Parquet. */
+  @Nullable Parquet parquet() throws IOException {
+    return parquet.open();
+  }
+
+  static boolean isParquet(FileBytes file) throws IOException {
+    byte[] start = file.read(0, (int) Math.min(file.size(), FileKind.LOOKAHEAD));
+    return FileKind.of(start, start.length) == FileKind.PARQUET;
+  }
+
+  private static @Nullable Parquet parquet(FileBytes whole) throws IOException {
+    return isParquet(whole) ? new Parquet(whole, 0, Long.MAX_VALUE) : null;
+  }
+
+  private static @Nullable Parquet parquet(Split split, Map<Long, Extent> extents)
+      throws IOException {
+    if (split.getWholeFile()) {
+      return split.getSlice() == 0 ? parquet(new StoredBytes(split, extents)) : null;
+    } else if (split.getTailCount() == 0) {
+      return null;
+    }
+    long start = split.getChunks(0).getOffset();
+    long length = rowGroupBytes(split);
+    int slices = Math.max(1, split.getSlices());
+    return new Parquet(
+        new StoredBytes(split, extents),
+        start + length * split.getSlice() / slices,
+        start + length * (split.getSlice() + 1) / slices);
+  }
+
+  private static long rowGroupBytes(Split split) {
+    return split.getChunksList().stream().mapToLong(Chunk::getLength).sum();
   }
 }

@@ -2,13 +2,12 @@ package org.deskfarm.engine.input;
 
 import java.io.IOException;
 import java.util.Objects;
-import org.deskfarm.api.Batch;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of text as a batch: the reader's current row, and those after it that are in memory. */
-public final class TextBatch extends Batch {
+public final class TextBatch extends RowBatch {
   /** Their text stays in the nearest cache while one column after another is read from it. */
   private static final int MOST_ROWS = 128;
 
@@ -25,7 +24,7 @@ public final class TextBatch extends Batch {
     this.reader = reader;
   }
 
-  /** Reads the next rows, and returns false if there are none. */
+  @Override
   public boolean next(SampleShare share) throws IOException {
     size = 0;
     if (!reader.next()) {
@@ -44,7 +43,7 @@ public final class TextBatch extends Batch {
     return true;
   }
 
-  /** The rows have been mapped. */
+  @Override
   public void end() {
     if (failure != null) {
       throw failure;

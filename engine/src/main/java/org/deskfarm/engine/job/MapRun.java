@@ -14,12 +14,13 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.LineReader;
 import org.deskfarm.engine.input.Readers;
+import org.deskfarm.engine.input.RecordInput;
 import org.deskfarm.engine.input.RecordReader;
-import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.RowBatch;
+import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.SampleShare;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.input.TableRows;
-import org.deskfarm.engine.input.TextBatch;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Program;
@@ -128,7 +129,7 @@ final class MapRun {
     }
   }
 
-  private void count(RecordReader reader) {
+  private void count(RecordInput reader) {
     if (++inputRecords % RECORDS_PER_REPORT == 1) {
       report(reader);
     } else {
@@ -136,7 +137,7 @@ final class MapRun {
     }
   }
 
-  private void report(RecordReader reader) {
+  private void report(RecordInput reader) {
     context.progress((sourcesDone + reader.progress()) / shares.size());
   }
 
@@ -156,7 +157,7 @@ final class MapRun {
   }
 
   private void mapRows(CsvJob job, SampleShare share, RecordEmitter out) throws IOException {
-    try (RowReader reader = readers.rows(share.source(), columns)) {
+    try (RowInput reader = readers.rows(share.source(), columns)) {
       while (share.wantsMore()) {
         TableRows table = reader.nextTable();
         if (table != null) {
@@ -175,17 +176,17 @@ final class MapRun {
   }
 
   private void mapBatches(BatchJob job, SampleShare share, RecordEmitter out) throws IOException {
-    try (RowReader reader = readers.rows(share.source(), columns)) {
-      var text = new TextBatch(reader);
+    try (RowInput reader = readers.rows(share.source(), columns)) {
+      RowBatch batch = reader.batches();
       while (share.wantsMore()) {
         TableRows table = reader.nextTable();
         if (table != null) {
           share.addTable(reader, table);
           mapBatch(job, table.asBatch(), out);
           table.requireIntact();
-        } else if (text.next(share)) {
-          mapBatch(job, text, out);
-          text.end();
+        } else if (batch.next(share)) {
+          mapBatch(job, batch, out);
+          batch.end();
         } else {
           return;
         }

@@ -11,7 +11,7 @@ import org.deskfarm.api.Output;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Readers;
-import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.RecordKind;
@@ -39,7 +39,7 @@ public final class CsvExport {
    * @throws TaskException if the file is malformed, or doesn't fit those before it
    */
   public void add(Source source) throws IOException {
-    try (RowReader rows = readers.rows(source, names.stream().map(Column::named).toList())) {
+    try (RowInput rows = readers.rows(source, names.stream().map(Column::named).toList())) {
       if (names.isEmpty() && rows.fieldCount() > 0) {
         names = rows.columnNames();
         firstFile = source.path();
@@ -62,7 +62,7 @@ public final class CsvExport {
     out.finish();
   }
 
-  private int[] placesIn(RowReader rows) {
+  private int[] placesIn(RowInput rows) {
     List<String> wanted = ColumnNames.withoutLayout(names);
     List<String> found = ColumnNames.withoutLayout(rows.columnNames());
     if (found.equals(wanted)) {

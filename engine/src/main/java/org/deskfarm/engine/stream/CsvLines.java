@@ -9,7 +9,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.Readers;
-import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.Source;
 
 /**
@@ -29,12 +29,12 @@ final class CsvLines {
   }
 
   /** Opens a source, and checks that it has the columns. */
-  RowReader open(Readers readers, Source source) throws IOException {
+  RowInput open(Readers readers, Source source) throws IOException {
     return headersMayDiffer ? readers.rows(source, columns) : readers.rowsWith(source, columns);
   }
 
   /** The names of the fields that {@link #write} will write for this file, as a CSV row. */
-  String header(RowReader rows, TaskContext context) throws IOException {
+  String header(RowInput rows, TaskContext context) throws IOException {
     List<String> names =
         columns.isEmpty() ? rows.columnNames() : columns.stream().map(Column::name).toList();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -46,7 +46,7 @@ final class CsvLines {
     return bytes.toString(UTF_8).replace("\0", "");
   }
 
-  void write(RowReader row, LineWriter out) throws IOException {
+  void write(RowInput row, LineWriter out) throws IOException {
     int count = columns.isEmpty() ? row.fieldCount() : columns.size();
     for (int field = 0; field < count; field++) {
       Text value = row.plainField(columns.isEmpty() ? field : row.placeOf(columns.get(field)));

@@ -13,9 +13,10 @@ import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.LineReader;
 import org.deskfarm.engine.input.Readers;
-import org.deskfarm.engine.input.RecordReader;
-import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.engine.input.RecordInput;
+import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.SampleShare;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.wire.Program;
@@ -136,7 +137,7 @@ final class MapperInput {
       variables.putAll(ScriptEnvironment.ofInputFile(first.path(), first.start(), length));
     }
     if (program.getRecords() == RecordKind.CSV_ROWS) {
-      try (RowReader rows = csv.open(readers, first.source())) {
+      try (RowInput rows = csv.open(readers, first.source())) {
         String header = csv.header(rows, context);
         if (header.length() <= MAX_HEADER_LENGTH) {
           variables.put(HeaderVariable.NAME, header);
@@ -173,7 +174,7 @@ final class MapperInput {
   private void copy(Portion part, LineWriter input) throws IOException {
     Source source = part.source();
     SampleShare share = share(part);
-    try (RecordReader reader =
+    try (RecordInput reader =
         program.getRecords() == RecordKind.CSV_ROWS
             ? csv.open(readers, source)
             : readers.lines(source)) {
@@ -195,20 +196,25 @@ final class MapperInput {
     bytesDone += part.length();
   }
 
-  private void copyRecord(RecordReader reader, LineWriter input) throws IOException {
-    if (reader instanceof RowReader row) {
+  private void copyRecord(RecordInput reader, LineWriter input) throws IOException {
+    if (reader instanceof RowInput row) {
       try {
         csv.write(row, input);
       } catch (BadRecordException e) {
         throw reader.blame(e);
       }
-    } else if (format.isPlain()) {
-      Text line = reader.text();
-      input.write(line.bytes(), line.offset(), line.length());
-    } else {
-      format.write(reader.text(), offset, input);
-      offset += MapperFormat.savedLength(reader.text());
+    } else if (reader instanceof LineReader lines) {
+      copyLine(lines.text(), input);
     }
     input.endLine();
+  }
+
+  private void copyLine(Text line, LineWriter input) throws IOException {
+    if (format.isPlain()) {
+      input.write(line.bytes(), line.offset(), line.length());
+    } else {
+      format.write(line, offset, input);
+      offset += MapperFormat.savedLength(line);
+    }
   }
 }

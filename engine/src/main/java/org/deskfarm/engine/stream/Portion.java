@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.Readers;
+import org.deskfarm.engine.input.RecordInput;
 import org.deskfarm.engine.input.RecordReader;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.wire.MapTask;
@@ -70,13 +72,16 @@ record Portion(Source source, long skipped, long records, long start, long lengt
       Source source, Program program, long each, long first, long end, TaskContext context)
       throws IOException {
     List<Portion> portions = new ArrayList<>();
-    try (RecordReader reader = RecordReader.open(source, program.getRecords(), program.getText())) {
+    try (RecordInput reader = Readers.alone(source, program.getRecords(), program.getText())) {
       long offset = source.start();
       for (long at = 0; at < end; ) {
         long start = offset;
         long records = 0;
         for (; records < Math.min(each, end - at) && reader.next(); records++) {
-          offset += MapperFormat.savedLength(reader.text());
+          offset +=
+              reader instanceof RecordReader text
+                  ? MapperFormat.savedLength(text.text())
+                  : reader.recordBytes();
           context.alive();
         }
         if (records == 0) {

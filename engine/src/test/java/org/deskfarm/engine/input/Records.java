@@ -2,7 +2,6 @@ package org.deskfarm.engine.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +52,7 @@ public final class Records {
     var readers = new Readers(RecordKind.CSV_ROWS, options);
     List<String> rows = new ArrayList<>();
     for (Source source : sources) {
-      try (RowReader reader = readers.rowsWith(source, List.of())) {
+      try (RowInput reader = readers.rowsWith(source, List.of())) {
         while (reader.next()) {
           rows.add(
               IntStream.range(0, reader.fieldCount())
@@ -75,11 +73,7 @@ public final class Records {
   }
 
   static Source fetched(String path, byte[] content, @Nullable TextOptions own) {
-    NamedFile.Builder file = NamedFile.newBuilder().setPath(path);
-    if (own != null) {
-      file.getManifestBuilder().setReading(own);
-    }
-    return Source.ofFetched(file.build(), new ByteArrayInputStream(content));
+    return Source.ofBytes(path, content, own);
   }
 
   static List<Source> local(String content) {

@@ -1,0 +1,46 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** A file that is read at any position, and by any thread. */
+interface FileBytes {
+  long size();
+
+  /** Exactly so many bytes, which must lie within the file. */
+  byte[] read(long position, int length) throws IOException;
+
+  static FileBytes of(byte[] bytes) {
+    return new FileBytes() {
+      @Override
+      public long size() {
+        return bytes.length;
+      }
+
+      @Override
+      public byte[] read(long position, int length) {
+        return Arrays.copyOfRange(bytes, (int) position, (int) position + length);
+      }
+    };
+  }
+
+  /** A part of a local file. */
+  static FileBytes of(Path file, long start, long size) {
+    return new FileBytes() {
+      @Override
+      public long size() {
+        return size;
+      }
+
+      @Override
+      public byte[] read(long position, int length) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+          return Channels.newInputStream(channel.position(start + position)).readNBytes(length);
+        }
+      }
+    };
+  }
+}

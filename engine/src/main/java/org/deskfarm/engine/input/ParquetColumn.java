@@ -1,0 +1,226 @@
+package org.deskfarm.engine.input;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.Validity;
+import dev.hardwood.schema.ColumnSchema;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Text;
+import org.jspecify.annotations.Nullable;
+
+/** One column of a split's row groups, a batch at a time, and the spelling of its values. */
+final class ParquetColumn {
+  private static final long NANOS_PER_DAY = 86_400_000_000_000L;
+  private static final int JULIAN_DAY_OF_1970 = 2_440_588;
+
+  /** Beyond this many zeros, a number is written with an exponent. */
+  private static final int MOST_ZEROS = 30;
+
+  /** Whether {@link #number} is the value times ten to the {@link #scale}. */
+  final boolean isExact;
+
+  final int scale;
+
+  /** Whether {@link #number} is a day since 1970. */
+  final boolean isDate;
+
+  private final ParquetFile file;
+  private final ColumnReader reader;
+  private final PhysicalType type;
+  private final boolean unsigned;
+
+  /** Null for text, whose bytes are its spelling. */
+  private final @Nullable IntFunction<String> spelling;
+
+  private final Text text = new Text();
+  private Validity validity = Validity.NO_NULLS;
+  private int[] ints = {};
+  private long[] longs = {};
+  private double[] doubles = {};
+  private byte[] bytes = {};
+  private int[] offsets = {};
+
+  /** The batch at hand has the split's rows from here up to {@link #end}. */
+  private long start;
+
+  private long end;
+
+  ParquetColumn(ParquetFile file, ColumnSchema schema, long from, long to) {
+    this.file = file;
+    type = schema.type();
+    LogicalType logical = schema.logicalType();
+    unsigned = logical instanceof LogicalType.IntType whole && !whole.isSigned();
+    scale = logical instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
+    isDate = logical instanceof LogicalType.DateType;
+    isExact =
+        (type == PhysicalType.INT32 || (type == PhysicalType.INT64 && !unsigned))
+            && (logical == null
+                || logical instanceof LogicalType.IntType
+                || logical instanceof LogicalType.DecimalType);
+    spelling = spellingOf(schema);
+    reader = file.open(schema, from, to);
+  }
+
+  /** Returns where a row is in the batch. A batch that has been passed can't be had again. */
+  int seek(long row) {
+    while (row >= end) {
+      if (!file.call(this::nextBatch)) {
+        throw file.refusal("the Parquet file is damaged: a column has too few values");
+      }
+    }
+    return (int) (row - start);
+  }
+
+  boolean isText() {
+    return spelling == null;
+  }
+
+  boolean isDouble() {
+    return type == PhysicalType.DOUBLE;
+  }
+
+  boolean isNull(int at) {
+    return validity.isNull(at);
+  }
+
+  long number(int at) {
+    return type == PhysicalType.INT64 ? longs[at] : unsigned ? ints[at] & 0xffffffffL : ints[at];
+  }
+
+  double real(int at) {
+    return doubles[at];
+  }
+
+  /** Empty for a null. */
+  Text text(int at) {
+    if (isNull(at)) {
+      return text.wrap(bytes, 0, 0);
+    } else if (spelling == null) {
+      return text.wrap(bytes, offsets[at], offsets[at + 1] - offsets[at]);
+    }
+    try {
+      return Text.of(spelling.apply(at));
+    } catch (DateTimeException | NumberFormatException e) {
+      throw new BadRecordException("a value is impossible for its type: " + e.getMessage());
+    }
+  }
+
+  private boolean nextBatch() {
+    if (!reader.nextBatch()) {
+      return false;
+    }
+    start = end;
+    end += reader.getRecordCount();
+    validity = reader.getLeafValidity();
+    switch (type) {
+      case INT32 -> ints = reader.getInts();
+      case INT64 -> longs = reader.getLongs();
+      case DOUBLE -> doubles = reader.getDoubles();
+      case FLOAT, BOOLEAN -> {}
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 -> {
+        bytes = reader.getBinaryValues();
+        offsets = reader.getBinaryOffsets();
+      }
+    }
+    return true;
+  }
+
+  private @Nullable IntFunction<String> spellingOf(ColumnSchema schema) {
+    boolean whole = type == PhysicalType.INT32 || type == PhysicalType.INT64;
+    return switch (schema.logicalType()) {
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> null;
+      case LogicalType.NullType _ -> _ -> "";
+      case LogicalType.IntType _ ->
+          at -> unsigned ? Long.toUnsignedString(number(at)) : Long.toString(number(at));
+      case LogicalType.DecimalType _ when whole ->
+          at -> BigDecimal.valueOf(number(at), scale).toPlainString();
+      case LogicalType.DecimalType _ ->
+          at -> {
+            var digits = new BigInteger(bytes, offsets[at], offsets[at + 1] - offsets[at]);
+            return new BigDecimal(digits, scale).toPlainString();
+          };
+      case LogicalType.DateType _ -> at -> LocalDate.ofEpochDay(number(at)).toString();
+      case LogicalType.TimeType time -> at -> timeOfDay(number(at) * nanosIn(time.unit()));
+      case LogicalType.TimestampType time -> at -> timestamp(number(at), time);
+      case LogicalType.UuidType _ ->
+          at -> new UUID(binary(at).getLong(), binary(at).getLong(offsets[at] + 8)).toString();
+      case LogicalType.Float16Type _ ->
+          at -> plain(Float.toString(Float.float16ToFloat(littleEndian(at).getShort())));
+      case null -> spellingOfBareType();
+      default ->
+          throw file.refusal(
+              "the column %s has the type %s, which jobs don't read"
+                  .formatted(BadRecordException.quote(schema.name()), schema.logicalType()));
+    };
+  }
+
+  private @Nullable IntFunction<String> spellingOfBareType() {
+    return switch (type) {
+      case BOOLEAN -> at -> Boolean.toString(reader.getBooleans()[at]);
+      case INT32, INT64 -> at -> Long.toString(number(at));
+      case FLOAT -> at -> plain(Float.toString(reader.getFloats()[at]));
+      case DOUBLE -> at -> plain(Double.toString(doubles[at]));
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> null;
+      case INT96 ->
+          // Spark's timestamps: nanoseconds of the day, and then the Julian day.
+          at -> {
+            ByteBuffer value = littleEndian(at);
+            long nanos = value.getLong();
+            return timestamp(value.getInt() - JULIAN_DAY_OF_1970, nanos);
+          };
+    };
+  }
+
+  private ByteBuffer binary(int at) {
+    return ByteBuffer.wrap(bytes, offsets[at], offsets[at + 1] - offsets[at]);
+  }
+
+  private ByteBuffer littleEndian(int at) {
+    return binary(at).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Java writes an exponent from ten million on, and few tools take that for a whole number. */
+  private static String plain(String number) {
+    if (number.indexOf('E') < 0) {
+      return number;
+    }
+    BigDecimal value = new BigDecimal(number).stripTrailingZeros();
+    return Math.abs(value.scale()) > MOST_ZEROS ? number : value.toPlainString();
+  }
+
+  private static String timestamp(long ticks, LogicalType.TimestampType type) {
+    long perDay = NANOS_PER_DAY / nanosIn(type.unit());
+    return timestamp(
+            Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay) * nanosIn(type.unit()))
+        + (type.isAdjustedToUTC() ? "+00:00" : "");
+  }
+
+  private static String timestamp(long day, long nanos) {
+    return LocalDate.ofEpochDay(day + Math.floorDiv(nanos, NANOS_PER_DAY))
+        + " "
+        + timeOfDay(Math.floorMod(nanos, NANOS_PER_DAY));
+  }
+
+  private static String timeOfDay(long nanos) {
+    return DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(nanos));
+  }
+
+  private static long nanosIn(LogicalType.TimeUnit unit) {
+    return switch (unit) {
+      case MILLIS -> 1_000_000;
+      case MICROS -> 1_000;
+      case NANOS -> 1;
+    };
+  }
+}

@@ -1,0 +1,243 @@
+package org.deskfarm.engine.input;
+
+import dev.hardwood.metadata.RowGroup;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Row;
+import org.deskfarm.api.Text;
+import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a split's row groups. A column is decoded only once it is asked for. An accessor
+ * gives what it would for the value's plain spelling in a CSV file, and a null is empty.
+ */
+final class ParquetRows implements RowInput {
+  /** The days of the years 1 to 9999. */
+  private static final long FIRST_DAY = -719_162;
+
+  private static final long LAST_DAY = 2_932_896;
+
+  private final String path;
+  private final ParquetFile file;
+  private final Source.Parquet part;
+  private final List<String> names;
+  private final Places places;
+  private final @Nullable ParquetColumn[] columns;
+
+  /** The reading options are for numbers and dates that were saved as text, and no others. */
+  private final Numbers textNumbers;
+
+  private final Dates textDates;
+  private final Numbers typedNumbers = new Numbers(".", (byte) ',');
+  private final Dates typedDates;
+  private long rowsBefore;
+  private long rows;
+  private long storedBytes;
+  private long row = -1;
+
+  ParquetRows(Source source, Source.Parquet part, Readers readers) {
+    path = source.path();
+    this.part = part;
+    file = new ParquetFile(path, part.bytes());
+    names = file.names();
+    places = new Places(new Header(names, true, names.size(), false, 0, 0, List.of()));
+    columns = new ParquetColumn[names.size()];
+    TextOptions options = readers.optionsOf(source);
+    textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');
+    textDates = readers.dates(options);
+    typedDates = readers.dates(TextOptions.getDefaultInstance());
+    file.rowGroups().stream().filter(group -> group.numRows() > 0).forEach(this::count);
+  }
+
+  @Override
+  public boolean next() {
+    row = Math.min(row + 1, rows);
+    return row < rows;
+  }
+
+  @Override
+  public int recordBytes() {
+    return Math.clamp(storedBytes / Math.max(1, rows), 1, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public double progress() {
+    return Math.min(1, (row + 1.0) / Math.max(1, rows));
+  }
+
+  @Override
+  public String file() {
+    return path;
+  }
+
+  /** The row's number in the file. */
+  @Override
+  public long lineNumber() {
+    return rowsBefore + row + 1;
+  }
+
+  @Override
+  public List<String> columnNames() {
+    return names;
+  }
+
+  @Override
+  public boolean has(Column column) {
+    return places.has(column);
+  }
+
+  @Override
+  public int placeOf(Column column) {
+    return places.of(column);
+  }
+
+  @Override
+  public void requireColumns(List<Column> needed) {
+    try {
+      needed.forEach(column -> file.column(places.of(column)));
+    } catch (BadRecordException e) {
+      throw file.refusal(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public Text plainField(int place) {
+    ParquetColumn values = at(place);
+    return values.text(values.seek(row));
+  }
+
+  @Override
+  public Text peekText(Column column) {
+    return plainField(places.of(column));
+  }
+
+  @Override
+  public boolean isEmpty(Column column) {
+    ParquetColumn values = of(column);
+    return values.isText() ? peekText(column).isEmpty() : values.isNull(values.seek(row));
+  }
+
+  @Override
+  public long getLong(Column column) {
+    long value = exact(column, 0);
+    return value != Digits.NOT_PLAIN ? value : numbers(column).toLong(column, peekText(column));
+  }
+
+  @Override
+  public long getScaled(Column column, int decimals) {
+    long value = exact(column, decimals);
+    return value != Digits.NOT_PLAIN
+        ? value
+        : numbers(column).toScaled(column, peekText(column), decimals);
+  }
+
+  @Override
+  public double getDouble(Column column) {
+    ParquetColumn values = of(column);
+    int at = values.seek(row);
+    return values.isDouble() && !values.isNull(at) && Double.isFinite(values.real(at))
+        ? values.real(at)
+        : numbers(column).toDouble(column, peekText(column));
+  }
+
+  @Override
+  public BigDecimal getDecimal(Column column) {
+    return numbers(column).toDecimal(column, peekText(column));
+  }
+
+  @Override
+  public int getEpochDay(Column column) {
+    ParquetColumn values = of(column);
+    int at = values.seek(row);
+    long day = values.isDate && !values.isNull(at) ? values.number(at) : Long.MIN_VALUE;
+    return day >= FIRST_DAY && day <= LAST_DAY
+        ? (int) day
+        : Dates.epochDay((values.isText() ? textDates : typedDates).parse(column, values.text(at)));
+  }
+
+  @Override
+  public int getYear(Column column) {
+    return LocalDate.ofEpochDay(getEpochDay(column)).getYear();
+  }
+
+  @Override
+  public RowBatch batches() {
+    return new Batches();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void count(RowGroup group) {
+    long middle = ParquetFile.start(group) + ParquetFile.length(group) / 2;
+    if (middle < part.from()) {
+      rowsBefore += group.numRows();
+    } else if (middle < part.to()) {
+      rows += group.numRows();
+      storedBytes += ParquetFile.length(group);
+    }
+  }
+
+  /** The stored number, if it has just so many decimals. Otherwise {@link Digits#NOT_PLAIN}. */
+  private long exact(Column column, int decimals) {
+    ParquetColumn values = of(column);
+    int at = values.seek(row);
+    return values.isExact && values.scale == decimals && !values.isNull(at)
+        ? values.number(at)
+        : Digits.NOT_PLAIN;
+  }
+
+  private Numbers numbers(Column column) {
+    return of(column).isText() ? textNumbers : typedNumbers;
+  }
+
+  private ParquetColumn of(Column column) {
+    return at(places.of(column));
+  }
+
+  private ParquetColumn at(int place) {
+    ParquetColumn values = columns[place];
+    if (values == null) {
+      values = new ParquetColumn(file, file.column(place), part.from(), part.to());
+      columns[place] = values;
+    }
+    return values;
+  }
+
+  /** Each is one of the library's, so a job may go back and forth in it. */
+  private final class Batches extends RowBatch {
+    private long first;
+    private int size;
+
+    @Override
+    public boolean next(SampleShare share) {
+      first += size;
+      size = (int) Math.min(ParquetFile.BATCH_ROWS, rows - first);
+      row = first + size - 1;
+      for (int each = 0; each < size; each++) {
+        share.addRecord(ParquetRows.this);
+      }
+      return size > 0;
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+
+    @Override
+    public Row row(int index) {
+      row = first + Objects.checkIndex(index, size);
+      return ParquetRows.this;
+    }
+  }
+}
