@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Line;
 import org.deskfarm.api.LineJob;
@@ -61,6 +63,37 @@ final class JobsIT {
         .isEqualTo(
             expected.stream().mapToLong(line -> Long.parseLong(line.split(",", -1)[3])).sum());
     assertThat(report.get("finished_maps_rerun").getAsLong()).isZero();
+  }
+
+  @Test
+  void manyMapsShareOneGzipFileUnlessItIsDamagedOrWasPutPackedOnly() throws Exception {
+    farm.ok("gen", "claims", "plain", "--size", "24MB");
+    Path plain = Files.createDirectory(folder.resolve("one-file"));
+    try (var files = Files.list(folder.resolve("plain"))) {
+      Files.move(files.sorted().findFirst().orElseThrow(), plain.resolve("claims.csv"));
+    }
+    Path packed = folder.resolve("claims.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      Files.copy(plain.resolve("claims.csv"), out);
+    }
+    byte[] bytes = Files.readAllBytes(packed);
+    Files.write(folder.resolve("short.gz"), Arrays.copyOf(bytes, bytes.length - 9));
+    farm.ok("put", packed, "/gz/both", "--chunk-size", "1MB");
+    farm.ok("put", packed, "/gz/packed", "--chunk-size", "1MB", "--packed-only");
+    farm.ok("put", "short.gz", "/gz/short", "--chunk-size", "1MB");
+
+    assertThat(farm.ok("cat", "/gz/both").outFile()).hasSameBinaryContentAs(packed);
+    for (String name : List.of("both", "packed")) {
+      String report =
+          farm.ok("run", "risk", "--input", "/gz/" + name, "--output", name, "--maps", 6, "--json")
+              .out();
+      assertThat(farm.lines(name)).isNotEmpty().isEqualTo(RiskOracle.answer(plain));
+      int maps = JsonParser.parseString(report).getAsJsonObject().get("maps").getAsInt();
+      assertThat(maps > 1).isEqualTo(name.equals("both"));
+    }
+    assertThat(farm.begin("run", "risk", "--input", "/gz/short", "--output", "short").await().err())
+        .contains("the gzip file is cut short");
+    farm.ok("fsck", "/gz");
   }
 
   @Test

@@ -61,12 +61,19 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       description = "For a link that leads to something else in the same put. Default: refuse it.")
   private Links links = Links.REFUSE;
 
+  @Option(
+      names = "--packed-only",
+      description = "Don't store a large gzip or zstd file's text too. One map then reads it all.")
+  private boolean packedOnly;
+
   @Mixin private ReadingOptions reading = new ReadingOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     PutOptions options =
-        checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume)).replacing(replace);
+        checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume))
+            .replacing(replace)
+            .unpacking(!packedOnly);
     if (!reading.given().isEmpty()) {
       options = options.readAs(checked(reading::checked));
     }

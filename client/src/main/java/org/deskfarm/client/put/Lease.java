@@ -32,7 +32,7 @@ final class Lease {
   private static final long RENEW_SECONDS = 10;
   private static final int MOST_OBJECTS_A_REQUEST = 256;
 
-  private record Place(int file, long offset, int length, int checksum) {}
+  private record Place(int file, boolean unpacked, long offset, int length, int checksum) {}
 
   private final Requests requests;
   private final int number;
@@ -56,11 +56,7 @@ final class Lease {
     nextId = new AtomicLong(ObjectIds.first(number));
     begun
         .getArrivedList()
-        .forEach(
-            chunk ->
-                arrived.put(
-                    place(chunk.getFile(), chunk.getChunk()),
-                    chunk.getChunk().getObject().getId()));
+        .forEach(chunk -> arrived.put(place(chunk), chunk.getChunk().getObject().getId()));
     holdsChunks = !arrived.isEmpty();
   }
 
@@ -82,8 +78,8 @@ final class Lease {
   }
 
   /** Whether the put that this one resumes stored that chunk, with the same bytes. */
-  boolean hasArrived(int file, Chunk chunk) {
-    return arrived.containsKey(place(file, chunk));
+  boolean hasArrived(PutChunk chunk) {
+    return arrived.containsKey(place(chunk));
   }
 
   /** Whether a later put would gain by resuming this one. */
@@ -139,8 +135,14 @@ final class Lease {
     }
   }
 
-  private static Place place(int file, Chunk chunk) {
-    return new Place(file, chunk.getOffset(), chunk.getLength(), chunk.getChecksum());
+  private static Place place(PutChunk placed) {
+    Chunk chunk = placed.getChunk();
+    return new Place(
+        placed.getFile(),
+        placed.getUnpacked(),
+        chunk.getOffset(),
+        chunk.getLength(),
+        chunk.getChecksum());
   }
 
   private StoreReply ask(StoreRequest.Builder request) throws Unreachable, InterruptedException {

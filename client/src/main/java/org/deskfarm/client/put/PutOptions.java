@@ -13,29 +13,39 @@ import org.jspecify.annotations.Nullable;
  * @param reading how jobs are to read the files; null leaves that to each job
  */
 public record PutOptions(
-    int chunkSize, boolean resume, boolean code, boolean replace, @Nullable TextOptions reading) {
+    int chunkSize,
+    boolean resume,
+    boolean code,
+    boolean replace,
+    @Nullable TextOptions reading,
+    boolean unpacks) {
   /** Both ends hold a few whole chunks in memory. */
   private static final int LARGEST_CHUNK_SIZE = 256 << 20;
 
   public static final int DEFAULT_CHUNK_SIZE = ChunkCutter.DEFAULT_CHUNK_SIZE;
   public static final PutOptions DEFAULT =
-      new PutOptions(DEFAULT_CHUNK_SIZE, false, false, false, null);
+      new PutOptions(DEFAULT_CHUNK_SIZE, false, false, false, null, true);
   public static final PutOptions CODE =
-      new PutOptions(DEFAULT_CHUNK_SIZE, false, true, false, null);
+      new PutOptions(DEFAULT_CHUNK_SIZE, false, true, false, null, false);
 
   /** Checks a chunk size as the user gave it. */
   public static PutOptions forFiles(long chunkSize, boolean resume) {
     if (chunkSize < 1 || chunkSize > LARGEST_CHUNK_SIZE) {
       throw new IllegalArgumentException("--chunk-size must be from 1 byte to 256MiB");
     }
-    return new PutOptions((int) chunkSize, resume, false, false, null);
+    return new PutOptions((int) chunkSize, resume, false, false, null, true);
   }
 
   public PutOptions replacing(boolean replace) {
-    return new PutOptions(chunkSize, resume, code, replace, reading);
+    return new PutOptions(chunkSize, resume, code, replace, reading, unpacks);
   }
 
   public PutOptions readAs(TextOptions reading) {
-    return new PutOptions(chunkSize, resume, code, replace, reading);
+    return new PutOptions(chunkSize, resume, code, replace, reading, unpacks);
+  }
+
+  /** Whether the text of a large compressed file is stored too, for jobs to read. */
+  public PutOptions unpacking(boolean unpacks) {
+    return new PutOptions(chunkSize, resume, code, replace, reading, unpacks);
   }
 }

@@ -150,9 +150,19 @@ public final class Upload {
 
     PutFile read(int number) throws IOException {
       SourceFile file = source.files.get(number);
-      var cutter = new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(number, cut));
+      TextOptions reading = options.reading();
+      boolean needsWhole = reading != null && TextOptionsCheck.needsWholeFile(reading);
+      var cutter = cutter(number, false);
+      long unpackedSize = 0;
       try (InputStream in = file.open()) {
-        cutter.readFrom(in);
+        boolean large =
+            file instanceof SourceFile.Piped || file.size() >= UnpackedCopy.SMALLEST_FILE_BYTES;
+        if (large && options.unpacks() && !needsWhole) {
+          var text = cutter(number, true);
+          unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
+        } else {
+          cutter.readFrom(in);
+        }
       }
       cutter.close();
       file.requireUnchanged(cutter.size());
@@ -160,29 +170,34 @@ public final class Upload {
           PutFile.newBuilder()
               .setName(file.name())
               .setSize(cutter.size())
-              .setIndivisible(cutter.indivisible());
-      TextOptions reading = options.reading();
-      if (reading != null) {
-        put.setReading(reading)
-            .setIndivisible(cutter.indivisible() || TextOptionsCheck.needsWholeFile(reading));
-      }
-      return put.build();
+              .setUnpackedSize(unpackedSize)
+              .setIndivisible(cutter.indivisible() || needsWhole);
+      return (reading == null ? put : put.setReading(reading)).build();
     }
 
-    private void dispatch(int file, Cut cut) throws IOException {
+    private ChunkCutter cutter(int file, boolean unpacked) {
+      PutChunk place = PutChunk.newBuilder().setFile(file).setUnpacked(unpacked).build();
+      return new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(place, cut));
+    }
+
+    private void dispatch(PutChunk place, Cut cut) throws IOException {
+      int file = place.getFile();
       int length = cut.chunk().getLength();
-      if (lease.hasArrived(file, cut.chunk())) {
+      if (lease.hasArrived(place.toBuilder().setChunk(cut.chunk()).build())) {
         cut.release();
-        resumedBytes.addAndGet(length);
-        progress.update(doneBytes.addAndGet(length), totalBytes);
-      } else if (length <= Pack.LARGEST_FILE_BYTES && length == source.files.get(file).size()) {
+        int counted = place.getUnpacked() ? 0 : length;
+        resumedBytes.addAndGet(counted);
+        progress.update(doneBytes.addAndGet(counted), totalBytes);
+      } else if (!place.getUnpacked()
+          && length <= Pack.LARGEST_FILE_BYTES
+          && length == source.files.get(file).size()) {
         if (!pack.hasRoomFor(cut, options.chunkSize())) {
           sendPack();
         }
         pack.add(file, cut);
         cut.release();
       } else {
-        start((long) cut.bytes().length + length, cost -> send(file, cut, cost));
+        start((long) cut.bytes().length + length, cost -> send(place, cut, cost));
       }
     }
 
@@ -203,7 +218,8 @@ public final class Upload {
     }
   }
 
-  private void send(int file, Cut cut, LongConsumer cost) throws IOException, InterruptedException {
+  private void send(PutChunk place, Cut cut, LongConsumer cost)
+      throws IOException, InterruptedException {
     int length = cut.chunk().getLength();
     ObjectBuffer spare = length < POOLED_BYTES ? null : spareBuffers.poll();
     ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
@@ -211,10 +227,7 @@ public final class Upload {
     cut.release();
     // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
     cost.accept(buffer.capacity());
-    store(
-        chunk.getObject(),
-        buffer,
-        List.of(PutChunk.newBuilder().setFile(file).setChunk(chunk).build()));
+    store(chunk.getObject(), buffer, List.of(place.toBuilder().setChunk(chunk).build()));
     if (length >= POOLED_BYTES) {
       buffer.clear();
       spareBuffers.add(buffer);
@@ -235,7 +248,8 @@ public final class Upload {
     long length = 0;
     for (PutChunk chunk : chunks) {
       PutChunk.Builder placed = chunk.toBuilder().addAllCopies(stored.getCopiesList());
-      length += placed.getChunkBuilder().setObject(object).getLength();
+      placed.getChunkBuilder().setObject(object);
+      length += chunk.getUnpacked() ? 0 : chunk.getChunk().getLength();
       arrived.add(placed.build());
     }
     lease.add(arrived);

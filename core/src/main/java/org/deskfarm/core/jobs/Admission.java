@@ -127,7 +127,8 @@ final class Admission {
   }
 
   private Admitted.Builder size(
-      SubmitJob job, Identity user, Admitted.Builder admitted, FileList files, int slots) {
+      SubmitJob job, Identity user, Admitted.Builder admitted, FileList stored, int slots) {
+    FileList files = stored.asReadBy(job.getProgram());
     checkRoom(files);
     var sizing =
         new Sizing(job.getInputsCount() > 0, files.bytes(), job.getMaps(), Math.max(1, slots));

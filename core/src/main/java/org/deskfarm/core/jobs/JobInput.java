@@ -40,8 +40,8 @@ final class JobInput {
   private final Int2ObjectMap<int[]> chunkStarts = new Int2ObjectOpenHashMap<>();
 
   /** A chunk is cut into slices of about {@code sliceBytes}. */
-  JobInput(FileList files, SubmitJob spec, long sliceBytes) {
-    this.files = files;
+  JobInput(FileList stored, SubmitJob spec, long sliceBytes) {
+    files = stored.asReadBy(spec.getProgram());
     this.sliceBytes =
         spec.getLargestSplitBytes() > 0
             ? Math.max(spec.getLargestSplitBytes(), files.bytes() / MOST_ASKED_SPLITS)

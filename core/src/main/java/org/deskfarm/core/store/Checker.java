@@ -46,6 +46,10 @@ final class Checker {
 
     @Override
     void add(String path, PackedManifest manifest, int from, int to) {
+      PackedManifest text = manifest.unpacked();
+      if (text != null && from == 0) {
+        add(path + ", unpacked", text, 0, text.chunkCount());
+      }
       for (Chunk chunk : manifest.chunks().subList(from, to)) {
         // The file may have been purged since the first page.
         if (table.contains(chunk.getObject().getId())) {

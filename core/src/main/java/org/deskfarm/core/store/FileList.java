@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.FolderFiles;
+import org.deskfarm.format.wire.Program;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,18 @@ public final class FileList {
 
   private final int[] runStarts;
 
+  private final boolean unpacked;
+
+  private FileList(FileList stored) {
+    names = stored.names;
+    files = stored.files;
+    folders = stored.folders;
+    runStarts = stored.runStarts;
+    unpacked = true;
+  }
+
   private FileList(Builder builder) {
+    unpacked = false;
     names = builder.names.toArray(new String[0]);
     files = builder.files.toArray(new Inode[0]);
     folders = builder.folders.toArray(new String[0]);
@@ -41,7 +54,17 @@ public final class FileList {
   }
 
   public PackedManifest manifest(int file) {
-    return files[file].packed();
+    PackedManifest own = files[file].packed();
+    PackedManifest text = unpacked ? own.unpacked() : null;
+    return text != null ? text : own;
+  }
+
+  /**
+   * With the unpacked copies of compressed files, for a Java job. A script may count on getting
+   * such a file whole, as it would from Hadoop.
+   */
+  public FileList asReadBy(Program program) {
+    return program.hasJava() ? new FileList(this) : this;
   }
 
   /** When its put, or the job that wrote it, committed. */
@@ -50,11 +73,11 @@ public final class FileList {
   }
 
   public long bytes() {
-    return Arrays.stream(files).mapToLong(file -> file.packed().size()).sum();
+    return IntStream.range(0, count()).mapToLong(file -> manifest(file).size()).sum();
   }
 
   public long chunks() {
-    return Arrays.stream(files).mapToLong(file -> file.packed().chunkCount()).sum();
+    return IntStream.range(0, count()).mapToLong(file -> manifest(file).chunkCount()).sum();
   }
 
   public FileList withoutEmptyFiles() {

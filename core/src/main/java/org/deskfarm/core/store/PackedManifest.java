@@ -17,6 +17,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's manifest, kept serialised because that takes a quarter of the memory. Any one chunk can
@@ -40,13 +41,23 @@ public final class PackedManifest {
   private final boolean lineInEveryChunk;
   private final boolean rowInEveryChunk;
 
+  /** {@code Manifest.unpacked}, which {@link #bytes} leaves out. */
+  private final @Nullable PackedManifest unpacked;
+
   PackedManifest(Manifest manifest) {
-    bytes = manifest.toByteArray();
+    this(manifest, manifest);
+  }
+
+  /** An unpacked copy goes by the {@link #start} of its file. */
+  private PackedManifest(Manifest manifest, Manifest file) {
+    unpacked = manifest.hasUnpacked() ? new PackedManifest(manifest.getUnpacked(), file) : null;
+    bytes =
+        (unpacked == null ? manifest : manifest.toBuilder().clearUnpacked().build()).toByteArray();
     starts = chunkStarts(bytes);
     checksums = new int[starts.length];
     Arrays.setAll(checksums, this::checksum);
     size = manifest.getSize();
-    start = startOf(manifest);
+    start = startOf(file);
     indivisible = manifest.getIndivisible();
     int longest = 0;
     boolean lines = true;
@@ -82,6 +93,11 @@ public final class PackedManifest {
 
   public long start() {
     return start;
+  }
+
+  /** The stored copy of a compressed file's text, or null. */
+  @Nullable PackedManifest unpacked() {
+    return unpacked;
   }
 
   public int chunkCount() {
@@ -160,13 +176,20 @@ public final class PackedManifest {
     for (int index = 0; index < chunkCount(); index++) {
       action.accept(object(index));
     }
+    if (unpacked != null) {
+      unpacked.forEachObject(action);
+    }
   }
 
   Manifest unpack() {
-    return head().addAllChunks(chunks()).build();
+    Manifest.Builder whole = head().addAllChunks(chunks());
+    return (unpacked == null ? whole : whole.setUnpacked(unpacked.unpack())).build();
   }
 
   ByteString serialised() {
+    if (unpacked != null) {
+      return unpack().toByteString();
+    }
     for (int part = 0; part < checksums.length; part++) {
       verify(part);
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Put {
   private static final Comparator<PutChunk> BY_POSITION =
       Comparator.comparingInt(PutChunk::getFile)
+          .thenComparing(PutChunk::getUnpacked)
           .thenComparingLong(chunk -> chunk.getChunk().getOffset());
 
   final String owner;
@@ -85,23 +86,41 @@ final class Put {
     folder.attach(Paths.names(name), node, node.owner, node.createdMillis);
   }
 
+  /** The chunks of unpacked copies that the client gave up. */
+  List<PutChunk> abandoned(CommitPut commit) {
+    return chunks.stream()
+        .filter(
+            chunk -> chunk.getUnpacked() && commit.getFiles(chunk.getFile()).getUnpackedSize() == 0)
+        .toList();
+  }
+
   private Manifest manifest(int number, PutFile file) {
-    var manifest = Manifest.newBuilder().setKey(request.getKey()).setSize(file.getSize());
+    Manifest.Builder manifest =
+        manifest(file, file.getSize(), start(number, false), start(number, true));
+    if (file.getUnpackedSize() != 0) {
+      manifest.setUnpacked(
+          manifest(file, file.getUnpackedSize(), start(number, true), start(number + 1, false)));
+    }
+    return manifest.setIndivisible(file.getIndivisible()).build();
+  }
+
+  private Manifest.Builder manifest(PutFile file, long size, PutChunk from, PutChunk to) {
+    var manifest = Manifest.newBuilder().setKey(request.getKey()).setSize(size);
     long end = 0;
-    for (PutChunk arrived : chunks.subSet(start(number), start(number + 1))) {
+    for (PutChunk arrived : chunks.subSet(from, to)) {
       if (arrived.getChunk().getOffset() != end) {
         throw untiled(file, end);
       }
       end += arrived.getChunk().getLength();
       manifest.addChunks(arrived.getChunk());
     }
-    if (end != file.getSize()) {
+    if (end != size) {
       throw untiled(file, end);
     }
     if (file.hasReading()) {
       manifest.setReading(file.getReading());
     }
-    return manifest.setIndivisible(file.getIndivisible()).build();
+    return manifest;
   }
 
   private Refused untiled(PutFile file, long offset) {
@@ -110,7 +129,7 @@ final class Put {
         "the chunks of " + Paths.join(path(), file.getName()) + " don't fit it at byte " + offset);
   }
 
-  private static PutChunk start(int file) {
-    return PutChunk.newBuilder().setFile(file).build();
+  private static PutChunk start(int file, boolean unpacked) {
+    return PutChunk.newBuilder().setFile(file).setUnpacked(unpacked).build();
   }
 }

@@ -134,6 +134,7 @@ final class Puts {
     if (put.request.getCode() && node.isFolder()) {
       throw new Refused(INVALID, "job code must be one file");
     }
+    put.abandoned(request).forEach(chunk -> drop(put, chunk));
     var ids = LongArrayList.toList(put.chunks.stream().mapToLong(Put::id));
     long lacking = ids.longStream().filter(id -> table.copies(id) < COPIES).count();
     if (lacking > 0) {

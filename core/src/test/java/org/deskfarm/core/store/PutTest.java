@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -12,7 +13,9 @@ import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.ListFiles;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Remove;
@@ -100,6 +103,38 @@ class PutTest {
     add.addChunksBuilder().getChunkBuilder().getObjectBuilder().setId(theirs);
     assertThatThrownBy(() -> office.ask(StoreRequest.newBuilder().setAddChunks(add)))
         .hasMessageContaining("isn't a new one of this put");
+  }
+
+  @Test
+  void anUnpackedCopyIsHeldWithItsFileAndOneThatWasGivenUpIsDropped() {
+    int lease = office.begin(to("/gz")).getLease();
+    var add = AddChunks.newBuilder().setLease(lease);
+    for (int i = 0; i < 4; i++) {
+      StoredObject stored =
+          office.write(
+              ObjectIds.first(lease) + i,
+              List.of(office.peer("0"), office.peer("1"), office.peer("2")));
+      PutChunk.Builder chunk = add.addChunksBuilder().setFile(i / 2).setUnpacked(i % 2 == 1);
+      chunk.addAllCopies(stored.getCopiesList());
+      chunk.getChunkBuilder().setObject(stored.getObject()).setLength(i % 2 == 1 ? 9 : 1);
+    }
+    var commit = CommitPut.newBuilder().setLease(lease);
+    commit.addFilesBuilder().setName("a").setSize(1).setUnpackedSize(9);
+    commit.addFilesBuilder().setName("b").setSize(1);
+    office.ask(StoreRequest.newBuilder().setAddChunks(add));
+    office.ask(StoreRequest.newBuilder().setCommitPut(commit));
+    office.run(5_000);
+
+    assertThat(office.copiesOnDisks()).isEqualTo(9);
+    assertThat(office.fsck().getObjects()).isEqualTo(3);
+    FileList files = office.catalogue.select(List.of("/gz")).files();
+    Program java = Program.newBuilder().setJava(JavaProgram.getDefaultInstance()).build();
+    assertThat(files.asReadBy(java).bytes()).isEqualTo(9 + 1);
+    assertThat(files.asReadBy(Program.getDefaultInstance()).bytes()).isEqualTo(1 + 1);
+    var objects = new LongArrayList();
+    PackedManifest.parse(files.manifest(0).serialised()).forEachObject(objects::add);
+    assertThat(objects.toLongArray())
+        .containsExactly(ObjectIds.first(lease), ObjectIds.first(lease) + 1);
   }
 
   @Test

@@ -15,7 +15,7 @@ import org.deskfarm.format.text.FileKind;
 import org.jspecify.annotations.Nullable;
 
 /** A compressed file's content. What the codec objects to is the input's fault, not the disk's. */
-final class Unpacker extends BulkInputStream {
+public final class Unpacker extends BulkInputStream {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private interface Codec {
@@ -37,7 +37,7 @@ final class Unpacker extends BulkInputStream {
   }
 
   /** Null if files of this kind aren't compressed text. */
-  static @Nullable InputStream open(FileKind kind, InputStream packed) throws IOException {
+  public static @Nullable InputStream open(FileKind kind, InputStream packed) throws IOException {
     return switch (kind) {
       case GZIP -> new Unpacker("gzip", Gunzip::new, packed);
       case ZLIB -> new Unpacker("deflate", Inflated::new, packed);
