@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.deskfarm.cli.dashboard.Browser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +59,37 @@ final class DashboardIT {
         farm.peer(Integer.parseInt(leader)).crash();
         Farm.eventually("it says so", () -> !object(link, "office").get("quorum").getAsBoolean());
         assertThat(read(link, "metrics")).contains("deskfarm_quorum 0.0");
+      } finally {
+        dashboard.process.destroy();
+      }
+    }
+  }
+
+  @Test
+  void theBrowserSaysWhyAJobFailedOrWaitsAndWhatAnOutageCostIt() throws Exception {
+    try (Farm farm = Farm.start(folder, 3);
+        var browser = new Browser(folder)) {
+      farm.ok("put", Samples.text(folder.resolve("in"), "a\tb\n"), "/in");
+      Deskfarm dashboard = farm.begin("dashboard", "--input", "/i*");
+      try {
+        Farm.eventually("there is a link", () -> dashboard.out().endsWith("/\n"));
+        browser.open(URI.create(dashboard.out().strip()));
+        browser.awaitText("tonight", "In reach", "1 of 1 chunk");
+        String fails = "sh -c 'echo rates are $((40 + 2)) days old >&2; exit 1'";
+        farm.refused("stream", "--mapper", fails, "--input", "/in", "--output", "/o");
+        browser.awaitText("story", "rates are 42 days old", ", failed ", "Failures:");
+
+        int leader = farm.leader();
+        farm.peer((leader + 1) % 3).crash();
+        browser.awaitText("tonight", "Cannot commit");
+        farm.ok("stream", "--mapper", "cat", "--input", "/in", "--output", "/o", "--detach");
+        browser.awaitText("story", "its output can't be stored");
+
+        farm.peer(leader).crash();
+        browser.awaitText("trouble", "No leader answers");
+        Thread.sleep(12_000);
+        farm.launchAll();
+        browser.awaitText("story", ", committed ", "Output /o: 1 record", "Outage: no leader");
       } finally {
         dashboard.process.destroy();
       }

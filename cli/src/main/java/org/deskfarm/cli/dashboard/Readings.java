@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
+import org.deskfarm.cli.jobs.JobStory;
 import org.deskfarm.cli.office.StatusJson;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.core.env.Refused;
@@ -16,7 +17,9 @@ import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Margin;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Span;
 
@@ -66,6 +69,17 @@ final class Readings implements Server.Source {
   }
 
   @Override
+  public JsonElement story(long id) throws IOException, InterruptedException {
+    JobStatus job = cluster.jobs().status(id);
+    try {
+      boolean failed = job.getState() == JobState.FAILED;
+      return JobStory.of(job, failed ? cluster.jobs().logs(id) : List.of());
+    } catch (Refused someoneElses) {
+      return JobStory.of(job, List.of());
+    }
+  }
+
+  @Override
   public byte[] metrics() throws IOException, InterruptedException {
     try {
       return Metrics.of(status.get(), jobs.get(), census.get());
@@ -76,7 +90,9 @@ final class Readings implements Server.Source {
 
   private JsonElement checkInputs() throws IOException, InterruptedException {
     var checked = new JsonObject();
-    for (String path : inputs) {
+    // The census counts the trash and knows no names, but is enough to show that all is well.
+    boolean doubt = census.get().chunks().getOrDefault(Margin.OUT_OF_REACH, 0L) > 0;
+    for (String path : inputs.isEmpty() && doubt ? List.of("/") : inputs) {
       var input = new JsonObject();
       try {
         FsckReport report = cluster.names().fsck(path);

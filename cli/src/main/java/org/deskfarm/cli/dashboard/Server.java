@@ -33,11 +33,14 @@ final class Server implements AutoCloseable {
 
     JsonElement timeline(long job) throws IOException, InterruptedException;
 
+    JsonElement story(long job) throws IOException, InterruptedException;
+
     byte[] metrics() throws IOException, InterruptedException;
   }
 
   private static final String LOOPBACK = "127.0.0.1";
   private static final String TIMELINE = "timeline/";
+  private static final String STORY = "story/";
   private static final List<String> SCRIPTS =
       List.of("page.js", "text.js", "floors.js", "timeline.js");
   private static final Map<String, String> HEADERS =
@@ -110,6 +113,8 @@ final class Server implements AutoCloseable {
         case String _ when SCRIPTS.contains(name) -> sendFile(exchange, "text/javascript", name);
         case String _ when name.matches(TIMELINE + "\\d{1,18}") ->
             send(exchange, source.timeline(Long.parseLong(name.substring(TIMELINE.length()))));
+        case String _ when name.matches(STORY + "\\d{1,18}") ->
+            send(exchange, source.story(Long.parseLong(name.substring(STORY.length()))));
         default -> refuse(exchange, 404, "There is no such page.");
       }
     } catch (Refused | IOException | InterruptedException e) {

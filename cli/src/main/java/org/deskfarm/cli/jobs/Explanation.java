@@ -76,7 +76,7 @@ final class Explanation {
         duration(times.getLongestRunMillis()));
   }
 
-  private List<String> findings() {
+  List<String> findings() {
     List<String> findings = new ArrayList<>();
     if (job.hasStall()) {
       findings.add("Stalled: " + JobText.stall(job.getStall()) + ".");
@@ -116,6 +116,9 @@ final class Explanation {
     addCount(
         findings, "Reruns", figures.getFinishedReducesRerun(), "finished reducer", "ran again");
     addCount(findings, "Coordinator", figures.getLeaderChanges(), "change", "of leader");
+    if (figures.getOutageMillis() > 0) {
+      findings.add("Outage: no leader for about " + duration(figures.getOutageMillis()) + ".");
+    }
     if (figures.getWastedTaskMillis() > 0) {
       findings.add("Waste: " + duration(figures.getWastedTaskMillis()) + " of task time in all.");
     }

@@ -73,6 +73,7 @@ public final class JobJson {
     json.addProperty("waiting_seconds", seconds(figures.getQueuedMillis()));
     json.addProperty("after_seconds", seconds(figures.getAfterMillis()));
     json.addProperty("suspended_seconds", seconds(figures.getSuspendedMillis()));
+    json.addProperty("outage_seconds", seconds(figures.getOutageMillis()));
     json.addProperty("leader_changes", figures.getLeaderChanges());
     json.addProperty("first_map_done_seconds", seconds(figures.getFirstMapDoneMillis()));
     json.addProperty("maps_done_seconds", seconds(figures.getMapsDoneMillis()));

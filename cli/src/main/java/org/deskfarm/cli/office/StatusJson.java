@@ -51,6 +51,8 @@ public final class StatusJson {
     var json = new JsonObject();
     json.addProperty("name", StatusText.name(peer));
     json.addProperty("state", StatusText.state(peer));
+    json.addProperty("draining", peer.getInfo().getDraining());
+    json.addProperty("removed", peer.getRemoved());
     json.addProperty("floor", peer.getInfo().getContact().getFloor());
     json.addProperty("slots", peer.getInfo().getSlots());
     json.addProperty("running_attempts", peer.getRunningAttempts());

@@ -1,10 +1,10 @@
 // The map: a tile for each PC. Tiles are kept between readings, and touched only if they change.
 
-import {byId, bytes, count, element, naturally, number} from './text.js';
+import {byId, bytes, count, element, naturally, write} from './text.js';
 
 const LABELLED_UP_TO = 64;
 const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', away: 'away', lost: 'lost',
-  quarantined: 'quarantined'};
+  quarantined: 'quarantined', draining: 'draining', removed: 'removed'};
 
 const tiles = new Map();
 const tallies = new Map();
@@ -12,6 +12,8 @@ let office = null;
 let plan = '';
 
 function stateOf(peer) {
+  if (peer.removed) return 'removed';
+  if (peer.draining) return 'draining';
   if (office.quarantined.some(held => held.name === peer.name)) return 'quarantined';
   if (peer.state !== 'present') return peer.state;
   if (peer.slots === 0) return 'busy';
@@ -67,12 +69,12 @@ export function showFloors(latest) {
     const faded = peer.name.toLowerCase().includes(sought) ? '' : 'faded';
     const look = `pc ${stateOf(peer)} ${roleOf(peer)} ${faded}`;
     if (tile.className !== look) tile.className = look;
-    if (labelled) tile.lastChild.textContent = activityOf(peer);
+    if (labelled) write(tile.lastChild, activityOf(peer));
   }
   for (const [floor, peers] of floors) {
     const states = Map.groupBy(peers, stateOf);
-    tallies.get(floor).textContent = Object.keys(WORDS).filter(state => states.has(state))
-      .map(state => `${number(states.get(state).length)} ${WORDS[state]}`).join(' · ');
+    write(tallies.get(floor), Object.keys(WORDS).filter(state => states.has(state))
+      .map(state => `${count(states.get(state).length, 'PC')} ${WORDS[state]}`).join(' · '));
   }
 }
 

@@ -1,10 +1,12 @@
 // Reads the cluster over and over, and fills in the page.
 
 import {showFloors} from './floors.js';
-import {byId, bytes, count, duration, element, meter, number, sum} from './text.js';
+import {byId, bytes, count, duration, element, fill, meter, number, sum, write} from './text.js';
 import {showTimeline} from './timeline.js';
 
 const NAMED = 8;
+const COPIES = 3;
+const CHUNK_BYTES = 22e6;
 const MARGINS = {
   OUT_OF_REACH: ['Out of reach', 'bad'],
   ONLY_COPY: ['One copy, no parity', 'bad'],
@@ -18,10 +20,14 @@ const troubles = new Map();
 const jobRows = new Map();
 let jobs = [];
 let picked = null;
+let told = null;
+let obstacles = [];
 
-async function read(name) {
-  const response = await fetch(name).catch(() => {
-    throw new Error('`deskfarm dashboard` is no longer running.');
+async function read(name, seconds = 30) {
+  const response = await fetch(name, {signal: AbortSignal.timeout(1000 * seconds)}).catch(error => {
+    throw new Error(error.name === 'TimeoutError'
+      ? `\`deskfarm dashboard\` has not answered for ${seconds} s, so these figures are old.`
+      : '`deskfarm dashboard` is no longer running.');
   });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
@@ -37,7 +43,7 @@ async function keep(reading, leastPause) {
     } catch (error) {
       troubles.set(reading, error.message);
     }
-    byId('trouble').textContent = troubles.get(readOffice) ?? [...troubles.values()].join(' ');
+    write(byId('trouble'), troubles.get(readOffice) ?? [...new Set(troubles.values())].join(' '));
     byId('trouble').hidden = troubles.size === 0;
     const pause = Math.min(5000, Math.max(leastPause, 5 * (performance.now() - start)));
     await new Promise(resolve => setTimeout(resolve, pause));
@@ -45,22 +51,25 @@ async function keep(reading, leastPause) {
 }
 
 function showFigure(id, tone, headline, ...notes) {
-  byId(id).lastElementChild.replaceChildren(
+  fill(byId(id).lastElementChild,
     element('p', `headline ${tone}`, headline), ...notes.map(note => element('p', 'note', note)));
 }
 
 async function readOffice() {
-  const office = await read('office');
+  const office = await read('office', 12);
   if (!office.quorum) {
     const missing = office.missing_seats.join(', ') || 'none';
     throw new Error(`No leader answers, so jobs and files wait. Seats that are missing: ${missing}.`);
   }
-  byId('coordinator').textContent = `PC ${office.leader} leads · `
-    + `${office.seats.length - office.missing_seats.length} of ${count(office.seats.length, 'seat')} present`;
+  write(byId('coordinator'), `PC ${office.leader} leads · `
+    + `${office.seats.length - office.missing_seats.length} of ${count(office.seats.length, 'seat')} present`);
   byId('clock').textContent = `As of ${new Date().toLocaleTimeString()}`;
-  const here = office.peers.filter(peer => peer.state === 'present');
-  showFigure('present', '', `${number(office.peers_present)} of ${number(office.peers.length)}`,
-    `${number(office.peers_away)} away, ${number(office.peers_lost)} lost · `
+  const members = office.peers.filter(peer => !peer.removed);
+  const inState = state => members.filter(peer => peer.state === state);
+  const here = inState('present');
+  obstacles = obstaclesTo(here.filter(peer => !peer.draining), office.jobs);
+  showFigure('present', '', `${number(here.length)} of ${number(members.length)}`,
+    `${number(inState('away').length)} away, ${number(inState('lost').length)} lost · `
     + `${bytes(sum(here, peer => peer.used_bytes))} on their disks`);
   showFigure('tasks', '', number(sum(here, peer => peer.running_attempts)),
     `${count(office.running_jobs, 'job')} sharing ${count(sum(here, peer => peer.slots), 'slot')}`);
@@ -72,9 +81,19 @@ async function readOffice() {
   showJobs();
 }
 
+/** What would keep a job from committing, though its input can be read. */
+function obstaclesTo(here, allJobs) {
+  const roomy = here.filter(peer => peer.free_bytes >= CHUNK_BYTES).length;
+  return [
+    roomy < COPIES && `An output needs ${COPIES} PCs that are present and have room, and there are ${roomy}.`,
+    here.every(peer => peer.slots === 0) && 'No PC that is present has a slot for tasks.',
+    ...allJobs.filter(job => job.stall?.chunks === 0).slice(0, 1).map(job => `Job ${job.id} is ${job.stall.reason}.`),
+  ].filter(Boolean);
+}
+
 function showQuarantine(peers) {
   byId('quarantine').hidden = peers.length === 0;
-  byId('quarantine').lastElementChild.replaceChildren(...peers.flatMap(peer => {
+  fill(byId('quarantine').lastElementChild, ...peers.flatMap(peer => {
     const latest = peer.outputs.toReversed().slice(0, NAMED).map(output => `${output.path} (job ${output.job})`);
     const more = peer.outputs.length > NAMED ? ` and ${number(peer.outputs.length - NAMED)} more` : '';
     return [
@@ -91,7 +110,9 @@ const unfinished = job => job.state === 'running' || job.state === 'waiting';
 
 const timeLeft = job => unfinished(job) && job.seconds_left !== null ? ` · about ${duration(job.seconds_left)} left` : '';
 
-const toneOf = job => job.stall || job.late ? 'warn' : {running: 'map', committed: 'good', failed: 'bad'}[job.state] ?? 'dropped';
+const queued = job => job.state === 'running' && !job.stall && job.running_attempts === 0 && job.waiting_seconds > 0;
+
+const toneOf = job => job.stall || queued(job) || job.late ? 'warn' : {running: 'map', committed: 'good', failed: 'bad'}[job.state] ?? 'dropped';
 
 /** Rows are kept between readings, so that a click or the keyboard's focus is never lost. */
 function rowOf(job) {
@@ -99,14 +120,15 @@ function rowOf(job) {
     jobRows.set(job.id, element('button', 'job'));
     jobRows.get(job.id).addEventListener('click', () => {
       picked = job.id;
+      getSelection().empty();
       showJobs();
     });
   }
   const row = jobRows.get(job.id);
   const state = job.state === 'running' ? `${Math.floor(100 * job.progress)}%` : job.state;
   row.ariaPressed = job === chosenJob();
-  row.replaceChildren(
-    element('div', 'line', element('b', '', job.name), element('span', '', (job.stall ? 'stalled' : state) + (job.late ? ', late' : ''))),
+  fill(row,
+    element('div', 'line', element('b', '', job.name), element('span', '', (job.stall ? 'stalled' : queued(job) ? 'queued' : state) + (job.late ? ', late' : ''))),
     meter(toneOf(job), unfinished(job) ? job.progress : 1),
     element('div', 'note', `Job ${job.id} · ${job.user} · ${bytes(job.input_bytes)} · ${duration(job.seconds)}${timeLeft(job)}`));
   return row;
@@ -120,13 +142,20 @@ function showJobs() {
   }
   const job = chosenJob();
   if (!job) return;
-  byId('chosen').textContent = `Task timeline · job ${job.id}, ${job.name}`;
-  const story = [element('p', 'note', [
+  write(byId('chosen'), `Task timeline · job ${job.id}, ${job.name}`);
+  const submitted = new Date(job.submitted);
+  const ended = unfinished(job) ? '' : `, ${job.state} ${new Date(+submitted + 1000 * job.seconds).toLocaleString()}`;
+  const written = job.state === 'committed' ? `: ${count(job.output_records, 'record')}, ${bytes(job.output_bytes)}` : '';
+  const story = [
+    element('p', 'note', `Submitted ${submitted.toLocaleString()}${ended}`),
+    element('p', 'note', `Output ${job.output}${written}`),
+  ];
+  story.push(element('p', 'note', [
     `${count(job.maps, 'map')} and ${number(job.reducers_done)} of ${count(job.reducers, 'reducer')} done`,
-    `${count(job.departed_attempts, 'attempt')} lost to departures`,
+    `${job.leader_changes > 0 ? 'at least ' : ''}${count(job.departed_attempts, 'attempt')} lost to departures`,
     `${count(job.finished_maps_rerun, 'finished map')} run again`,
     count(job.leader_changes, 'change') + ' of leader',
-  ].join(' · '))];
+  ].join(' · ')));
   if (job.state === 'waiting') story.push(element('p', 'note', `It starts after job ${job.after.join(' and job ')}.`));
   if (job.deadline) {
     const miss = unfinished(job) ? 'It is set to miss' : 'It missed';
@@ -135,12 +164,20 @@ function showJobs() {
   }
   if (job.failure) story.push(element('pre', 'bad', job.failure));
   if (job.stall) story.push(element('p', 'warn', `It is ${job.stall.reason}.`));
-  byId('story').replaceChildren(...story);
+  if (queued(job)) story.push(element('p', 'warn', 'It is waiting for slots that other jobs have.'));
+  if (told?.id === job.id) {
+    if (told.last_words) story.push(element('pre', '', told.last_words));
+    story.push(...told.findings.filter(line => !line.startsWith('Stalled')).map(line => element('p', 'note', line)));
+  }
+  fill(byId('story'), ...story);
 }
 
 async function readTimeline() {
   const job = chosenJob();
-  if (job) showTimeline(job.id, await read(`timeline/${job.id}`));
+  if (!job) return;
+  showTimeline(job.id, await read(`timeline/${job.id}`));
+  told = await read(`story/${job.id}`);
+  showJobs();
 }
 
 function advise(advice, holders) {
@@ -149,23 +186,28 @@ function advise(advice, holders) {
   return names.length === 0 ? [] : [element('p', 'advice', element('b', '', advice), names.slice(0, NAMED).join(', ') + more)];
 }
 
-function showInputs(inputs, outOfReach, total) {
-  const checked = inputs.length > 0 ? inputs : [['Every stored file', {chunks: total, unreachable: outOfReach}]];
+const destroyed = problem => problem.endsWith('no copy is left');
+
+function showInputs(checked, total) {
   const notes = checked.flatMap(([path, input]) => input.refusal ? [input.refusal] : [
     `${path}: ${number(input.chunks - input.unreachable)} of ${count(input.chunks, 'chunk')} readable`,
-    ...(input.unreachable > 0 ? input.problems?.slice(0, 2) ?? [] : []),
+    ...(input.unreachable > 0 ? input.problems.toSorted((a, b) => destroyed(b) - destroyed(a)).slice(0, 2) : []),
   ]);
+  if (checked.length === 0 && total > 0) notes.push('Every stored file can be read.');
+  notes.push(...obstacles);
   if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
+  else if (checked.some(([, input]) => input.problems.some(destroyed))) showFigure('tonight', 'bad', 'Data lost', ...notes);
   else if (checked.some(([, input]) => input.unreachable > 0)) showFigure('tonight', 'bad', 'Out of reach', ...notes);
-  else if (checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
+  else if (obstacles.length > 0) showFigure('tonight', 'bad', 'Cannot commit', ...notes);
+  else if (total === 0 || checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
   else showFigure('tonight', 'good', 'In reach', ...notes);
 }
 
 async function readData() {
-  const data = await read('data');
+  const data = await read('data', 120);
   const total = sum(Object.values(data.chunks), chunks => chunks);
-  showInputs(Object.entries(data.inputs), data.chunks.OUT_OF_REACH, total);
-  byId('margins').replaceChildren(
+  showInputs(Object.entries(data.inputs), total);
+  fill(byId('margins'),
     ...Object.entries(MARGINS).map(([margin, [words, tone]]) => {
       const chunks = data.chunks[margin];
       return element('div', chunks > 0 ? 'margin' : 'margin none',

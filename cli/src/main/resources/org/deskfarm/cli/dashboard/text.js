@@ -9,10 +9,24 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+/** Gives a parent these children, but leaves alone those that are unchanged or hold a selection. */
+export function fill(parent, ...children) {
+  const selection = getSelection();
+  const old = [...parent.childNodes];
+  children.forEach((child, place) => {
+    const held = old[place] && !selection.isCollapsed && selection.containsNode(old[place], true);
+    if (!old[place]) parent.append(child);
+    else if (!held && !old[place].isEqualNode(child)) old[place].replaceWith(child);
+  });
+  old.slice(children.length).forEach(child => child.remove());
+}
+
+export const write = (parent, text) => fill(parent, new Text(text));
+
 export function meter(className, fraction) {
-  const fill = element('div', className);
-  fill.style.width = `${100 * fraction}%`;
-  return element('div', 'meter', fill);
+  const bar = element('div', className);
+  bar.style.width = `${100 * fraction}%`;
+  return element('div', 'meter', bar);
 }
 
 export const number = value => value.toLocaleString('en-US');

@@ -1,13 +1,13 @@
 // One job's attempts on a canvas: a band for each PC, and in it a lane for each attempt at a time.
 
-import {byId, count, duration, naturally} from './text.js';
+import {byId, count, duration, naturally, write} from './text.js';
 
 const AXIS = 22;
 const TALLEST = 360;
 const STEPS = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 const OUTCOMES = {
   running: 'running', finished: 'finished', failed: 'failed', departed: 'its PC left',
-  dropped: 'not needed', unknown: 'last seen under an earlier leader',
+  dropped: 'not needed', unknown: 'its end was lost with the leader',
 };
 
 const canvas = byId('timeline');
@@ -44,15 +44,17 @@ function colourOf(span) {
   if (span.outcome === 'running' || span.outcome === 'finished') {
     return span.task.startsWith('map') ? 'map' : 'reduce';
   }
-  return span.outcome === 'unknown' ? 'dropped' : span.outcome;
+  return span.outcome === 'unknown' ? 'departed' : span.outcome;
 }
 
 function draw() {
   const bands = arrange();
+  const lost = [...spans.values()].filter(span => span.outcome === 'unknown').length;
   canvas.hidden = bands.length === 0;
-  byId('span').textContent = canvas.hidden
+  write(byId('span'), canvas.hidden
     ? 'The leader remembers no attempts of this job.'
-    : `${count(spans.size, 'attempt')} on ${count(bands.length, 'PC')}. Point at one for its details.`;
+    : `${count(spans.size, 'attempt')} on ${count(bands.length, 'PC')}. `
+      + (lost > 0 ? `${count(lost, 'attempt')} lost with a leader. ` : '') + 'Point at one for its details.');
   if (canvas.hidden) return;
 
   const height = Math.min(TALLEST, 40 * bands.length);
@@ -64,7 +66,7 @@ function draw() {
   canvas.height = (height + AXIS) * devicePixelRatio;
   const style = getComputedStyle(canvas);
   const colours = Object.fromEntries(
-    ['map', 'reduce', 'departed', 'failed', 'dropped', 'line', 'quiet']
+    ['map', 'reduce', 'departed', 'failed', 'dropped', 'line']
       .map(name => [name, style.getPropertyValue(`--${name}`)]));
   const pen = canvas.getContext('2d');
   pen.scale(devicePixelRatio, devicePixelRatio);
@@ -78,7 +80,7 @@ function draw() {
   for (let tick = 0; tick <= last; tick += step) {
     pen.fillStyle = colours.line;
     pen.fillRect(x(tick), 0, 1, height + 4);
-    pen.fillStyle = colours.quiet;
+    pen.fillStyle = getComputedStyle(byId('span')).color;
     pen.fillText(duration(tick), x(tick), height + AXIS / 2 + 3);
   }
 

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
+import org.deskfarm.cli.jobs.JobStory;
 import org.deskfarm.cli.office.StatusJson;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobStatus;
@@ -22,6 +24,12 @@ import org.deskfarm.format.wire.Stall;
 final class BigOffice implements Server.Source {
   static final int PEERS = 4_000;
   static final String MARKUP = "<img src=x onerror=alert(1)>\"\n";
+
+  final AtomicInteger readings = new AtomicInteger();
+  volatile boolean hung;
+
+  /** A new leader knows no attempts. */
+  volatile boolean newLeader;
 
   private final Random random = new Random(1);
   private final JobStatus job =
@@ -52,6 +60,9 @@ final class BigOffice implements Server.Source {
       if (random.nextInt(10) < 7) {
         peer.setPresence(Presence.PRESENT).setRunningAttempts(random.nextInt(3));
       }
+      if (number == 1) {
+        peer.setPresence(Presence.LOST).setRemoved(true);
+      }
       for (int task = 0; task < 5; task++) {
         spans.add(
             Span.newBuilder()
@@ -65,10 +76,15 @@ final class BigOffice implements Server.Source {
                 .build());
       }
     }
+    spans.set(0, spans.getFirst().toBuilder().setOutcome(Span.Outcome.RUNNING).build());
   }
 
   @Override
-  public JsonElement office() {
+  public JsonElement office() throws InterruptedException {
+    if (hung) {
+      Thread.sleep(60_000);
+    }
+    readings.incrementAndGet();
     JsonObject office = StatusJson.of(status.build());
     office.add("jobs", JsonOption.array(List.of(job), JobJson::of));
     return office;
@@ -77,13 +93,24 @@ final class BigOffice implements Server.Source {
   @Override
   public JsonElement data() {
     JsonObject data = new Gson().toJsonTree(census).getAsJsonObject();
-    data.add("inputs", new JsonObject());
+    var input = new JsonObject();
+    input.addProperty("chunks", 9);
+    input.addProperty("unreachable", 1);
+    input.add("problems", JsonOption.strings(List.of("/may.csv can't be read: no copy is left")));
+    var inputs = new JsonObject();
+    inputs.add("/", input);
+    data.add("inputs", inputs);
     return data;
   }
 
   @Override
   public JsonElement timeline(long id) {
-    return JsonOption.array(spans, Readings::describe);
+    return JsonOption.array(newLeader ? List.of() : spans, Readings::describe);
+  }
+
+  @Override
+  public JsonElement story(long id) {
+    return JobStory.of(job, List.of());
   }
 
   @Override

@@ -1,28 +1,37 @@
 package org.deskfarm.cli.dashboard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The dashboard of a large office: who is let in, and what a real browser makes of it. */
 class ServerTest {
+  /** The least contrast of a note with its card, by the formula of WCAG. */
+  private static final String CONTRAST =
+      """
+      (light => Math.min(...['light', 'dark'].map(scheme => {
+        document.documentElement.style.colorScheme = scheme;
+        const text = light(getComputedStyle(document.getElementById('pc')).color);
+        const card = light(getComputedStyle(document.getElementById('tasks')).backgroundColor);
+        return Math.max(text, card) / Math.min(text, card);
+      })))(colour => colour.match(/\\d+/g).reduce(
+        (total, part, at) => total + [0.2126, 0.7152, 0.0722][at] * ((part / 255 + 0.055) / 1.055) ** 2.4, 0.05))\
+      """;
+
+  private final BigOffice office = new BigOffice();
   private final Server server;
   private final URI link;
 
   ServerTest() throws IOException {
-    server = new Server(0, new BigOffice());
+    server = new Server(0, office);
     link = URI.create(server.link());
   }
 
@@ -58,48 +67,33 @@ class ServerTest {
 
   @Test
   void aBrowserShowsEveryPcAndNamesStayText(@TempDir Path folder) throws Exception {
-    String page = render(folder);
-    assertThat(Pattern.compile("class=\"pc ").matcher(page).results()).hasSize(BigOffice.PEERS);
-    assertThat(page)
-        .contains("20,000 attempts on 4,000 PCs", "headline bad\">Out of reach", "stalled")
-        .contains("Task timeline · job 1, &lt;img src=x", "Bring back PCs </b>&lt;img src=x")
-        .contains("role=\"alert\" hidden");
-    assertThat(page.replaceAll("data-name=\"[^\"]*\"", "")).doesNotContain("<img");
-  }
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("span", "20,000 attempts on 4,000 PCs");
+      browser.awaitText("tonight", "Data lost", "/may.csv");
+      browser.awaitText("jobs", "stalled");
+      browser.awaitText("chosen", "Task timeline · job 1, <img src=x");
+      browser.awaitText("margins", "Bring back PCs <img src=x");
+      browser.awaitText("floors", "PCs running tasks", "1 PC removed");
+      browser.awaitText("present", "of 3,999", " 0 lost");
+      assertThat(browser.evaluate("document.querySelectorAll('.pc').length"))
+          .isEqualTo("" + BigOffice.PEERS);
+      assertThat(browser.evaluate("document.images.length")).isEqualTo("0");
+      assertThat(browser.text("trouble")).isEmpty();
+      assertThat(Double.parseDouble(browser.evaluate(CONTRAST))).isGreaterThan(7);
 
-  /** The page after its scripts have run, in a browser that can reach nothing else. */
-  private String render(Path folder) throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + folder.resolve("browser"),
-                "--virtual-time-budget=6000",
-                "--dump-dom",
-                link.toString()));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
+      browser.evaluate("getSelection().selectAllChildren(document.querySelector('#story pre'))");
+      office.newLeader = true;
+      int before = office.readings.get();
+      browser.awaitText("span", "1 attempt lost with a leader");
+      for (int wait = 0; wait < 600 && office.readings.get() < before + 2; wait++) {
+        Thread.sleep(100);
+      }
+      assertThat(browser.evaluate("getSelection()")).startsWith("<img src=x");
+
+      office.hung = true;
+      browser.awaitText("trouble", "these figures are old");
     }
-    Path page = folder.resolve("page");
-    Path errors = folder.resolve("errors");
-    Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(page.toFile())
-            .redirectError(errors.toFile())
-            .start();
-    try {
-      assertThat(browser.waitFor(2, MINUTES)).as("the browser ended").isTrue();
-      assertThat(browser.exitValue()).as(Files.readString(errors)).isZero();
-    } finally {
-      browser.destroyForcibly();
-    }
-    return Files.readString(page);
   }
 
   /** By hand, because Java's own client won't send another Host. */

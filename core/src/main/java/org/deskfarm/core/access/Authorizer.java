@@ -157,6 +157,10 @@ public final class Authorizer {
 
   public void describe(ClusterStatus.Builder status) {
     status.setFeatureLevel(level.current());
+    for (var peer : status.getPeersBuilderList()) {
+      String name = peer.getInfo().getContact().getName();
+      peer.setRemoved(register.isRevoked(new Identity(Identity.Role.PEER, name)));
+    }
   }
 
   private void renew(Call call) {

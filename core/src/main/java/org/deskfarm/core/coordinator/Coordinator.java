@@ -36,6 +36,9 @@ public final class Coordinator implements Replica {
   /** Time stands still rather than go back by less than this. It is part of the log's format. */
   private static final long SKEW_MILLIS = 600_000;
 
+  /** A leader logs the time every 10 s, so a longer silence means that there was none. */
+  private static final long OUTAGE_MILLIS = 12_000;
+
   private final Loop loop;
   private final Notary notary;
   private final Release release;
@@ -63,6 +66,11 @@ public final class Coordinator implements Replica {
   @Override
   public Reply apply(LogRecord record) {
     boolean wasAhead = record.getTimeAgreed() && record.getTimeMillis() < time - SKEW_MILLIS;
+    long silence = record.getTimeMillis() - time;
+    // The release's records have no agreed time, and replay as they did.
+    if (record.getTimeAgreed() && silence > OUTAGE_MILLIS) {
+      jobs.outage(silence);
+    }
     time = wasAhead ? record.getTimeMillis() : Math.max(time, record.getTimeMillis());
     return record.hasRequest()
         ? answers.once(record.getRequest(), () -> recordedChange(record))

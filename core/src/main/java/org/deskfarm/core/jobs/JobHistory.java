@@ -187,6 +187,11 @@ final class JobHistory {
     status.getFiguresBuilder().setShuffleBytes(shuffleBytes() + bytes);
   }
 
+  void outage(long millis) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures.setOutageMillis(figures.getOutageMillis() + millis);
+  }
+
   void leaderChanged() {
     status.getFiguresBuilder().setLeaderChanges(status.getFigures().getLeaderChanges() + 1);
   }

@@ -119,6 +119,11 @@ public final class JobTable {
     storage.states().dropWorkOf(peer);
   }
 
+  /** The cluster has had no leader for so long. */
+  public void outage(long millis) {
+    running.values().forEach(job -> job.history.outage(millis));
+  }
+
   JobStorage storage() {
     return storage;
   }

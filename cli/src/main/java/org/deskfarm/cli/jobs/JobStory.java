@@ -1,0 +1,20 @@
+package org.deskfarm.cli.jobs;
+
+import com.google.gson.JsonObject;
+import java.util.List;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.JobStatus;
+
+/** What {@code job explain} and a failed {@code run} say of a job, for the dashboard. */
+public final class JobStory {
+  private JobStory() {}
+
+  public static JsonObject of(JobStatus job, List<AttemptLog> logs) {
+    var json = new JsonObject();
+    json.addProperty("id", job.getJob());
+    json.add("findings", JsonOption.strings(new Explanation(job).findings()));
+    json.addProperty("last_words", JobText.lastWords(job, logs));
+    return json;
+  }
+}
