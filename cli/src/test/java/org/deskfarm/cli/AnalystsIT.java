@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,10 +116,35 @@ class AnalystsIT {
         test -s risk-claims
         cmp risk-claims risk-parquet
         cmp some-claims some-parquet
+        [ "$(deskfarm ls /some-parquet | grep -c part-)" -gt 10 ]
         python -c 'import pandas; assert pandas.read_csv("claims.csv").equals(pandas.read_csv("parquet.csv"))'
         deskfarm get /parquet back
         diff -r parquet back
         """);
+  }
+
+  @Test
+  void theAnalystsPageWorksAsItIsWritten() throws Exception {
+    Path root = Deskfarm.LAUNCHER.resolveSibling("");
+    String commands =
+        Pattern.compile("(?s)```sh\n(.*?)```")
+            .matcher(Files.readString(root.resolve("docs/analysts.md")))
+            .results()
+            .map(block -> block.group(1))
+            .collect(Collectors.joining());
+    String copy = "cp -r '" + root + "/examples/streaming/triangle' .\ncd triangle\n";
+
+    assertThat(bash(copy + commands).out()).contains("1200.50");
+
+    assertThat(farm.lines("/ann/years"))
+        .containsExactly("2022,1950.75", "2023,2800.00", "2024,125.75");
+    assertThat(Files.readAllLines(folder.resolve("triangle/brokers.csv")))
+        .containsExactly("broker,paid", "\"Hale, Ward & Co\",1250.25", "Northgate,3626.25");
+    assertThat(farm.lines("/ann/median")).containsExactly("625.125");
+    assertThat(farm.lines("/ann/r")).containsExactly("4876.5");
+    bash(
+        "python -c \"import pandas; assert pandas.read_excel('triangle/triangle.xlsx')[2][0] =="
+            + " 1950.75\"");
   }
 
   private Deskfarm.Result bash(String script) throws Exception {

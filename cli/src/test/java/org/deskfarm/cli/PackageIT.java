@@ -130,6 +130,8 @@ class PackageIT {
 
   /** Builds and tests the package's example project, and compiles its job on the API alone. */
   private static Path outsideJob() throws Exception {
+    assertThat(home.resolve("api/javadoc/org/deskfarm/api/Row.html")).exists();
+    assertThat(home.resolve("examples/java/org/deskfarm/examples/RiskJob.java")).exists();
     Path project = home.resolve("examples/project");
     Files.writeString(project.resolve("src/test/java/example/BorrowerTest.java"), BORROWER);
     String jdk = System.getProperty("java.home");

@@ -279,6 +279,9 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     putGiven(settings, HadoopNames.INPUT_FORMAT, linesPerMap != null ? "NLineInputFormat" : null);
     putGiven(settings, HadoopNames.LINES_PER_MAP, linesPerMap);
     putGiven(settings, "stream.csv.columns", csvColumns);
+    if (namesOutputColumns()) {
+      settings.putIfAbsent(StreamingSettings.PLAIN_OUTPUT, "true");
+    }
     putGiven(settings, StreamingSettings.INDEPENDENT_KEYS, independentKeys ? "true" : null);
     for (String side : List.of("map.input", "map.output", "reduce.input", "reduce.output")) {
       putGiven(settings, "stream." + side, lineFormat);

@@ -215,6 +215,10 @@ abstract class SubmitCommand extends Subcommand {
         });
   }
 
+  final boolean namesOutputColumns() {
+    return outputColumns != null;
+  }
+
   private void applyOutputColumns(SubmitJob.Builder job) {
     String given = outputColumns;
     if (given != null) {

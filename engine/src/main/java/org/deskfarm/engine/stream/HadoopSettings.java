@@ -38,6 +38,7 @@ public final class HadoopSettings {
           HadoopNames.LEAST_SPLIT,
           HadoopNames.LARGEST_SPLIT,
           StreamingSettings.INDEPENDENT_KEYS,
+          StreamingSettings.PLAIN_OUTPUT,
           StreamingSettings.CSV_COLUMNS,
           StreamingSettings.UNREAD_INPUT_FAILS,
           "stream.non.zero.exit.is.failure",

@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.StreamingProgram;
 public final class StreamingSettings {
   public static final String INDEPENDENT_KEYS = "stream.independent.keys";
 
+  public static final String PLAIN_OUTPUT = "stream.output.plain";
   static final String CSV_COLUMNS = "stream.csv.columns";
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
@@ -63,6 +64,9 @@ public final class StreamingSettings {
   /** If not 0, a mapper process gets so many lines. */
   final int linesPerMap;
 
+  /** Whether a line that is all key goes to the output without a separator at its end. */
+  final boolean plainOutput;
+
   final boolean badExitFails;
   final boolean unreadInputFails;
 
@@ -101,6 +105,7 @@ public final class StreamingSettings {
     combinerOutput = split("reduce", reducerIsFedMapOutputAsWritten() ? mapOutput.keyFields() : 1);
     reducerReadsValues = !given.is("stream.reduce.input", "keyonlytext");
     reduceInputSeparator = given.separator("stream.reduce.input.field.separator").getBytes(UTF_8);
+    plainOutput = given.flag(PLAIN_OUTPUT, false);
     outputSeparator = given.separator(HadoopNames.OUTPUT_SEPARATOR).getBytes(UTF_8);
     keyFields = new Fields(given.separator(HadoopNames.KEY_FIELD_SEPARATOR));
     int leadingFields = given.number("num.key.fields.for.partition", 0, 0);

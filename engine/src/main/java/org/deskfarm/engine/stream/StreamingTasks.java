@@ -164,13 +164,13 @@ public final class StreamingTasks {
     return shuffled.lines(records, settings.reducerReadsValues, settings.reduceInputSeparator);
   }
 
-  /** The separator is always written, so a line that is all key gains one at its end. */
+  /** As in Hadoop, a line that is all key gains a separator, unless the output is to be plain. */
   private LineSplitter.Receiver asOutput(KeyValueSplit split, LineWriter out) {
     return (line, start, end) -> {
       int keyEnd = split.keyEnd(line, start, end);
       int valueStart = split.fields().after(keyEnd, end);
       out.write(line, start, keyEnd - start);
-      if (split.hasValue()) {
+      if (split.hasValue() && !(settings.plainOutput && keyEnd == end)) {
         out.write(settings.outputSeparator);
         out.write(line, valueStart, end - valueStart);
       }
