@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.deskfarm.engine.input.ParquetLayout;
 
 /** One file of a put. */
 sealed interface SourceFile {
@@ -19,6 +21,11 @@ sealed interface SourceFile {
   String stamp();
 
   InputStream open() throws IOException;
+
+  /** See {@link ParquetLayout#cuts}. A stream's footer comes too late to cut it by. */
+  default List<Long> parquetCuts(int chunkSize) throws IOException {
+    return List.of();
+  }
 
   /** Refuses bytes that may be a mix of two versions. */
   void requireUnchanged(long bytesRead) throws IOException;
@@ -40,6 +47,11 @@ sealed interface SourceFile {
     @Override
     public InputStream open() throws IOException {
       return Files.newInputStream(path);
+    }
+
+    @Override
+    public List<Long> parquetCuts(int chunkSize) throws IOException {
+      return ParquetLayout.cuts(path, size, chunkSize);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Patience;
 import org.deskfarm.client.Progress;
@@ -152,6 +153,38 @@ public final class Upload {
       SourceFile file = source.files.get(number);
       TextOptions reading = options.reading();
       boolean needsWhole = reading != null && TextOptionsCheck.needsWholeFile(reading);
+      List<Long> cuts = file.parquetCuts(options.chunkSize());
+      PutFile.Builder put =
+          cuts.isEmpty() ? readWhole(number, file, needsWhole) : readRuns(number, file, cuts);
+      file.requireUnchanged(put.getSize());
+      put.setName(file.name()).setIndivisible(put.getIndivisible() || needsWhole);
+      return (reading == null ? put : put.setReading(reading)).build();
+    }
+
+    /** Each run of row groups starts a chunk, and is one record there. The tail has no record. */
+    private PutFile.Builder readRuns(int number, SourceFile file, List<Long> cuts)
+        throws IOException {
+      PutChunk place = PutChunk.newBuilder().setFile(number).build();
+      long size = 0;
+      try (InputStream in = file.open()) {
+        for (int run = 0; run < cuts.size(); run++) {
+          long start = size;
+          boolean tail = run == cuts.size() - 1;
+          var cutter =
+              new ChunkCutter(
+                  options.chunkSize(), spareCuts, cut -> dispatch(place, cut.inRun(start, !tail)));
+          long length = tail ? Long.MAX_VALUE : cuts.get(run + 1) - start;
+          cutter.readFrom(
+              BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get());
+          cutter.close();
+          size += cutter.size();
+        }
+      }
+      return PutFile.newBuilder().setSize(size).setTailOffset(cuts.getLast());
+    }
+
+    private PutFile.Builder readWhole(int number, SourceFile file, boolean needsWhole)
+        throws IOException {
       var cutter = cutter(number, false);
       long unpackedSize = 0;
       try (InputStream in = file.open()) {
@@ -165,14 +198,10 @@ public final class Upload {
         }
       }
       cutter.close();
-      file.requireUnchanged(cutter.size());
-      PutFile.Builder put =
-          PutFile.newBuilder()
-              .setName(file.name())
-              .setSize(cutter.size())
-              .setUnpackedSize(unpackedSize)
-              .setIndivisible(cutter.indivisible() || needsWhole);
-      return (reading == null ? put : put.setReading(reading)).build();
+      return PutFile.newBuilder()
+          .setSize(cutter.size())
+          .setUnpackedSize(unpackedSize)
+          .setIndivisible(cutter.indivisible());
     }
 
     private ChunkCutter cutter(int file, boolean unpacked) {

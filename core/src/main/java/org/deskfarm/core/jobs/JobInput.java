@@ -92,6 +92,10 @@ final class JobInput {
     }
     Place place = place(split);
     PackedManifest file = files.manifest(place.file);
+    if (file.hasTail() && !whole(file)) {
+      return unnamed(place).getChunksList().stream().mapToLong(Chunk::getLength).sum()
+          / place.slices;
+    }
     return (whole(file) ? file.size() : file.length(place.chunk)) / place.slices;
   }
 

@@ -38,6 +38,7 @@ public final class PackedManifest {
   private final long start;
   private final int longestChunk;
   private final boolean indivisible;
+  private final boolean hasTail;
   private final boolean lineInEveryChunk;
   private final boolean rowInEveryChunk;
 
@@ -59,6 +60,7 @@ public final class PackedManifest {
     size = manifest.getSize();
     start = startOf(file);
     indivisible = manifest.getIndivisible();
+    hasTail = manifest.getTailOffset() > 0;
     int longest = 0;
     boolean lines = true;
     boolean rows = true;
@@ -106,6 +108,11 @@ public final class PackedManifest {
 
   public int longestChunk() {
     return longestChunk;
+  }
+
+  /** Whether it is Parquet, whose records may each be many chunks long. */
+  public boolean hasTail() {
+    return hasTail;
   }
 
   public boolean indivisible() {

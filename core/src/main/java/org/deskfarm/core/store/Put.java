@@ -101,6 +101,7 @@ final class Put {
       manifest.setUnpacked(
           manifest(file, file.getUnpackedSize(), start(number, true), start(number + 1, false)));
     }
+    manifest.setTailOffset(Math.max(0, file.getTailOffset()));
     return manifest.setIndivisible(file.getIndivisible()).build();
   }
 

@@ -46,6 +46,9 @@ public final class TaskJvm {
             // A killed JVM leaves its temporary files, but its folder is deleted.
             "-Djava.io.tmpdir=" + working,
             "-DZstdTempFolder=" + folder,
+            "-Dorg.xerial.snappy.tempdir=" + folder,
+            // Decoded pages of each Parquet column that wait in the task's memory.
+            "-Dhardwood.internal.maxOutstanding=2",
             "-Dorg.conscrypt.native.workdir=" + folder));
     command.addAll(Platform.CURRENT.jvmFlags());
     String cache = System.getProperty(AOT_CACHE_PROPERTY);

@@ -43,6 +43,18 @@ public final class Cut {
     return chunk;
   }
 
+  /**
+   * This cut, of a run of bytes that was cut by itself and begins at {@code start} in its file.
+   *
+   * @param isRecord the whole run is one record; otherwise none starts in it
+   */
+  public Cut inRun(long start, boolean isRecord) {
+    int first = isRecord && chunk.getOffset() == 0 ? 0 : -1;
+    var moved = chunk.toBuilder().setOffset(start + chunk.getOffset()).clearLine();
+    return new Cut(
+        moved.setLineStart(first).setRowStart(first).build(), new byte[0], 0, bytes(), recycle);
+  }
+
   /** The chunk is the first {@code chunk().getLength()} of these. */
   public byte[] bytes() {
     if (released) {

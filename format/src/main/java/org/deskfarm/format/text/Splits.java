@@ -71,6 +71,13 @@ public final class Splits {
     if (manifest.hasReading()) {
       split.setReading(manifest.getReading());
     }
+    if (manifest.getTailOffset() > 0 && !manifest.getIndivisible()) {
+      int tail = chunks.size() - 1;
+      while (chunks.get(tail).getOffset() > manifest.getTailOffset()) {
+        tail--;
+      }
+      split.addAllTail(chunks.subList(tail, chunks.size()));
+    }
     Chunk head = headOf(manifest, chunks, index, kind);
     return head == null ? split : split.setHead(head);
   }
@@ -78,7 +85,11 @@ public final class Splits {
   /** Every chunk that a reader of the split opens. */
   public static Stream<Chunk> read(Split split) {
     Stream<Chunk> head = split.hasHead() ? Stream.of(split.getHead()) : Stream.empty();
-    return Stream.concat(split.getChunksList().stream(), head);
+    Stream<Chunk> own = Stream.concat(split.getChunksList().stream(), head);
+    // The last split's own chunks run on into the tail.
+    return split.getTailCount() == 0
+        ? own
+        : Stream.concat(own, split.getTailList().stream()).distinct();
   }
 
   /** Where in a chunk the first record starts, or -1 if none does. */
