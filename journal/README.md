@@ -104,3 +104,5 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Feature levels](feature-levels.md), for upgrades without a stop
 - [Rolling out](rollout.md) under systemd and Wine
 - [What the dashboard may cost the coordinator](dashboard.md)
+- [An S3 gateway](gateway.md) that never mixes two versions
+- [Parquet as an input](parquet.md)

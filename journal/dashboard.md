@@ -28,3 +28,8 @@ The leader's side has not been timed at that size.
 
 In docs/dashboard.png, PC 3 returns in mid-job and takes a map while still cold. Every other PC is idle
 for about a second, until a backup on PC 8 finishes that map.
+
+## Outages
+
+A job's time with no leader showed nowhere. A new leader can't say how long there was none, since every PC may have been off. But a leader logs the time
+every 10 s, so each seat counts a longer silence in the log against the running jobs. That misses outages under 12 s, and needs no record.

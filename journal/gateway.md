@@ -8,7 +8,7 @@ and between them they need six calls.
 ## Our own server
 
 S3Proxy would bring 203 jars and 99 MB, for writing that we don't want. The JDK's HTTP server was already there for the dashboard, and
-a signature is four HMACs. None of it is loaded by any other command.
+a signature is four HMACs.
 
 - rclone takes an entity tag of 32 hex digits for an MD5, and rejects the file. Ours ends in `-1`, as a multipart upload's does.
 - The tag is a hash of the file's first object and its size, which a listing now carries. The time of creation would have needed

@@ -1,0 +1,29 @@
+# Parquet as an input
+
+## The problem
+
+Warehouses export Parquet, and jobs refused it, so an analyst had to convert it with pandas first.
+
+## The library
+
+Hardwood is one jar of 0.7 MB, and reads through an interface of two methods. parquet-java is 13 jars, and its reader wants Hadoop's
+classes. Hardwood finds columns by name, and takes a dot for a path, as in R's `Policy.Id`. It would also give a struct's `id` for the file's own.
+For such names we open every column, and pick by number.
+
+## Rows, not text
+
+The first plan was to spell each split as CSV, for the existing reader. That needs the columns in advance, and a Java job may name one at any row:
+it would have read a column that was left out as empty. So formats stand behind `RowInput`, and a column is opened when it is first asked for.
+Whole numbers, decimals, doubles and dates go straight through. Everything else is spelled and parsed as CSV is, so the two can't disagree.
+
+## Splits
+
+| Option | Why or why not |
+|---|---|
+| One map for each file | Landed first (`1572f2f`). It still serves pipes, whose footer comes too late |
+| Cut at fixed sizes, and give a map the row groups whose middles it has | The leader would need each footer to know which chunks to send |
+| Repeat the footer in each chunk, as a CSV header is | A footer grows with its file, so the copies grow with the square |
+| **Cut between row groups, and treat each run of them as one long record** | The rule that a record belongs to the chunk of its first byte does the rest. A manifest gains one number, where the footer's chunks begin |
+
+The risk job gives the same digest of its output from CSV, from DuckDB's file and from pyarrow's. [It is about three times slower](../docs/input-files.md#parquet)
+than from the store's own tables. DuckDB's file of many small row groups cost 9 s of task time, and pyarrow's of three large ones 4 s; we did not find out why.
