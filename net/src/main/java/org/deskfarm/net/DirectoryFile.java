@@ -20,12 +20,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Directory}'s memory in a file, written in the background at most once a second. It holds
- * only hints, so a file that is missing, damaged or can't be written is no error.
+ * A {@link Directory}'s memory in a file, written in the background a second after a change. While
+ * only the newest commit keeps changing, as it does throughout a job, that is put off for up to ten
+ * seconds. It holds only hints, so a file that is missing, damaged or can't be written is no error.
  */
 public final class DirectoryFile implements Directory.Memory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
   private static final String VERSION = "deskfarm-directory-1";
+
+  private static final int LONGEST_WAIT_SECONDS = 10;
 
   private final @Nullable Path file;
   private final AtomicReference<@Nullable Seating> unsaved = new AtomicReference<>();
@@ -34,6 +37,8 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
           1,
           Thread.ofPlatform().name("directory").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+
+  private volatile Seating written = Seating.getDefaultInstance();
 
   /** With no file, it remembers nothing. */
   public DirectoryFile(@Nullable Path file) {
@@ -58,8 +63,25 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
   @Override
   public void save(Seating seating) {
     if (unsaved.getAndSet(seating) == null) {
-      var _ = writer.schedule(this::write, 1, TimeUnit.SECONDS);
+      writeOnceSteady(seating, 1);
     }
+  }
+
+  private void writeOnceSteady(Seating earlier, int seconds) {
+    Runnable look =
+        () -> {
+          Seating newest = unsaved.get();
+          if (newest != null
+              && seconds < LONGEST_WAIT_SECONDS
+              && !newest.getSeen().equals(earlier.getSeen())
+              && newest.getSeen().getEpoch() == written.getSeen().getEpoch()
+              && newest.toBuilder().setSeen(written.getSeen()).build().equals(written)) {
+            writeOnceSteady(newest, seconds + 1);
+          } else {
+            write();
+          }
+        };
+    var _ = writer.schedule(look, 1, TimeUnit.SECONDS);
   }
 
   /** Writes what is still unsaved. */
@@ -75,6 +97,7 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
       String content = Base64.getEncoder().encodeToString(seating.toByteArray());
       try {
         PrivateFiles.write(file, String.join("\n", VERSION, content, checksum(content), ""));
+        written = seating;
       } catch (IOException e) {
         LOG.debug("Can't remember the cluster's peers in {}", file, e);
       }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 import org.deskfarm.net.Connector.Protocol;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,15 +24,16 @@ import org.slf4j.LoggerFactory;
  */
 final class Tls {
   /** By then, the JDK's checks have cost more than loading {@link NativeTrust} does. */
-  static final int MANY_CALLERS = 100;
+  static final int MANY_HANDSHAKES = 32;
 
   private static final Logger log = LoggerFactory.getLogger(Tls.class);
 
   final OneKey key;
   private final X509Certificate authority;
   private final Map<Protocol, SslContext> clients = new ConcurrentHashMap<>();
-  private final AtomicLong callers = new AtomicLong();
+  private final AtomicLong handshakes = new AtomicLong();
   private volatile @Nullable SslContext server;
+  private volatile @Nullable TrustManagerFactory nativeTrust;
 
   Tls(Credentials credentials) {
     key = new OneKey(credentials);
@@ -42,15 +44,16 @@ final class Tls {
 
   /** Only seats ever probe, and seldom, so no command's start pays for that context. */
   SslContext toCall(Protocol protocol) {
+    countHandshake();
     return clients.computeIfAbsent(protocol, this::client);
   }
 
   private SslContext client(Protocol protocol) {
+    TrustManagerFactory trust = nativeTrust;
+    SslContextBuilder builder = SslContextBuilder.forClient().keyManager(key);
     try {
       return context(
-          SslContextBuilder.forClient()
-              .keyManager(key)
-              .trustManager(authority)
+          (trust == null ? builder.trustManager(authority) : builder.trustManager(trust))
               // A PC is known by the name in its certificate, whatever its address.
               .endpointIdentificationAlgorithm(null),
           protocol.id);
@@ -65,16 +68,25 @@ final class Tls {
   }
 
   SslContext toAnswerCaller() {
-    if (callers.incrementAndGet() == MANY_CALLERS) {
-      IoThreads.HANDSHAKES.execute(this::checkNatively);
-    }
+    countHandshake();
     return Objects.requireNonNull(server);
   }
 
-  /** Returns false if callers go on being checked as before. */
+  private void countHandshake() {
+    if (handshakes.incrementAndGet() == MANY_HANDSHAKES) {
+      IoThreads.HANDSHAKES.execute(this::checkNatively);
+    }
+  }
+
+  /** Returns false if certificates go on being checked as before. */
   boolean checkNatively() {
     try {
-      answerWith(SslContextBuilder.forServer(key).trustManager(NativeTrust.in(authority)));
+      TrustManagerFactory trust = NativeTrust.in(authority);
+      if (server != null) {
+        answerWith(SslContextBuilder.forServer(key).trustManager(trust));
+      }
+      nativeTrust = trust;
+      clients.replaceAll((protocol, _) -> client(protocol));
       return true;
     } catch (SSLException | GeneralSecurityException | RuntimeException | LinkageError e) {
       log.warn("Certificates will go on being checked slowly", e);

@@ -59,7 +59,7 @@ class CallersTest {
 
   @Test
   void everyoneInACrowd() throws Exception {
-    for (int number = 0; number < Tls.MANY_CALLERS; number++) {
+    for (int number = 0; number < Tls.MANY_HANDSHAKES; number++) {
       assertAdmitted(certified(issuer, new Identity(Role.PEER, "pc" + number), later));
     }
   }
@@ -114,6 +114,21 @@ class CallersTest {
     guest.transport.to(peer.contact).send(PING);
     next(peer.arrivals);
     assertThatThrownBy(() -> echo(guest)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void andItCallsOnlyThoseWhomItWouldLetIn() throws Exception {
+    ByteString otherKey = ByteString.copyFrom(Keys.generate().getPrivate().getEncoded());
+    Issuer forger = issuer.toBuilder().setKey(otherKey).build();
+    Node honest = office.node(certified(issuer, new Identity(Role.PEER, "honest"), later));
+    Node forged = office.node(certified(forger, new Identity(Role.PEER, "forged"), later));
+
+    peer.transport.to(honest.contact).send(PING);
+    peer.transport.to(forged.contact).send(PING);
+
+    assertThat(next(honest.arrivals).message()).isEqualTo(PING);
+    assertThat(next(peer.broken).remote().name()).isEqualTo("forged");
+    assertThat(forged.arrivals).isEmpty();
   }
 
   private void assertAdmitted(Credentials credentials) throws Exception {

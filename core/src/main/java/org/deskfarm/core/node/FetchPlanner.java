@@ -241,6 +241,11 @@ public final class FetchPlanner<P> {
     return started;
   }
 
+  /** Whether nothing is being fetched or missing, so that only news can give it anything to do. */
+  public boolean idle() {
+    return reads.isEmpty() && lacking.isEmpty();
+  }
+
   /** The read has brought a good deal more. */
   public void advanced(Read read, long now) {
     // The longer gaps count most: they are what a read must not be overtaken for.

@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class Gathering implements AutoCloseable {
   private static final long PAUSE_MILLIS = 200;
 
+  /** Less than it takes a new read to count as standing still. */
+  private static final long IDLE_MILLIS = 1_000;
+
   /** A read that brings less than this between two pieces of news is standing still. */
   private static final long PROGRESS_BYTES = 1 << 20;
 
@@ -196,7 +199,7 @@ final class Gathering implements AutoCloseable {
       while (true) {
         rangesChanged = true;
         dispatch();
-        var _ = toPlan.await(PAUSE_MILLIS, MILLISECONDS);
+        var _ = toPlan.await(planner.idle() ? IDLE_MILLIS : PAUSE_MILLIS, MILLISECONDS);
       }
     } catch (InterruptedException over) {
       closed = true;

@@ -1,0 +1,29 @@
+package org.deskfarm.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.deskfarm.format.wire.Seating;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryFileTest {
+  @Test
+  @Timeout(60)
+  void theLastOfManyCommitsIsRememberedWithoutAClose(@TempDir Path folder) throws Exception {
+    try (var memory = new DirectoryFile(folder.resolve("directory"))) {
+      for (int last : new int[] {1, 100}) {
+        for (int index = 1; index <= last; index++) {
+          Seating.Builder seating = Seating.newBuilder().setTerm(3);
+          seating.getSeenBuilder().setIndex(index);
+          memory.save(seating.build());
+        }
+        while (memory.load().getSeen().getIndex() != last) {
+          Thread.sleep(20);
+        }
+        assertThat(memory.load().getTerm()).isEqualTo(3);
+      }
+    }
+  }
+}
