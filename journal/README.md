@@ -77,6 +77,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Sorting and merging the shuffle](shuffle-sorting.md)
 - [Sorted runs](sorted-runs.md): one sort in the map, one pass in the reduce, and fewer bits
 - [Timing the rebuild](timing-the-rebuild.md) against the first release: cold crossings, and what a hop costs
+- [The peers' cycles](peer-cycles.md): fewer wake-ups, wins in batches, and pieces in memory
 - [Benchmarks of the first release](earlier-benchmarks.md)
 - [Winning back the engine's cycles](engine-cycles.md): nine small gains, and what the checks still cost
 - [Checking records](shuffle-checks.md) while they are in the clear
