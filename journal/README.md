@@ -55,6 +55,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 ## Moving bytes under churn
 
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
+- [Kept state](kept-state.md): mapping only the new claims
 - [A band of the keys for each floor](bands.md), and mapping on both
 - [Pacing the trunk](pacing-the-trunk.md)
 - [Gathering](gathering.md) from a shared feed, and how long to wait for those who are away

@@ -90,7 +90,8 @@ public final class TaskSlots {
       StartAttempt.Builder whole = order.toBuilder();
       whole.getTaskBuilder().getMapBuilder().addAllBoundaries(requireNonNull(boundaries.get(job)));
       order = whole.build();
-    } else if (order.getTask().hasMap()) {
+    } else if (order.getTask().hasMap() && !order.getName().getSample()) {
+      // A task that samples or checks has no boundaries, and may come between two maps.
       boundaries.put(job, order.getTask().getMap().getBoundariesList());
     }
     var ticket = new Ticket(order);

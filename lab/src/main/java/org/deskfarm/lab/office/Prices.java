@@ -36,6 +36,7 @@ public final class Prices {
    */
   public static final double FOLDED_BYTES = 0.33;
 
+  /** An estimate, like the next. Neither has been calibrated. */
   public static final double FOLDED_REDUCE = 0.4;
 
   /** Folding a shuffle into a base, over reducing it. */

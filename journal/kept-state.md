@@ -1,0 +1,47 @@
+# Keeping the sorted runs, and mapping only new files
+
+## Problem
+
+A night adds 1/1,200 of the history, and the job maps and shuffles all of it again. Reducing only the touched keys gains little, since the few
+that are touched are the large ones. So the reduce's input is kept, and everything is reduced.
+
+## Decisions
+
+The options that lost were judged on paper, and not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The ledger | Kept maps are winners, and the base is one winner without runs. A reduce's sums have the base's taken off before they are compared | A second ledger would need its own tiling, ousting and reruns. This one left `Winners` unchanged |
+| The state's form | One file whose chunks are its runs | A folder can be half removed or put into |
+| Where to fold | A step of the reduce attempt, which the worker sees as a task of its own | In the reduce's own instance, the combiner could read a valuation date from a static field |
+| Writing the base | Through the map's writer, which sorts the folded records again | Writing pieces directly needs their counts beforehand |
+| The risk job's combiner | Its three extra values exist only in records that are kept | Ordinary fields would widen every record of the full run, whose maps fold almost nothing |
+| The key | The state has its own | The job's key goes to whoever reads the output |
+| A kept run's digest | Derived afresh from its object's id | The old one goes by split numbers, which a new map with the same records may now have |
+| A check that fails | Counts once two PCs agree | One PC's word was tried first: a PC that crashed every task then forced full runs, in 3 of 60 seeds |
+
+On 514 MB of claims the folded base was 17 MB.
+
+## What the seeds found
+
+Seed 3,000,029 failed a sound job at the commit's audit. A peer remembers the boundaries of a job's last map, so that they are sent once. A task
+that checks a kept split has none, and replaced them. The next map then put records in the wrong ranges. The count of records caught it, and nothing wrong was committed.
+
+Bugs were planted one at a time, under seeds 3,000,000 to 3,000,059.
+
+| Bug | Caught as |
+|---|---|
+| The base outlives a file that it holds | An error while a record was applied |
+| The base outlives the quarantine of a PC that made it | A quarantined PC's run is kept |
+| The base counts a split's records for each band | The figures miscount |
+| A base that is out of reach is awaited | The job never ends |
+
+Not yet planted: faults in the state's name, in matching files, in purging and in cohorts.
+
+## What is left
+
+In the full-size Night the next night took 208 s, against a roofline of 108 s and 644 s for the run that made the state. No plain full run was played beside it.
+
+Half of that passed before the last map won. 69 kept maps ran again, and only 1% of the mapped input was read where it lay. A kept map whose run has no holder present is mapped
+again whole, because peers that gather don't rebuild from parity. **The guess that this is as cheap was wrong**: those are a full run's large maps, and they run while the office idles.
+Rebuilding such runs first is the next thing to try. The leader's longest action was 1.7 s on a busy machine, and has not been profiled.
