@@ -81,6 +81,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [The peers' cycles](peer-cycles.md): fewer wake-ups, wins in batches, and pieces in memory
 - [Benchmarks of the first release](earlier-benchmarks.md)
 - [Winning back the engine's cycles](engine-cycles.md): nine small gains, and what the checks still cost
+- [The reduce's cycles](reduce-cycles.md): output without text, ties, and the checks' share
 - [Checking records](shuffle-checks.md) while they are in the clear
 - [Emitting in batches](emitting.md), and small things that didn't pay
 

@@ -58,3 +58,36 @@ Workers' CPU seconds in a first job: single runs in turn, three peers of one cor
 
 What is left is under three CPU seconds for each worker, once. It matters to small jobs and not to a night.
 The JDK's cache holds no compiled code yet, which is what would remove it.
+
+## Getting compiled code sooner
+
+Compiling in the foreground saved a fifth of a cold worker's CPU, but left cores idle. So the cost was partly the wait:
+with a task on every core, a compiler got half of one, and the tasks ran slow code meanwhile. On Linux a task's thread
+now runs at `nice` 19, below the compilers. And the engine's loops, which are called seldom and run long, were compiled
+twice: for the running call, and for the next.
+
+One peer's share of the risk job, 0.67 GB, with the engine alone on two cores. Twelve ran at once on a quiet 32-core
+EPYC machine, at `0e1da45`. Medians of eight; differences under 0.3 CPU-s/GB mean little.
+
+| | Cold, s | Cold, CPU-s/GB | Warm, CPU-s/GB |
+|---|---|---|---|
+| Before | 2.87 | 8.29 | 3.30 |
+| Compilers ahead of tasks (`df2b499`) | 2.56 | 7.36 | 3.33 |
+| That, and C2 seldom compiling a running call | 2.44 | 6.85 | 3.27 |
+| Those, and C1 from a loop's second call (`b4e148e`, chosen) | 2.34 | 6.54 | 3.35 |
+| *Each of the rest is added to the third row* | | | |
+| Replaying the cache's profiles, trained on this very job | 2.56 | 7.38 | 3.24 |
+| Compiling in the foreground | 3.32 | 7.52 | 2.78 |
+| Four compiler threads | 2.49 | 7.01 | 3.19 |
+| C2's thresholds three times as high; a third as high | 2.79; 2.50 | 7.77; 7.09 | 3.21; 3.51 |
+| Unrolling at most 4; 8 times | 2.64; 2.38 | 7.41; 6.82 | 3.60; 3.48 |
+| No vectors or unrolling | 2.65 | 7.38 | 3.91 |
+| AVX2 only | 2.58 | 7.21 | 3.45 |
+| Less inlining in C1 | 2.38 | 6.71 | 3.55 |
+| No profile of calls and casts | 3.12 | 8.88 | 4.53 |
+
+Even perfect profiles don't help, since the compiling itself remains. Of a real cold worker's 4 CPU seconds, on a loaded
+machine, C2 took 0.75, C1 0.5, and first touches of 145 MB of heap 0.4. Two things look worth building, and were not:
+
+- A cache for workers alone. The shared one loads 8,800 classes, and a JVM starts in 0.24 s with it, against 0.12.
+- A smaller nursery. The first test of memory touches most of it, and once held up both slots for 0.27 s.
