@@ -1,14 +1,22 @@
-"""A bad office hour, squeezed into `span` seconds and repeated until morning. The traces are in bench/storms."""
+"""A bad office hour, squeezed into `span` seconds and repeated until morning. A seed gives the trace."""
 
-import csv
+import heapq
+import random
 from typing import NamedTuple
-
-from .tools import ROOT
 
 SHORTEST_SPAN = 20
 SPANS_UNTIL_MORNING = 10
 NOTICE_SECONDS = 2
 RETURNS = ("join", "wake")
+DEPARTURES = ("leave", "crash")
+# Shares of the peers: in each span, and once.
+AWAY_SHARE, ASLEEP_SHARE, HOME_SHARE = 0.15, 0.05, 0.3
+NAP_SECONDS = (20, 90)
+# How far into the first span the exodus starts, for seeds 1, 2, 3 and so on in turn.
+EXODUS_STARTS = (0.1, 0.45, 0.8)
+SHORTEST_EXODUS = 10
+# A peer needs about this long to stop or to start.
+SETTLING_SECONDS = 3
 
 
 class Event(NamedTuple):
@@ -18,23 +26,42 @@ class Event(NamedTuple):
 
 
 class Storm:
-    """The trace for this many peers whose span is nearest, stretched to the span."""
-
     def __init__(self, peers: int, span: float, seed: int) -> None:
         self.peers = peers
         self.span = max(span, SHORTEST_SPAN)
         self.morning = SPANS_UNTIL_MORNING * self.span
         self.name = f"seed {seed}"
-        files = {int(file.name.split("-")[2]): file for file in ROOT.glob(f"bench/storms/{peers}-peers-*.csv")}
-        nearest = min(files, key=lambda each: abs(each - self.span), default=0)
-        rows = csv.DictReader(files[nearest].read_text().splitlines()) if files else []
-        self.events = [
-            Event(float(row["at_s"]) / nearest * self.span, int(row["peer"]), row["event"])
-            for row in rows
-            if int(row["seed"]) == seed
-        ]
-        if not self.events:
-            raise SystemExit(f"bench/storms has no trace for {peers} peers with seed {seed}.")
+        draw = random.Random(f"{peers} peers, seed {seed}")
+        leavers = draw.sample(range(peers), round(HOME_SHARE * peers))
+        start = EXODUS_STARTS[(seed - 1) % len(EXODUS_STARTS)] * self.span
+        length = max(SHORTEST_EXODUS, self.span / 6)
+        self._home_at = {peer: start + length * draw.random() for peer in leavers}
+        self.events = self._absences(draw)
+        for turn, peer in enumerate(leavers):
+            self.events += [Event(self._home_at[peer], peer, DEPARTURES[turn % 2]), Event(self.morning, peer, "join")]
+        self.events.sort()
+
+    def _absences(self, draw: random.Random) -> list[Event]:
+        """Each strikes a peer that is there, and ends before that peer goes home."""
+        count = round((AWAY_SHARE + ASLEEP_SHARE) * self.peers * SPANS_UNTIL_MORNING)
+        sleeps_every = round((AWAY_SHARE + ASLEEP_SHARE) / ASLEEP_SHARE)
+        here = set(range(self.peers))
+        returning: list[tuple[float, int]] = []
+        events = []
+        for turn in range(count):
+            at = self.morning * draw.uniform(turn, turn + 1) / count
+            while returning and returning[0][0] <= at:
+                here.add(heapq.heappop(returning)[1])
+            asleep = turn % sleeps_every == 0
+            lasts = draw.choice(NAP_SECONDS) if asleep else SETTLING_SECONDS + draw.uniform(0.3, 1) * self.span
+            settled = at + lasts + SETTLING_SECONDS
+            if staying := sorted(peer for peer in here if self._home_at.get(peer, settled) >= settled):
+                peer = draw.choice(staying)
+                here.remove(peer)
+                heapq.heappush(returning, (settled, peer))
+                events.append(Event(at, peer, "sleep" if asleep else draw.choice(DEPARTURES)))
+                events.append(Event(at + lasts, peer, "wake" if asleep else "join"))
+        return events
 
     def csv(self, since: float = 0) -> str:
         """What came before `since` happens at once."""
@@ -48,8 +75,7 @@ class Storm:
 
     def exodus(self) -> dict[int, float]:
         """When each peer that stays away until morning goes."""
-        last_event = {peer: at for at, peer, _ in self.events if at < self.morning}
-        return {peer: last_event[peer] for at, peer, what in self.events if (at, what) == (self.morning, "join")}
+        return self._home_at
 
     def share_present(self, seconds: float) -> float:
         """The mean over the storm's first seconds."""
