@@ -1,12 +1,10 @@
 package org.deskfarm.core.jobs;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.deskfarm.format.wire.Chunk;
-import org.deskfarm.format.wire.MapOutput;
-import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
@@ -50,13 +48,11 @@ public final class Tasks {
 
   /** All that a task wrote. */
   public static List<Long> objects(TaskOutput output) {
-    return Stream.of(
-            output.getRunsList().stream().map(MapOutput::getObject),
-            output.getChunksList().stream().map(Chunk::getObject),
-            output.getFold().getRunsList().stream().map(MapOutput::getObject))
-        .flatMap(objects -> objects)
-        .map(ObjectRef::getId)
-        .toList();
+    List<Long> objects = new ArrayList<>();
+    output.getRunsList().forEach(run -> objects.add(run.getObject().getId()));
+    output.getChunksList().forEach(chunk -> objects.add(chunk.getObject().getId()));
+    output.getFold().getRunsList().forEach(run -> objects.add(run.getObject().getId()));
+    return objects;
   }
 
   static List<Long> objects(List<Chunk> chunks) {

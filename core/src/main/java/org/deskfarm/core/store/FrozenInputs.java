@@ -27,6 +27,9 @@ final class FrozenInputs {
 
   private static final int CHUNKS_PER_STEP = 100_000;
 
+  /** A submit or a commit has much else to do. */
+  private static final int FIRST_STEP_CHUNKS = 20_000;
+
   /** Where a file starts, which no other file does. */
   private record Start(long object, int bodyStart) {
     Start(Chunk first) {
@@ -74,13 +77,13 @@ final class FrozenInputs {
   void freeze(long job, FileList files, boolean inSteps) {
     var input = new Input(files, inSteps);
     byJob.put(job, input);
-    advance(job, input, inSteps ? CHUNKS_PER_STEP : Long.MAX_VALUE);
+    advance(job, input, inSteps ? FIRST_STEP_CHUNKS : Long.MAX_VALUE);
   }
 
   void release(long job) {
     Input input = requireNonNull(byJob.get(job));
     input.ended = true;
-    advance(job, input, input.inSteps ? CHUNKS_PER_STEP : Long.MAX_VALUE);
+    advance(job, input, input.inSteps ? FIRST_STEP_CHUNKS : Long.MAX_VALUE);
   }
 
   void setIdle(long job, boolean idle) {

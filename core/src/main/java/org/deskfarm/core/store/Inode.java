@@ -235,7 +235,7 @@ final class Inode {
   }
 
   void save(String name, Snapshot.Writer out) {
-    out.add(StoreFact.newBuilder().setNode(fact(name, out)));
+    out.addNode(fact(name, out));
     children.forEach((childName, child) -> child.save(childName, out));
   }
 

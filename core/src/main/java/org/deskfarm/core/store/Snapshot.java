@@ -1,12 +1,17 @@
 package org.deskfarm.core.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
 
@@ -14,6 +19,7 @@ import org.deskfarm.format.wire.StorePart;
 final class Snapshot {
   private static final int VERSION = 2;
   private static final int PART_BYTES = 900_000;
+  private static final int SHARED_BYTES = 4_096;
 
   private Snapshot() {}
 
@@ -43,16 +49,35 @@ final class Snapshot {
 
   static final class Writer extends Numbering {
     private final List<ByteString> parts = new ArrayList<>();
+    private final List<ByteString> pieces = new ArrayList<>();
     private final StorePart.Builder part = StorePart.newBuilder();
     private int bytes;
 
     void add(StoreFact.Builder builder) {
       StoreFact fact = builder.build();
-      if (bytes > 0 && bytes + fact.getSerializedSize() > PART_BYTES) {
-        cut();
-      }
+      count(fact.getSerializedSize());
       part.addFacts(fact);
-      bytes += fact.getSerializedSize();
+    }
+
+    /**
+     * A large manifest is not copied, since manifests are a third of a snapshot and a seat holds
+     * two. Protobuf takes fields in any order, so it can follow the rest of its node.
+     */
+    void addNode(NodeFact.Builder node) {
+      ByteString manifest = node.getManifest();
+      if (manifest.size() < SHARED_BYTES) {
+        add(StoreFact.newBuilder().setNode(node));
+        return;
+      }
+      ByteString whole =
+          node.clearManifest()
+              .build()
+              .toByteString()
+              .concat(field(NodeFact.MANIFEST_FIELD_NUMBER, manifest));
+      ByteString fact = field(StoreFact.NODE_FIELD_NUMBER, whole);
+      count(fact.size());
+      flush();
+      pieces.add(field(StorePart.FACTS_FIELD_NUMBER, fact));
     }
 
     List<ByteString> finish() {
@@ -60,10 +85,40 @@ final class Snapshot {
       return parts;
     }
 
-    private void cut() {
-      parts.add(part.setVersion(VERSION).build().toByteString());
+    private void count(int factBytes) {
+      if (bytes > 0 && bytes + factBytes > PART_BYTES) {
+        cut();
+      }
+      bytes += factBytes;
+    }
+
+    private void flush() {
+      pieces.add(part.build().toByteString());
       part.clear();
+    }
+
+    private void cut() {
+      part.setVersion(VERSION);
+      flush();
+      parts.add(ByteString.copyFrom(pieces));
+      pieces.clear();
       bytes = 0;
+    }
+
+    /** A length-delimited field, as a rope. */
+    private static ByteString field(int number, ByteString content) {
+      byte[] head =
+          new byte
+              [CodedOutputStream.computeTagSize(number)
+                  + CodedOutputStream.computeUInt32SizeNoTag(content.size())];
+      var out = CodedOutputStream.newInstance(head);
+      try {
+        out.writeTag(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        out.writeUInt32NoTag(content.size());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return ByteString.copyFrom(head).concat(content);
     }
   }
 

@@ -20,11 +20,10 @@ import org.junit.jupiter.api.Test;
  */
 class NightTest {
   private static final int PEERS = 192;
-  private static final int LEAVERS = 58;
 
   @Test
   void theJobStaysNearItsRooflineAfterPeopleHaveGoneHome() {
-    NightReport night = Night.play(scenario(3, 0), evening(-60_000, 0), null, 0, _ -> {});
+    NightReport night = Night.play(scenario(3, 0), evening(PEERS, -60_000, 0), null, 0, _ -> {});
 
     assertThat(night.committed()).isTrue();
     // Starting and ending take much of so short a job. The full size comes far nearer.
@@ -37,8 +36,8 @@ class NightTest {
 
   @Test
   void sampledRangesSurviveDeparturesAndASeedReplays() {
-    NightReport night = Night.play(scenario(1, 10), evening(5_000, 200), null, 1, _ -> {});
-    NightReport again = Night.play(scenario(1, 10), evening(5_000, 200), null, 1, _ -> {});
+    NightReport night = Night.play(scenario(1, 10), evening(PEERS, 5_000, 200), null, 1, _ -> {});
+    NightReport again = Night.play(scenario(1, 10), evening(PEERS, 5_000, 200), null, 1, _ -> {});
 
     assertThat(night.committed()).isTrue();
     assertThat(night.job().getFigures().getDepartedAttempts()).isPositive();
@@ -49,13 +48,29 @@ class NightTest {
 
   @Test
   void theNextNightReadsItsBaseWhereItLiesAndIsFarShorter() {
-    NightReport night = Night.play(scenario(3, 0, true), evening(-60_000, 0), null, 0, _ -> {});
+    NightReport night =
+        Night.play(scenario(3, 0, true), evening(PEERS, -60_000, 0), null, 0, _ -> {});
 
     JobFigures figures = night.job().getFigures();
     assertThat(night.committed()).isTrue();
     assertThat((double) figures.getReusedInputBytes())
         .isGreaterThan(0.99 * night.job().getInputBytes());
     assertThat(night.seconds() * 1_000).isLessThan(night.firstRunMillis() / 3.0);
+  }
+
+  /** Commit d0213ab, whose workers took 7.2 CPU s for a GB, did this in 110 s on real machines. */
+  @Test
+  void theEveningOnDesksTakesAboutAsLongAsItDid() {
+    long data = 384_000_000_000L;
+    var hardware =
+        new Hardware(
+            64, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, 320_000_000);
+    var job = new Scenario.Job(data, 7.2, Scenario.Start.COLD, 0, 0);
+
+    NightReport night =
+        Night.play(scenario(hardware, job), evening(64, -60_000, 0), null, 0, _ -> {});
+
+    assertThat(night.seconds()).isBetween(0.75 * 110, 1.25 * 110);
   }
 
   private static Scenario scenario(int gigabytesPerPc, int reducers) {
@@ -68,25 +83,31 @@ class NightTest {
     var hardware =
         new Hardware(PEERS, processor, 100_000_000_000L, 100_000_000, 1_000_000_000, 960_000_000);
     var job = new Scenario.Job(data, 9, Scenario.Start.COLD, 0, reducers, incremental);
+    return scenario(hardware, job);
+  }
+
+  private static Scenario scenario(Hardware hardware, Scenario.Job job) {
+    long data = job.readBytes();
     var trace = new Trace(List.of());
     return new Scenario(
         hardware, Scenario.Routine.CALM, trace, Scenario.Policy.DESKFARM, data, PEERS, job, 1, 1);
   }
 
   /** Each floor has two copies of a chunk, and 30% of the PCs leave, timed from the job's start. */
-  private static Evening evening(long firstLeaves, long gapMillis) {
+  private static Evening evening(int peers, long firstLeaves, long gapMillis) {
+    int leavers = Math.round(0.3f * peers);
     var random = new Random(1);
     List<IntList> holders = new ArrayList<>();
     for (int chunk = 0; chunk < 1_000; chunk++) {
-      int[] seats = random.ints(0, PEERS / 2).distinct().limit(4).toArray();
+      int[] seats = random.ints(0, peers / 2).distinct().limit(4).toArray();
       holders.add(IntList.of(2 * seats[0], 2 * seats[1], 2 * seats[2] + 1, 2 * seats[3] + 1));
     }
     List<Evening.Change> changes = new ArrayList<>();
-    IntStream.range(0, PEERS).forEach(pc -> changes.add(new Evening.Change(0, pc, true)));
-    for (int pc = 0; pc < LEAVERS; pc++) {
+    IntStream.range(0, peers).forEach(pc -> changes.add(new Evening.Change(0, pc, true)));
+    for (int pc = 0; pc < leavers; pc++) {
       changes.add(
           new Evening.Change(
-              Evening.JOB_START + firstLeaves + pc * gapMillis, pc * PEERS / LEAVERS, false));
+              Evening.JOB_START + firstLeaves + pc * gapMillis, pc * peers / leavers, false));
     }
     return new Evening(0, holders, changes);
   }
