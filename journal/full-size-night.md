@@ -51,16 +51,35 @@ At 500 PCs, of which 286 were present, with a roofline of 256 s. A floor on a ma
   bytes grow with the square of the office. It does nothing to an input under about 300 GB.
 - Default reducers may now be 10,000, not 2,000, since 2,200 PCs can't share 2,000 ranges. This was not measured by itself.
 
-## Failed, and open
+## The second round
 
-- **A job of lower priority slows the main one,** from 77 s to 110 at 192 PCs. It takes slots while the main job waits for its copies, and then
-  shares the disks. Counting the main job's attempts against its limit sped the maps up, but gave 123 s: its long maps then held the slots that the reduces needed.
-  It probably takes pre-emption.
-- **Thousands of small maps appear halfway through the full size.** The likely cause is the search for a neighbour's exports, which sees 20,000 splits
-  at a time and hands out the few that it finds.
-- **The trunk sets the end of the maps.** It is over 85% busy from 270 s to 390 s, while the disks fall from 46% to 19%. It is only 40% busy
-  in the first minute, since the first maps are large. That is the next thing to try.
-- **Whole partitions can hold two busy keys,** which is the largest range's 1.9. Sampled ranges gave 1.5 at 500 PCs.
-- **The commit is one action,** the longest at 500 PCs and presumably at full size. Half of it is publishing the output and planning its parity. Spreading that out needs a new kind of record.
-- **A switch with few PCs attracts copies,** as being on another switch ranks above load. This is from reading the rules, and was not measured.
-- A job still costs a seat about 36 bytes for each chunk, so 20 jobs over the whole history don't fit in 1 GB.
+Each row is one full night, and includes those above it. Most rows hold several changes, which were not timed apart.
+
+| Version | Last map, s | Commit, s | Maps | GB sent |
+|---|---|---|---|---|
+| As above | 453 | 672 | 47,495 | 2.75 |
+| Large runs skip depots, and always have a copy on the writer's switch | about 420 | not played | 37,788 | |
+| The trunk starts early; no tiny rebuilds; leftovers are topped up; a pooled sample; homes by bytes | 385 | 584 | 29,437 | 1.98 |
+| Orphans first; a local map counts against its slot; one estimate for backups | 344 | 542 | 28,304 | 1.95 |
+
+- **A wrong guess:** the small maps came from rebuilding, and not from the search for exports. A rebuild reads 32 chunks to spare the trunk a quarter of one.
+  Each also left its splits pending in the other band on many PCs, which made maps of one split.
+- **The trunk idled for a minute,** since all first maps were long and ended together. They now vary in size, and a map for the trunk is sized to be ready before it runs dry.
+  With `--maps` that made things worse, as every slot took a long map of its own band, so asked sizes are kept.
+- **Peers got six maps for two slots.** An attempt that seemed to fetch for 0.5 s stopped counting, and a large office's heartbeat is slower than that.
+- **The model was wrong too:** a source that left cost a map all that it had fetched. It now fetches in batches. That is part of the last row's gain.
+- **30 sampled keys can't size a range.** Hashed partitions differ only in their busy keys, so keys drawn once are pooled: the largest range went from 1.9 to 1.26.
+- **The commit** took 1.7 s. Planning parity and releasing runs in later records left 0.44 to 0.57 s. A smaller first step of unpinning and cheaper lists left 0.32 to 0.55 s.
+  The rest is the audit, joining 10,000 manifests, and taking holds.
+- **20 jobs in 1 GB.** A job's 36 bytes a chunk are mostly its replicated winners, so a shared index would not do. Jobs now wait for one budget. With two snapshots the seat held
+  1,019 MB, and 811 MB once snapshots shared large manifests instead of copying them.
+- **The error on Desks** was 27% against a build that read its gathered pieces from disk, which the model doesn't. Against the build with that cured it is 3 to 19%.
+- The rules for crowds became general ones, and were checked on the fault simulator's scenarios only. What each was worth on the Fleet was not measured.
+
+## Open
+
+- **An early exodus can cost 1.73 times calm.** One range was left from about 500 s to 799. It seems to have lost both of its homes: its attempts were fetching until about 620 s while lost maps ran again, and then took 180 s. An earlier run took 1.17. A third home was not tried.
+- A range can't be split once the maps have begun.
+- Snapshots, and a submit or put of a million files, are each still one action.
+- `lab/crowd` stays, since it loads real seats with Raft and TLS, and the Night has neither. The office's formula stays, since 100 full nights would take 12 hours.
+  The fault seeds and the Night share `Node`, but still model its disk and tasks apart.

@@ -68,5 +68,4 @@ the JVM's own figure was rejected: it says little between collections, and nothi
 - A running job is charged 36 bytes a chunk. **That is worked out from the scheduler's arrays, not measured:** the index
   of pending splits by holder, and later the winners' lists of splits and their hashes. It comes to 99 MB for the
   whole history, so the default 2 GB admits 11 such jobs and 4 GB about 33.
-- The aim was 20 in 1 GB, and it is missed: 1 GB holds the history and no such job. Meeting it takes one budget for all
-  jobs' indexes, and letting only some jobs map at once.
+- The aim was 20 in 1 GB. That came later, when [jobs could wait for memory](full-size-night.md#the-second-round).
