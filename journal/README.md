@@ -58,6 +58,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Kept state](kept-state.md): mapping only the new claims
 - [A band of the keys for each floor](bands.md), and mapping on both
 - [Pacing the trunk](pacing-the-trunk.md)
+- [Taking slots back](pre-emption.md) for small jobs and higher priorities
 - [Gathering](gathering.md) from a shared feed, and how long to wait for those who are away
 - [Ranges from a sample](sampling-ranges.md)
 - [Keeping a job to one floor](floors.md), as the first release did
