@@ -16,7 +16,8 @@ def figures(desk: Desk, report: Any, before: Holdings, after: Holdings, left: di
     nowhere = before.share_missing_from(at_start[0] | at_start[1])
     only = [lacking[1] - nowhere, lacking[0] - nowhere]
     output = after.data_bytes(besides=before.sizes)
-    work = roofline.Work(report["input_bytes"], before.data_bytes(), report["shuffle_bytes"], output)
+    reused = report.get("reused_input_bytes", 0) / report["input_bytes"]
+    work = roofline.Work(report["input_bytes"], before.data_bytes(), report["shuffle_bytes"], output, reused)
     least = report["seconds"]
     for _ in range(ROUNDS):
         # A PC counts for the part of that time for which it stayed.

@@ -45,6 +45,7 @@ def row(run: dict[str, Any]) -> dict[str, object]:
 
     report, whole = run["report"], "roofline" in run
     written = (total("written") - 3 * run["stored_output"]) / report["shuffle_bytes"] if whole else None
+    reused = report.get("reused_input_bytes", 0) / report["input_bytes"]
     return {
         "Run": run["run"],
         "Seconds": f"{report['seconds']:.1f}",
@@ -53,12 +54,13 @@ def row(run: dict[str, Any]) -> dict[str, object]:
         "% of input lacking: floor 0, 1, both": listed(100 * share for share in run.get("lacking", [])),
         "GB across: to floor 0, 1": listed((total("across", floor) / 1e9 for floor in "01"), 2),
         "GB: shuffle, repair": listed(size / 1e9 for size in (report["shuffle_bytes"], run.get("repair_bytes", 0))),
-        "Written per byte of shuffle": f"{written:.2f}" if written else "",
+        "Written per byte of shuffle": f"{written:.2f}" if written and not reused else "",
         "CPU s/GB: workers, peers": listed(total(name) * 1e9 / report["input_bytes"] for name in ("workers", "peer")),
+        "% reused": f"{100 * reused:.1f}",
         "Maps re-run": report["finished_maps_rerun"],
         "False departures": len(run["false_departures"]),
         "Leader changes": report["leader_changes"],
-        "Answer": verdict or f"{report['state']}: {report['failure'] or report['stall']}",
+        "Answer": verdict or f"{report['state']}: {report['failure'] or report['stall'] or 'not checked'}",
     }
 
 

@@ -13,7 +13,7 @@ from typing import Any
 
 from fleet_steps import client, layout
 
-from . import answer, table, trunk
+from . import answer, nights, table, trunk
 from .desk import PORT_BITS, Desk
 from .figures import figures
 from .holdings import Holdings
@@ -31,7 +31,7 @@ DEPARTURE = re.compile(r"(?m)^(\S+ \S+) .* Peer (\d+) has left: (.*)")
 
 @dataclass
 class Plan:
-    SYNTAX = "BUILD[@STORE]:all-in|exodus|evening[:default|night]"
+    SYNTAX = "BUILD[@STORE]:all-in|exodus|evening[:default|night|first-night|next-night]"
 
     build: str
     store: str
@@ -40,7 +40,8 @@ class Plan:
 
     @staticmethod
     def parse(text: str) -> "Plan":
-        found = re.fullmatch(r"([\w.-]+)(?:@([\w.-]+))?:(all-in|exodus|evening)(?::(default|night))?", text)
+        shapes = f"default|night|{nights.FIRST}|{nights.NEXT}"
+        found = re.fullmatch(rf"([\w.-]+)(?:@([\w.-]+))?:(all-in|exodus|evening)(?::({shapes}))?", text)
         if not found:
             raise ArgumentTypeError(f"{text} is not {Plan.SYNTAX}")
         return Plan(found[1], found[2] or found[1], found[3], found[4] or "default")
@@ -52,8 +53,9 @@ def play(options: Namespace) -> None:
         for plan in options.runs:
             number = desk.steps.on_client(lambda: len(layout.notes(desk.records, "runs.jsonl")) + 1)
             trial = Trial(desk, plan, f"{number}-{plan.build}-{plan.state}-{plan.shape}")
+            store = nights.store_after_first(plan.store) if plan.shape == nights.NEXT else plan.store
             try:
-                with desk.using(plan.build, plan.store, trial.name):
+                with desk.using(plan.build, store, trial.name):
                     trial.run()
             except Failed as failure:
                 trial.record["trouble"] = str(failure)
@@ -82,6 +84,10 @@ class Trial:
         before = Holdings(steps.on_pcs(desk.objects))
         steps.on_pcs(desk.drop_page_cache)
         desk.start_everyone(*speeds)
+        if self.plan.shape == nights.FIRST:
+            steps.on_client(lambda: nights.hold_back_day(desk))
+        elif self.plan.shape == nights.NEXT:
+            steps.on_client(lambda: nights.add_day(desk))
         time.sleep(SETTLING_SECONDS)
         if self.plan.state == "evening":
             steps.on_pcs(lambda: self.leave_in_turn(EVENING_SECONDS_PER_DEPARTURE * len(self.leavers)))
@@ -97,6 +103,10 @@ class Trial:
             self.record["totals"] = [pc["samples"][-1] for pc in usage]
         self.record["repair_bytes"] = steps.on_client(self.repair_bytes) - repaired
         if report["state"] != "committed":
+            return
+        if self.plan.shape == nights.FIRST:
+            desk.start_everyone(*speeds)
+            nights.keep(desk, self.plan.store)
             return
         desk.start_everyone(*speeds)
         after = Holdings(steps.on_pcs(desk.objects))
@@ -131,6 +141,8 @@ class Trial:
         if self.plan.shape == "night":
             reducers = max(1, round(NIGHT_REDUCERS_PER_PC * count))
             words += ["--maps", round(NIGHT_MAPS_PER_PC * count), "--reducers", reducers]
+        elif self.plan.shape != "default":
+            words += nights.OPTIONS
         command = [*layout.as_admin(options), *map(str, words)]
         with (options.records / "job.log").open("w") as log:
             try:
