@@ -22,3 +22,17 @@ it began afresh, and those copies had taken the room. A write that is repeated n
 
 A put that is refused for room is aborted, since resuming it would fail in the same way. One whose client has died can still be resumed
 for a day, unless most disks are short of room: then it is aborted after 30 s of silence.
+
+## A surplus that wasn't one
+
+Fault seed 283, at 7cb7e3e, lost a chunk. Three of its four copies had rotted unread, and a full disk evicted the fourth. Every trim had the
+same flaw: it counted copies in the catalogue, and rot shows only when a copy is read.
+
+| Before a trim or an eviction | Verdict |
+|---|---|
+| Trust the scrubber's last pass | A busy disk may not be scrubbed for days, and the leader would need a date for each copy |
+| One other holder reads its copy | Built first. Nothing is lost at once, but with two rotten copies of four, our own delete leaves one |
+| **Three others do, or all that are present** | Three local reads for each delete, and no traffic. Ordinary trims take a fifth of a disk at most |
+
+The first try asked by ordering a copy from no source. A holder that couldn't open its file then answered that it had it, so the check is now an order of its own.
+Parity is still dropped unchecked. That harms only a chunk whose every copy has already rotted.

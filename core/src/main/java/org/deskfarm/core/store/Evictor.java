@@ -21,6 +21,7 @@ final class Evictor {
   private final Members members;
   private final Headroom headroom;
   private final PendingRepairs underway;
+  private final Trimmer trimmer;
   private final Function<Member, Reconciler> reconcilers;
 
   Evictor(
@@ -28,11 +29,13 @@ final class Evictor {
       Members members,
       Headroom headroom,
       PendingRepairs underway,
+      Trimmer trimmer,
       Function<Member, Reconciler> reconcilers) {
     this.table = table;
     this.members = members;
     this.headroom = headroom;
     this.underway = underway;
+    this.trimmer = trimmer;
     this.reconcilers = reconcilers;
   }
 
@@ -72,7 +75,7 @@ final class Evictor {
                 .toList();
         if (!parity && suffice(keepers)) {
           shortfall -= table.size(id);
-          reconciler.trim(id, keepers, begin(member, id));
+          trimmer.trim(member, id, keepers, begin(member, id));
         } else if (parity
             && needless.computeIfAbsent(requireNonNull(table.group(id)), this::needsNoParity)) {
           shortfall -= table.size(id);

@@ -43,6 +43,9 @@ final class Member {
   /** How many copies it has been ordered to acquire, and has not yet answered for. */
   int acquiring;
 
+  /** Until then, its disk is booked for reading copies through before others are trimmed. */
+  long verifyingUntil = Long.MIN_VALUE;
+
   /** How many of its objects are being evicted, and when that last began. */
   int evicting;
 

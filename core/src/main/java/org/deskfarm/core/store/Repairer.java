@@ -61,6 +61,7 @@ final class Repairer {
   private final Budget urgentBudget = new Budget();
   private final Budget routineBudget = new Budget();
   final PendingRepairs underway;
+  final Trimmer trimmer;
   private final Evictor evictor;
   private final Demands demands;
   private final DiskLimit diskLimit;
@@ -91,7 +92,8 @@ final class Repairer {
     inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, inspector);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
-    evictor = new Evictor(table, members, placer.headroom, underway, reconcilers);
+    trimmer = new Trimmer(loop, table, members, reconcilers);
+    evictor = new Evictor(table, members, placer.headroom, underway, trimmer, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
   }
@@ -132,6 +134,7 @@ final class Repairer {
       rescuedWhileMostlyAway = 0;
     }
     underway.giveUpOnHopeless();
+    trimmer.giveUpOnHopeless();
     evictor.tick(now);
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
@@ -343,12 +346,12 @@ final class Repairer {
       return Outcome.NOT_POSSIBLE;
     }
     Member surplus = targets.toTrim(id, keepers);
-    Reconciler reconciler = reconcilers.apply(surplus);
-    if (!reconciler.canTrim()) {
+    keepers.remove(surplus);
+    List<Peer> others = keepers.stream().map(keeper -> keeper.peer).toList();
+    if (!reconcilers.apply(surplus).canTrim() || !trimmer.hasTime(others)) {
       return Outcome.MUST_WAIT;
     }
-    keepers.remove(surplus);
-    reconciler.trim(id, keepers.stream().map(keeper -> keeper.peer).toList(), underway.rest(id));
+    trimmer.trim(surplus, id, others, underway.rest(id));
     return Outcome.STARTED;
   }
 

@@ -74,6 +74,8 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
         case ACQUIRED -> acquired(member, event.getAcquired());
         case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
         case DAMAGED -> reconciler.damaged(event.getDamaged());
+        case SOUND -> repairer.trimmer.verified(member, event.getSound(), true);
+        case UNSOUND -> repairer.trimmer.verified(member, event.getUnsound(), false);
         case FAILED_PEER, KIND_NOT_SET -> {}
       }
     }

@@ -3,8 +3,10 @@ package org.deskfarm.core.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -28,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class FakePeer {
   final String name;
   final Map<Long, byte[]> disk = new TreeMap<>();
+
+  /** Copies that a reading would find damaged. */
+  final Set<Long> rotten = new HashSet<>();
+
+  boolean answersVerify = true;
   PeerInfo info;
   long freeBytes = 100_000_000_000L;
 
@@ -111,6 +118,7 @@ final class FakePeer {
         report(List.of(StoreEvent.newBuilder().setInventory(inventory).build()));
       }
       case DELETE -> order.getDelete().getObjectsList().forEach(id -> office.delete(this, id));
+      case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> {
         Acquire acquire = order.getAcquire();
         long millis = acquire.getObject().getSize() * 1000 / acquire.getBytesPerSecond();
@@ -119,6 +127,17 @@ final class FakePeer {
       }
       case KIND_NOT_SET -> throw new AssertionError("an empty order");
     }
+  }
+
+  private void verify(long id) {
+    if (!answersVerify) {
+      return;
+    }
+    if (rotten.remove(id)) {
+      damage(id);
+    }
+    var answer = StoreEvent.newBuilder();
+    report(List.of((disk.containsKey(id) ? answer.setSound(id) : answer.setUnsound(id)).build()));
   }
 
   private void finish(Acquire order) {

@@ -118,6 +118,7 @@ final class StandIn implements Directory.Memory {
           node.tell(StoreEvent.newBuilder().setInventory(shelf.inventory()).build());
         }
         case DELETE -> order.getDelete().getObjectsList().forEach(shelf::erase);
+        case VERIFY -> node.tell(StoreEvent.newBuilder().setSound(order.getVerify()).build());
         case ACQUIRE -> {
           ObjectRef object = order.getAcquire().getObject();
           after(

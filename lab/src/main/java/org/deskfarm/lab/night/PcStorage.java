@@ -63,6 +63,7 @@ final class PcStorage implements Storage {
               StoreEvent.newBuilder()
                   .setInventory(Inventory.newBuilder().addAllObjects(pc.objects())));
       case DELETE -> order.getDelete().getObjectsList().forEach(pc::erase);
+      case VERIFY -> process.tell(StoreEvent.newBuilder().setSound(order.getVerify()));
       case ACQUIRE -> acquire(order.getAcquire());
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }

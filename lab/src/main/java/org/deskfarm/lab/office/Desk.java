@@ -154,6 +154,7 @@ final class Desk implements Link {
         order.getDelete().getObjectsList().forEach(this::erase);
         beat();
       }
+      case VERIFY -> report(StoreEvent.newBuilder().setSound(order.getVerify()));
       case ACQUIRE -> acquire(order.getAcquire());
       case KIND_NOT_SET -> throw new IllegalArgumentException("an empty order");
     }

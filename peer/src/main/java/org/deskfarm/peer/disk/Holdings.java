@@ -99,6 +99,11 @@ final class Holdings {
     }
   }
 
+  synchronized void answerVerify(long id, boolean sound) {
+    var event = StoreEvent.newBuilder();
+    events.accept((sound && contains(id) ? event.setSound(id) : event.setUnsound(id)).build());
+  }
+
   synchronized void announceAll() {
     var inventory = Inventory.newBuilder().addAllObjects(sizes.keySet());
     events.accept(StoreEvent.newBuilder().setInventory(inventory).build());

@@ -3,6 +3,7 @@ package org.deskfarm.peer.disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class OrderExecutor {
   private final Queue<Acquisition> waiting = new ArrayDeque<>();
   private final List<Acquisition> running = new ArrayList<>();
 
+  /** The first is being read. They take turns, and never hold up a copy that is to be fetched. */
+  private final Deque<Long> unverified = new ArrayDeque<>();
+
   OrderExecutor(ObjectStore store, Holdings holdings, Holders holders, ExecutorService background) {
     this.store = store;
     this.holdings = holdings;
@@ -47,12 +51,21 @@ final class OrderExecutor {
         waiting.add(new Acquisition(order.getAcquire(), store, holders));
         startMore();
       }
+      case VERIFY -> {
+        unverified.add(order.getVerify());
+        if (unverified.size() == 1) {
+          background.execute(() -> verify(order.getVerify()));
+        }
+      }
       case KIND_NOT_SET -> log.warn("Ignored an order of an unknown kind");
     }
   }
 
   synchronized void dropUnstarted() {
     waiting.clear();
+    while (unverified.size() > 1) {
+      unverified.removeLast();
+    }
   }
 
   private void delete(List<Long> ids) {
@@ -61,6 +74,25 @@ final class OrderExecutor {
         .filter(acquisition -> doomed.contains(acquisition.id()))
         .forEach(Acquisition::cancel);
     store.delete(ids, background);
+  }
+
+  private void verify(long id) {
+    boolean sound = false;
+    try {
+      sound = !store.removeIfDamaged(id);
+    } catch (IOException | InterruptedException e) {
+      log.info("Could not read object {}: {}", ObjectIds.name(id), e.toString());
+    } finally {
+      verified(sound);
+    }
+  }
+
+  private synchronized void verified(boolean sound) {
+    holdings.answerVerify(unverified.remove(), sound);
+    Long next = unverified.peek();
+    if (next != null) {
+      background.execute(() -> verify(next));
+    }
   }
 
   private void startMore() {

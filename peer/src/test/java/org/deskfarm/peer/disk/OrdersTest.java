@@ -50,6 +50,26 @@ class OrdersTest extends OfficeTest {
   }
 
   @Test
+  void onlyACopyThatWasReadThroughIsCalledSound() throws Exception {
+    open("aaa");
+    Sample sound = Sample.of(700_000);
+    Sample rotten = Sample.of(700_000);
+    Sample absent = Sample.of(1000);
+    office.put(sound);
+    office.put(rotten);
+    peer(0).rot(rotten.id(), 600_000);
+
+    for (Sample sample : List.of(sound, rotten, absent)) {
+      peer(0).storage.execute(StoreOrder.newBuilder().setVerify(sample.id()).build());
+    }
+
+    assertThat(peer(0).nextEvent().getSound()).isEqualTo(sound.id());
+    assertThat(peer(0).nextEvent().getDamaged()).isEqualTo(rotten.id());
+    assertThat(peer(0).nextEvent().getUnsound()).isEqualTo(rotten.id());
+    assertThat(peer(0).nextEvent().getUnsound()).isEqualTo(absent.id());
+  }
+
+  @Test
   void aCopyKeepsToItsBudget() throws Exception {
     open("aaaa");
     Sample sample = Sample.of(2_000_000);

@@ -54,6 +54,7 @@ final class ModelStorage implements Storage {
         events.accept(StoreEvent.newBuilder().setInventory(inventory).build());
       }
       case DELETE -> order.getDelete().getObjectsList().forEach(this::delete);
+      case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> new Acquisition(order.getAcquire()).start();
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }
@@ -110,6 +111,12 @@ final class ModelStorage implements Storage {
     var event = StoreEvent.newBuilder();
     events.accept(
         (copy == null ? event.setAcquireFailed(object) : event.setAcquired(copy.object())).build());
+  }
+
+  private void verify(long object) {
+    var event = StoreEvent.newBuilder();
+    events.accept(
+        (read(object).isPresent() ? event.setSound(object) : event.setUnsound(object)).build());
   }
 
   private void delete(long object) {

@@ -1,0 +1,56 @@
+package org.deskfarm.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.core.store.FakeOffice.CHUNK_BYTES;
+
+import java.util.List;
+import org.deskfarm.format.wire.Purpose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No new copy can be made here, so a wrong delete stays plain to see. */
+class TrimmerTest {
+  private final FakeOffice office = new FakeOffice(8, 1);
+
+  @BeforeEach
+  void noRepair() {
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.run(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFullDiskKeepsItsCopyIfOthersHaveRotted(int rotten) {
+    long id = office.store(Purpose.FILE, office.peers.subList(0, 4));
+    office.peers.subList(4 - rotten, 4).forEach(peer -> peer.rotten.add(id));
+    office.peer("0").diskBytes = CHUNK_BYTES;
+    office.run(60_000);
+    assertThat(office.holders(id)).isEqualTo(office.peers.subList(0, 4 - rotten));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void theOnlySoundCopyOfFiveIsNoSurplus(int sound) {
+    List<FakePeer> five = office.peers.subList(0, 5);
+    long id = office.store(Purpose.FILE, five);
+    five.forEach(peer -> peer.rotten.add(id));
+    five.get(sound).rotten.clear();
+    office.run(60_000);
+    assertThat(office.holders(id)).contains(five.get(sound));
+  }
+
+  @Test
+  void aCopyStaysUntilTheOthersHaveAnswered() {
+    long id = office.store(Purpose.FILE, office.peers.subList(0, 4));
+    office.peer("3").answersVerify = false;
+    office.peer("0").diskBytes = CHUNK_BYTES;
+    office.run(60_000);
+    assertThat(office.holders(id)).hasSize(4);
+
+    office.peer("3").answersVerify = true;
+    office.run(60_000);
+    assertThat(office.holders(id)).isEqualTo(office.peers.subList(1, 4));
+  }
+}
