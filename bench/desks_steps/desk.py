@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from fleet_steps import client, layout, machine, process
+from harness.storm import NOTICE_SECONDS
 from harness.tools import output_of, wait_until
 
 from .lockstep import Lockstep
@@ -78,7 +79,7 @@ class Desk:
     def leave(self, with_notice: bool) -> None:
         if with_notice:
             self.process().signal(signal.SIGTERM)
-            time.sleep(machine.NOTICE_SECONDS)
+            time.sleep(NOTICE_SECONDS)
         self.stop()
 
     def stop(self) -> None:
