@@ -65,7 +65,7 @@ class RecoveryTest {
     office.timeline.runFor(10_000);
     office.awaitFullSeats();
     assertThat(office.client().change()).isEqualTo(4);
-    assertThat(office.pcs.stream().filter(pc -> pc.disk.holdsLog())).hasSize(9);
+    assertThat(office.pcs.stream().filter(pc -> pc.disk.holdsLog())).hasSize(11);
   }
 
   /**
