@@ -99,6 +99,10 @@ final class RunningTask {
     }
   }
 
+  boolean cancelled() {
+    return context.cancelled();
+  }
+
   WorkerReport.Builder report() {
     return WorkerReport.newBuilder()
         .setAttempt(workload.getTask().getAttempt())

@@ -107,9 +107,13 @@ public final class WorkerMain {
     TaskResult result = selfCheck.vouchFor(unchecked, job, System.nanoTime() - start);
     running.remove(attempt);
     var report = WorkerReport.newBuilder().setAttempt(attempt).setResult(result);
-    // Whatever was corrupted may be part of the worker itself, such as its compiled code.
-    boolean corrupted = result.getFailure().getBlame() == Blame.CORRUPTION;
-    results.add(report.setSpent(corrupted || runner.isSpent()).build());
+    // The cause may be damage to the worker itself, which can look like any other failure.
+    Blame blame = result.getFailure().getBlame();
+    boolean suspect =
+        result.hasFailure()
+            && blame != Blame.NOBODY
+            && (blame == Blame.CORRUPTION || !task.cancelled());
+    results.add(report.setSpent(suspect || runner.isSpent()).build());
   }
 
   private void sendResults() throws InterruptedException {

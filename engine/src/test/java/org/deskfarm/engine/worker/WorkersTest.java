@@ -121,14 +121,15 @@ class WorkersTest {
   }
 
   @Test
-  void printingAndThrowingReachTheLogAndSpareTheWorker() throws Exception {
+  void printingAndThrowingReachTheLogAndOnlyThrowingRetiresTheWorker() throws Exception {
     TaskResult printed = run(antic(Antics.PRINT));
+    assertThat(output(run(antic(Antics.PLAIN)))).isEqualTo(output(printed));
     TaskResult thrown = run(antic(Antics.THROW));
 
     assertThat(printed.getLog()).hasSize(4096).endsWith("the end, and input -1\n");
     assertBlames(thrown, Blame.PROGRAM, "no such tariff");
     assertThat(thrown.getLog()).contains("Antics.generate").doesNotContain("xxx");
-    assertThat(output(run(antic(Antics.PLAIN)))).isEqualTo(output(printed));
+    assertThat(output(run(antic(Antics.PLAIN)))).isNotEqualTo(output(printed));
   }
 
   @Test
