@@ -99,6 +99,9 @@ final class ObjectFolder implements Closeable {
 
   /** Clean-up tools remove empty folders, so they are made again whenever they are needed. */
   Path newTemporary() throws IOException {
+    if (!lockFile.isOpen()) {
+      throw new IOException(root + " is closed");
+    }
     if (Files.notExists(objects)) {
       Files.createDirectories(objects);
       volume.syncFolder(root);
