@@ -26,8 +26,14 @@ S3 lists a folder and then reads its keys one by one. Nothing ties those request
 | Put the version in the keys | Safe, but then a key is not a path |
 | Keep serving the version that was listed | The gateway can't tell a slow reader from tomorrow's, who would get old numbers in silence. It also needs every manifest of a folder at once |
 | Tell readers apart by connection or user agent | Pools share connections, and Dask lists in one process and reads in others |
-| **Remember what was listed or read, and refuse to go on in another version** | Never stale. A reader fails, and runs again |
+| A bucket named by a time, which refuses newer files | Built, and removed. It was an option, and a folder that is moved into place keeps its old date |
+| Remember what was read, and let a new listing start again once the folder has been quiet for 3 s | Built (`6840886`), and removed. A reader that paused for longer, while another listed, got a mix. It also missed parts in subfolders |
+| The same for each client process, found through its socket | It takes code for each system. Two readers in one notebook, or one over several processes, would still mix |
+| **A bucket name keeps each folder at the version that it first showed, and any new name is a new view** | Never mixed and never stale, with no timer |
 
-Only the last was built. Its weak point is a second reader, whose listing would admit the first to the new version. So a listing that finds a change
-waits until the folder is quiet, as a writer waits for a lock. In a test, two pyarrow readers go round while the folder is replaced twice,
-with more parts each time. For a reader that pauses longer there is the dated bucket, which needs no memory.
+The second reader's request for a part is byte for byte the paused reader's, so whatever serves one serves the other. "Never" and "the
+same name soon shows the new output" can't both hold, and we took the first. The price is a refusal whenever a script reads a replaced output under
+an old name. The message gives a new one.
+
+A replaced folder is a new folder, with a new date, so one number for each folder on a file's path is enough. A look-up counts only if those were known before it and
+are the same after it. A seeded test replaces the output between any two look-ups.

@@ -72,8 +72,6 @@ def protocol() -> None:
     assert refusal(s3.delete_object, **key) == "AccessDenied"
     wrong = client(aws_access_key_id=os.environ["AWS_ACCESS_KEY_ID"], aws_secret_access_key="wrong")
     assert refusal(wrong.get_object, **key) == "SignatureDoesNotMatch"
-    assert refusal(s3.get_object, Bucket=f"deskfarm-{int(time.time()) + 1}", Key="p/text") == "none"
-    assert refusal(s3.get_object, Bucket=f"deskfarm-{int(time.time()) - 600}", Key="p/text") == "PreconditionFailed"
 
 
 def versions() -> None:
@@ -84,6 +82,9 @@ def versions() -> None:
             Path(f"v{version}/part-{part}").write_text(f"version\n{version}\n")
         put(f"v{version}", "/out", "--replace")
 
+    def column(bucket: str, s3: Any) -> Any:
+        return ds.dataset(bucket + "/out", filesystem=s3, format="csv").to_table()[0].to_pylist()
+
     results: set[tuple[int, ...]] = set()
     last = (3,) * 5
 
@@ -92,11 +93,13 @@ def versions() -> None:
         deadline = time.time() + 120
         while last not in results and time.time() < deadline:
             try:
-                results.add(tuple(ds.dataset("deskfarm/out", filesystem=s3, format="csv").to_table()[0].to_pylist()))
+                results.add(tuple(column(f"deskfarm-{time.time_ns()}", s3)))
             except OSError:
                 pass
 
     publish(1)
+    paused = client()
+    assert refusal(paused.get_object, Key="out/part-0") == "none"
     readers = [threading.Thread(target=read) for _ in range(2)]
     for reader in readers:
         reader.start()
@@ -105,6 +108,14 @@ def versions() -> None:
     for reader in readers:
         reader.join()
     assert last in results and results <= {(n,) * (n + 2) for n in (1, 2, 3)}, results
+    assert refusal(client().list_objects_v2, Prefix="out/") == "PreconditionFailed"
+    assert refusal(paused.get_object, Key="out/part-1") == "PreconditionFailed"
+
+    put("v1/part-0", "/alone.csv")
+    assert pd.read_csv("s3://deskfarm/alone.csv").version[0] == 1
+    put("v2/part-0", "/alone.csv", "--replace")
+    assert refusal(paused.get_object, Key="alone.csv", Range="bytes=8-") == "PreconditionFailed"
+    assert pd.read_csv("s3://deskfarm/alone.csv").version[0] == 2
 
 
 if __name__ == "__main__":

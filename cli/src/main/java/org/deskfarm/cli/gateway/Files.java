@@ -11,7 +11,7 @@ interface Files {
   /** What is in a folder, whose path ends in a slash. Empty if there is no such folder. */
   List<Entry> list(String folder) throws IOException, InterruptedException;
 
-  /** Null unless a file has this path. */
+  /** Null unless a file or folder has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException;
 
   /** Reads the very content that the entry stands for, or fails. */

@@ -1,15 +1,17 @@
 package org.deskfarm.cli.gateway;
 
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Refusal.Reason;
@@ -20,8 +22,10 @@ import org.deskfarm.format.wire.Refusal.Reason;
  */
 final class Gateway implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
-  private static final Duration QUIET = Duration.ofSeconds(3);
   private static final int BACKLOG = 256;
+
+  /** About 70 MB. */
+  private static final int PATHS_REMEMBERED = 500_000;
 
   /** Any other parameter asks for something else, such as an object's tags or an old version. */
   private static final Pattern UNDERSTOOD =
@@ -30,21 +34,23 @@ final class Gateway implements AutoCloseable {
               + "|continuation-token|max-keys|max-buckets|encoding-type|fetch-owner");
 
   private final Signatures signatures;
-  private final Listings listings;
+  private final Views views;
+  private final Consumer<String> log;
+  private final Listings listings = new Listings();
   private final Reads reads;
   private final HttpServer http;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** With port 0, the system picks one. */
-  Gateway(int port, Signatures signatures, Files files) throws IOException {
-    this(port, signatures, files, QUIET);
-  }
-
-  Gateway(int port, Signatures signatures, Files files, Duration quiet) throws IOException {
+  /**
+   * With port 0, the system picks one.
+   *
+   * @param log hears of changed files, since an answer to HEAD can't say why it refuses
+   */
+  Gateway(int port, Signatures signatures, Files files, Consumer<String> log) throws IOException {
     this.signatures = signatures;
-    var versions = new Versions(files, quiet);
-    listings = new Listings(files, versions);
-    reads = new Reads(files, versions);
+    this.log = log;
+    views = new Views(files, PATHS_REMEMBERED);
+    reads = new Reads(files);
     // Otherwise each small answer waits 40 ms for the acknowledgement of its headers.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     try {
@@ -73,6 +79,9 @@ final class Gateway implements AutoCloseable {
       try {
         answer(exchange);
       } catch (S3Exception e) {
+        if (e.status == HTTP_PRECON_FAILED) {
+          log.accept(String.valueOf(e.getMessage()));
+        }
         refuse(exchange, e);
       } catch (Refused | IOException | InterruptedException e) {
         String why = String.valueOf(e.getMessage());
@@ -98,19 +107,19 @@ final class Gateway implements AutoCloseable {
       new Xml("ListAllMyBucketsResult")
           .begin("Buckets")
           .begin("Bucket")
-          .add("Name", Bucket.NAME)
+          .add("Name", Views.BUCKET)
           .add("CreationDate", Instant.EPOCH)
           .send(exchange, 200);
       return;
     }
-    Bucket bucket = Bucket.named(request.bucket());
+    View view = views.named(request.bucket());
     if (!request.key().isEmpty()) {
-      reads.answer(bucket, request, exchange);
+      reads.answer(view, request, exchange);
     } else if (request.isHead() || request.query().containsKey("location")) {
       exchange.getResponseHeaders().set("x-amz-bucket-region", "us-east-1");
       new Xml("LocationConstraint").send(exchange, 200);
     } else {
-      listings.list(bucket, request).send(exchange, 200);
+      listings.list(view, request).send(exchange, 200);
     }
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.cli.gateway;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
       "Prints an address and new keys, and serves until Ctrl-C."
     })
 public final class GatewayCommand extends Subcommand implements Callable<Integer> {
+  private static final Duration IDLE = Duration.ofSeconds(10);
+
   @Option(names = "--port", paramLabel = "PORT", description = "Default: any free port.")
   private int port;
 
@@ -32,19 +35,30 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
         RangeReader reader = cluster.store().rangeReader()) {
       // Fails now, and not at the first read, if the cluster is away or refuses this user.
       cluster.names().list("/");
-      try (var gateway = new Gateway(port, signatures, new StoredFiles(cluster.names(), reader))) {
+      var files = new StoredFiles(cluster.names(), reader);
+      try (var gateway = new Gateway(port, signatures, files, terminal()::message)) {
         announce(gateway.endpoint(), signatures);
-        Thread.currentThread().join();
+        giveBackMemoryWhenIdle(reader);
       }
     }
     return ExitStatus.DONE;
+  }
+
+  /** Until interrupted. An idle JVM never collects, and so would keep its largest heap all day. */
+  private static void giveBackMemoryWhenIdle(RangeReader reader) throws InterruptedException {
+    while (true) {
+      Thread.sleep(IDLE);
+      if (reader.dropIfIdle()) {
+        System.gc();
+      }
+    }
   }
 
   private void announce(String endpoint, Signatures keys) throws IOException {
     if (json) {
       var line = new JsonObject();
       line.addProperty("endpoint", endpoint);
-      line.addProperty("bucket", Bucket.NAME);
+      line.addProperty("bucket", Views.BUCKET);
       line.addProperty("access_key", keys.accessKey());
       line.addProperty("secret_key", keys.secretKey());
       terminal().result(line.toString());
@@ -62,6 +76,6 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
     terminal()
         .message(
             "With these variables set, /risk is s3://%s/risk. Keep them to yourself. Ctrl-C ends it."
-                .formatted(Bucket.NAME));
+                .formatted(Views.BUCKET));
   }
 }

@@ -27,18 +27,12 @@ final class Listings {
 
   private record Paused(Walk walk, long atNanos) {}
 
-  private final Files files;
-  private final Versions versions;
+  private record Place(View view, Walk.Query query) {}
 
   /** Unfinished listings, so that a folder's pages are of one moment and cost one request. */
-  private final LinkedHashMap<Walk.Query, Paused> paused = new LinkedHashMap<>();
+  private final LinkedHashMap<Place, Paused> paused = new LinkedHashMap<>();
 
-  Listings(Files files, Versions versions) {
-    this.files = files;
-    this.versions = versions;
-  }
-
-  Xml list(Bucket bucket, S3Request request) throws IOException, InterruptedException {
+  Xml list(View view, S3Request request) throws IOException, InterruptedException {
     boolean second = request.parameter("list-type").equals("2");
     String token = request.parameter("continuation-token");
     String after = request.parameter(second ? "start-after" : "marker");
@@ -48,15 +42,12 @@ final class Listings {
             request.parameter("delimiter"),
             token.isEmpty() ? after : keyOf(token));
     int most = mostKeys(request.query().getOrDefault("max-keys", "" + MOST_KEYS));
-    Page page = page(query, most);
-    for (long start = System.nanoTime(); !versions.listed(page.files(), start); ) {
-      page = page(query, most);
-    }
-    page.files().forEach(bucket::requireOldEnough);
+    Page page = page(view, query, most);
+    page.files().forEach(view::show);
 
     boolean encoded = request.parameter("encoding-type").equals("url");
     UnaryOperator<String> shown = encoded ? S3Request::encodePath : key -> key;
-    var xml = new Xml("ListBucketResult").add("Name", bucket.name());
+    var xml = new Xml("ListBucketResult").add("Name", request.bucket());
     xml.add("Prefix", shown.apply(query.prefix())).add("MaxKeys", most);
     addIfGiven(xml, "Delimiter", shown.apply(query.delimiter()));
     addIfGiven(xml, "EncodingType", encoded ? "url" : "");
@@ -65,7 +56,7 @@ final class Listings {
     addIfGiven(xml, "KeyCount", second ? "" + page.items.size() : "");
     xml.add("IsTruncated", page.truncated);
     if (page.truncated) {
-      String last = pause(page.walk).after();
+      String last = pause(view, page.walk).after();
       xml.add(
           second ? "NextContinuationToken" : "NextMarker",
           second ? tokenOf(last) : shown.apply(last));
@@ -90,13 +81,14 @@ final class Listings {
     return Instant.ofEpochMilli(file.getCreatedMillis()).truncatedTo(ChronoUnit.SECONDS);
   }
 
-  private Page page(Walk.Query query, int most) throws IOException, InterruptedException {
+  private Page page(View view, Walk.Query query, int most)
+      throws IOException, InterruptedException {
     Paused known;
     synchronized (paused) {
-      known = paused.remove(query);
+      known = paused.remove(new Place(view, query));
     }
     boolean fresh = known != null && System.nanoTime() - known.atNanos < WALK_NANOS;
-    Walk walk = known != null && fresh ? known.walk : new Walk(files, query);
+    Walk walk = known != null && fresh ? known.walk : new Walk(view, query);
     List<Walk.Item> items = new ArrayList<>();
     Walk.Item next = walk.peek();
     for (; next != null && items.size() < most; next = walk.peek()) {
@@ -106,10 +98,10 @@ final class Listings {
     return new Page(items, walk, next != null && most > 0);
   }
 
-  private Walk.Query pause(Walk walk) {
+  private Walk.Query pause(View view, Walk walk) {
     Walk.Query rest = walk.rest();
     synchronized (paused) {
-      paused.put(rest, new Paused(walk, System.nanoTime()));
+      paused.put(new Place(view, rest), new Paused(walk, System.nanoTime()));
       if (paused.size() > WALKS_KEPT) {
         paused.pollFirstEntry();
       }

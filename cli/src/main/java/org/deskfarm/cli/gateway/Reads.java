@@ -32,30 +32,23 @@ final class Reads {
   private record Range(long from, long to) {}
 
   private final Files files;
-  private final Versions versions;
 
-  Reads(Files files, Versions versions) {
+  Reads(Files files) {
     this.files = files;
-    this.versions = versions;
   }
 
-  void answer(Bucket bucket, S3Request request, HttpExchange exchange)
+  void answer(View view, S3Request request, HttpExchange exchange)
       throws IOException, InterruptedException {
-    boolean opens = request.isHead() || request.header("Range").isEmpty();
-    for (long start = System.nanoTime(); ; ) {
-      Entry file = files.find("/" + request.key());
-      if (file == null) {
-        throw new S3Exception(404, "NoSuchKey", "No file is called /" + request.key());
-      }
-      bucket.requireOldEnough(file);
-      requireUnchanged(request, file);
-      try (Versions.Reading reading = versions.admit(file, opens, !request.isHead(), start)) {
-        if (reading != null) {
-          send(request, file, exchange);
-          return;
-        }
-      }
+    Entry file = view.find("/" + request.key());
+    if (file == null) {
+      throw new S3Exception(404, "NoSuchKey", "No file is called /" + request.key());
     }
+    requireUnchanged(request, file);
+    boolean namesOneVersion = request.header("If-Match").matches("[^*,]+");
+    if (!request.header("Range").isEmpty() && !namesOneVersion) {
+      view.requireOnlyVersion(file);
+    }
+    send(request, file, exchange);
   }
 
   private void send(S3Request request, Entry file, HttpExchange exchange)

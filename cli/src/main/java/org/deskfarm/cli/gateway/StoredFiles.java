@@ -35,10 +35,11 @@ final class StoredFiles implements Files {
 
   @Override
   public @Nullable Entry find(String path) throws IOException, InterruptedException {
-    return matches(path).stream()
-        .filter(entry -> !entry.getFolder() && entry.getPath().equals(path))
-        .findAny()
-        .orElse(null);
+    List<Entry> found = matches(path);
+    if (found.isEmpty() || !found.getFirst().getPath().equals(path)) {
+      found = matches(path.substring(0, path.lastIndexOf('/') + 1));
+    }
+    return found.stream().filter(entry -> entry.getPath().equals(path)).findAny().orElse(null);
   }
 
   @Override

@@ -23,7 +23,7 @@ final class Walk {
   private static final Comparator<String> BY_BYTES =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
 
-  private final Files files;
+  private final View view;
   private final Query query;
 
   /** In order. Those with no file are folders. */
@@ -31,8 +31,8 @@ final class Walk {
 
   private String last;
 
-  Walk(Files files, Query query) throws IOException, InterruptedException {
-    this.files = files;
+  Walk(View view, Query query) throws IOException, InterruptedException {
+    this.view = view;
     this.query = query;
     last = query.after;
     enter(query.prefix.substring(0, query.prefix.lastIndexOf('/') + 1));
@@ -69,7 +69,7 @@ final class Walk {
   }
 
   private void enter(String folder) throws IOException, InterruptedException {
-    files.list("/" + folder).stream()
+    view.list("/" + folder).stream()
         .map(
             entry ->
                 entry.getFolder()

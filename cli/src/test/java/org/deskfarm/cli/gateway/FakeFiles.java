@@ -1,6 +1,8 @@
 package org.deskfarm.cli.gateway;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.deskfarm.client.get.RangeReader;
@@ -8,18 +10,29 @@ import org.deskfarm.format.wire.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** Names without content. */
-final class FakeFiles implements Files {
+class FakeFiles implements Files {
   private final NavigableMap<String, Entry> files = new TreeMap<>();
+  private final Map<String, Long> folders = new HashMap<>();
   private long commits;
 
   /** New versions of these files, all of one commit. */
   void commit(String... paths) {
     commits++;
     for (String path : paths) {
+      for (int end = path.indexOf('/', 1); end > 0; end = path.indexOf('/', end + 1)) {
+        folders.putIfAbsent(path.substring(0, end), commits);
+      }
       files.put(
           path,
           Entry.newBuilder().setPath(path).setStart(commits).setCreatedMillis(commits).build());
     }
+  }
+
+  /** Takes a folder away, and commits these files. */
+  void replace(String folder, String... paths) {
+    files.keySet().removeIf(path -> path.startsWith(folder + "/"));
+    folders.keySet().removeIf(path -> (path + "/").startsWith(folder + "/"));
+    commit(paths);
   }
 
   @Override
@@ -42,7 +55,10 @@ final class FakeFiles implements Files {
 
   @Override
   public @Nullable Entry find(String path) {
-    return files.get(path);
+    Long made = folders.get(path);
+    return made == null
+        ? files.get(path)
+        : Entry.newBuilder().setPath(path).setFolder(true).setCreatedMillis(made).build();
   }
 
   @Override

@@ -38,11 +38,11 @@ class WalkTest {
         expected.add(cut < 0 ? key : key.substring(0, cut + 1));
       }
       List<String> found = new ArrayList<>();
-      var walk = new Walk(files, new Walk.Query(prefix, delimiter, ""));
+      var walk = new Walk(new View(files), new Walk.Query(prefix, delimiter, ""));
       for (Walk.Item item = walk.peek(); item != null; item = walk.peek()) {
         found.add(item.key());
         walk.take(item);
-        walk = random.nextBoolean() ? walk : new Walk(files, walk.rest());
+        walk = random.nextBoolean() ? walk : new Walk(new View(files), walk.rest());
       }
       assertThat(found).as("%s, cut at %s", prefix, delimiter).containsExactlyElementsOf(expected);
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.client.Crew;
 import org.deskfarm.format.wire.Chunk;
@@ -39,9 +40,13 @@ public final class RangeReader implements AutoCloseable {
           THREADS, Thread.ofPlatform().name("read-", 0).daemon().factory());
   private final AtomicInteger readers = new AtomicInteger();
 
+  /** Bytes of chunks in readers' hands, which stay in memory even if the cache drops them. */
+  private final Semaphore inHand = new Semaphore(BUDGET, true);
+
   // Guarded by this. A chunk names its object, whose id is never used again.
   private final LinkedHashMap<Chunk, Future<byte[]>> cache = new LinkedHashMap<>(16, 0.75f, true);
   private long cachedBytes;
+  private boolean used;
 
   /** Opened only once there are bytes to write, so that a failure can still be told instead. */
   public interface Target {
@@ -63,15 +68,31 @@ public final class RangeReader implements AutoCloseable {
       long at = from;
       for (int index = indexOf(chunks, from); at < to; index++) {
         Chunk chunk = chunks.get(index);
-        byte[] bytes = await(chunk, start(file, index, to));
-        int count = (int) (Math.min(to, chunk.getOffset() + bytes.length) - at);
-        out = out == null ? target.open() : out;
-        out.write(bytes, (int) (at - chunk.getOffset()), count);
+        int weight = (int) Math.min(BUDGET, chunk.getLength());
+        int count = (int) (Math.min(to, chunk.getOffset() + chunk.getLength()) - at);
+        inHand.acquire(weight);
+        try {
+          byte[] bytes = await(chunk, start(file, index, to));
+          out = out == null ? target.open() : out;
+          out.write(bytes, (int) (at - chunk.getOffset()), count);
+        } finally {
+          inHand.release(weight);
+        }
         at += count;
       }
     } finally {
       readers.decrementAndGet();
     }
+  }
+
+  /** Drops the chunks if none was wanted since the last call. True if there were any. */
+  public synchronized boolean dropIfIdle() {
+    boolean drop = !used && !cache.isEmpty();
+    used = false;
+    if (drop) {
+      List.copyOf(cache.keySet()).forEach(this::forget);
+    }
+    return drop;
   }
 
   @Override
@@ -82,6 +103,7 @@ public final class RangeReader implements AutoCloseable {
   /** Reads ahead within the range, and past it for a reader that seems to go straight through. */
   private synchronized Future<byte[]> start(NamedFile file, int index, long to) {
     List<Chunk> chunks = file.getManifest().getChunksList();
+    used = true;
     boolean sequential = index == 0 ? to >= PEEK_BYTES : cache.containsKey(chunks.get(index - 1));
     Future<byte[]> wanted = fetch(file, chunks.get(index));
     long room = BUDGET / 2L / readers.get() - chunks.get(index).getLength();
