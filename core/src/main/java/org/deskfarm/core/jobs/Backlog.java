@@ -69,6 +69,11 @@ final class Backlog {
     return splits * meanWeight();
   }
 
+  /** What no kept run stands for. */
+  long newWeight() {
+    return (splits - job.kept.reusedSplits()) * meanWeight();
+  }
+
   long meanWeight() {
     return Math.max(LEAST_WEIGHT, Math.ceilDiv(job.history.inputBytes(), Math.max(1, splits)));
   }

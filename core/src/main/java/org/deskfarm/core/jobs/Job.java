@@ -147,7 +147,7 @@ final class Job {
       var _ = agreement.add(winner.getOutput().getInputTraits());
       var _ = winners.add(winner);
       var _ = kept.entered(winner);
-      history.count(winner, mappedBytes(winner), share(winner), 1);
+      history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
     }
     kept.report();
     history.tasksChanged(winners);
@@ -184,7 +184,7 @@ final class Job {
       shuffle.legacyMapWon(done.getResult().getOutput().getMap(), winners.mapped());
     }
     boolean pure = kept.entered(winner);
-    history.count(winner, mappedBytes(winner), share(winner), 1);
+    history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
     history.won(done, won.getPeer(), input(done.getTask()), winners, time);
     if (!pure) {
       dropKeptRuns();
@@ -398,7 +398,7 @@ final class Job {
   private void oust(List<Winner> ousted, TaskName replaced) {
     for (Winner winner : ousted) {
       Tasks.objects(winner.getOutput()).forEach(storage::release);
-      history.count(winner, mappedBytes(winner), share(winner), -1);
+      history.count(winner, splits.bytes(winner.getTask()), share(winner), -1);
       kept.ousted(winner);
       if (winner.getKeptFrom() == 0) {
         history.ousted(winner, !winner.getTask().equals(replaced));
@@ -407,10 +407,6 @@ final class Job {
     if (ousted.stream().anyMatch(winner -> winner.getKeptFrom() != 0)) {
       kept.report();
     }
-  }
-
-  private long mappedBytes(Winner winner) {
-    return winner.getTask().getSplitsList().stream().mapToLong(splits::bytes).sum();
   }
 
   /** The part of its splits' bands that a map covers. */

@@ -2,8 +2,10 @@ package org.deskfarm.core.jobs;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.deskfarm.core.store.FileList;
 import org.deskfarm.core.store.PackedManifest;
 import org.deskfarm.format.text.Splits;
@@ -12,6 +14,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskName;
 
 /**
  * A job's frozen input, cut into numbered splits that share no record and miss none. A job without
@@ -75,6 +78,33 @@ final class JobInput {
   /** Its place among the files. */
   int file(int split) {
     return runOf(split, fileStarts);
+  }
+
+  /** Those of a map's splits that lie in one file, by their places in its list. */
+  record Stretch(int file, int from, int to) {}
+
+  /** A kept base is a map of millions of splits, in far fewer files. */
+  List<Stretch> byFile(TaskName map) {
+    List<Stretch> stretches = new ArrayList<>();
+    for (int from = 0, to = 1; from < map.getSplitsCount(); from = to++) {
+      int file = file(map.getSplits(from));
+      while (to < map.getSplitsCount() && isOf(map.getSplits(to), file)) {
+        to++;
+      }
+      stretches.add(new Stretch(file, from, to));
+    }
+    return stretches;
+  }
+
+  long bytes(TaskName map) {
+    long bytes = 0;
+    for (Stretch each : generators > 0 ? List.<Stretch>of() : byFile(map)) {
+      bytes +=
+          each.to - each.from == fileStarts[each.file + 1] - fileStarts[each.file]
+              ? files.manifest(each.file).size()
+              : IntStream.range(each.from, each.to).mapToLong(i -> bytes(map.getSplits(i))).sum();
+    }
+    return bytes;
   }
 
   /** Past the last file, the number of splits. */
@@ -167,6 +197,10 @@ final class JobInput {
     }
     int chunk = runOf(inFile, starts);
     return new Place(file, chunk, inFile - starts[chunk], starts[chunk + 1] - starts[chunk]);
+  }
+
+  private boolean isOf(int split, int file) {
+    return split >= fileStarts[file] && split < fileStarts[file + 1];
   }
 
   private boolean whole(PackedManifest file) {

@@ -62,6 +62,7 @@ final class KeptWork {
   /** By input file, how many of its splits' bands are won by kept runs. */
   private final Int2LongMap reusedByFile = new Int2LongAVLTreeMap();
 
+  private long reusedBands;
   private int reusedMaps;
 
   KeptWork(Job job, JobStorage storage, KeptWorkImage saved) {
@@ -152,9 +153,9 @@ final class KeptWork {
     return !inherited.get(split) || hashes[split] == Long.hashCode(hash);
   }
 
-  /** Whether one map may have both splits. */
-  boolean together(int split, int other) {
-    return !active() || cohort(split) == cohort(other);
+  /** How many splits the kept runs stand for, averaged over the bands. */
+  long reusedSplits() {
+    return reusedBands / job.shuffle.bands().size();
   }
 
   boolean hasBase() {
@@ -209,7 +210,8 @@ final class KeptWork {
       boolean sound =
           output.getSplitHashesCount() == task.getSplitsCount()
               && task.getSplitsList().stream()
-                  .allMatch(split -> split < hashes.length && together(task.getSplits(0), split));
+                  .allMatch(
+                      split -> split < hashes.length && cohort(split) == cohort(task.getSplits(0)));
       return sound
           ? winner.toBuilder().setOutput(output.toBuilder().setInputTraits(traits)).build()
           : null;
@@ -348,8 +350,9 @@ final class KeptWork {
     baseObjects().forEach(storage::unpin);
   }
 
+  /** Only splits of one cohort may share a map. */
   long cohort(int split) {
-    return plan().getCohorts(job.splits.file(split));
+    return !active() ? 0 : plan().getCohorts(job.splits.file(split));
   }
 
   long baseBytes() {
@@ -374,8 +377,10 @@ final class KeptWork {
     if (map.getKeptFrom() != 0) {
       reusedMaps += sign;
       long bands = sign * (long) Integer.bitCount(job.shuffle.bandsOf(map.getTask()));
-      for (int split : map.getTask().getSplitsList()) {
-        reusedByFile.mergeLong(job.splits.file(split), bands, Long::sum);
+      TaskName task = map.getTask();
+      reusedBands += bands * task.getSplitsCount();
+      for (JobInput.Stretch each : job.splits.byFile(task)) {
+        reusedByFile.mergeLong(each.file(), bands * (each.to() - each.from()), Long::sum);
       }
     }
   }

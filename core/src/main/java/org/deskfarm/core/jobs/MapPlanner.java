@@ -2,14 +2,15 @@ package org.deskfarm.core.jobs;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +50,28 @@ final class MapPlanner {
     REBUILD
   }
 
-  private record Offer(Reason reason, int bands) implements Comparable<Offer> {
+  /**
+   * What splits must have in common to share a map. Recent puts go last: a peer holds few splits of
+   * any one, and the rest are only quick to find once the backlog is short.
+   */
+  private record Offer(Reason reason, int bands, long cohort) implements Comparable<Offer> {
+    private static final Comparator<Offer> BEST_FIRST =
+        Comparator.comparing((Offer offer) -> offer.cohort != 0)
+            .thenComparing(Offer::reason)
+            .thenComparingInt(offer -> -offer.bands)
+            .thenComparingLong(Offer::cohort);
+
+    Offer(Reason reason, int bands) {
+      this(reason, bands, 0);
+    }
+
+    Offer of(long cohort) {
+      return new Offer(reason, bands, cohort);
+    }
+
     @Override
     public int compareTo(Offer other) {
-      return reason == other.reason ? other.bands - bands : reason.compareTo(other.reason);
+      return BEST_FIRST.compare(this, other);
     }
   }
 
@@ -294,18 +313,20 @@ final class MapPlanner {
   private NavigableMap<Offer, IntList> offers(
       PrimitiveIterator.OfInt splits, Outlook outlook, Backlog backlog) {
     NavigableMap<Offer, IntList> offers = new TreeMap<>();
-    // Splits with the same reach and pending bands get the same offer.
-    Int2ObjectMap<IntList> alike = new Int2ObjectOpenHashMap<>();
+    // Splits with the same cohort, reach and pending bands get the same offer.
+    Long2ObjectMap<IntList> alike = new Long2ObjectOpenHashMap<>();
     while (splits.hasNext()) {
       int split = splits.nextInt();
-      int kind = index.reach(split) << Shuffle.MOST_BANDS | backlog.pending(split);
+      long cohort = job.kept.cohort(split);
+      long place = (cohort << (SchedulerContext.FLOOR_BITS + 1)) + index.reach(split);
+      long kind = place << Shuffle.MOST_BANDS | backlog.pending(split);
       IntList list = alike.get(kind);
       if (list == null) {
         Offer offer = offer(index.reach(split), backlog.pending(split), outlook);
         list =
             offer == null
                 ? new IntArrayList()
-                : offers.computeIfAbsent(offer, _ -> new IntArrayList());
+                : offers.computeIfAbsent(offer.of(cohort), _ -> new IntArrayList());
         alike.put(kind, list);
       }
       if (list.size() < MOST_SPLITS) {
@@ -374,9 +395,6 @@ final class MapPlanner {
       }
       var splits = new TreeSet<Integer>();
       for (int split : candidates) {
-        if (!splits.isEmpty() && !job.kept.together(splits.first(), split)) {
-          continue;
-        }
         if (!splits.isEmpty() && full(splits, split, room, backlog)) {
           break;
         }
@@ -405,7 +423,7 @@ final class MapPlanner {
 
   private boolean stillOffered(
       int split, Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
-    return offer.equals(offer(index.check(split), backlog.pending(split), outlook))
+    return offer.of(0).equals(offer(index.check(split), backlog.pending(split), outlook))
         && (offer.reason != Reason.REBUILD
             || context.store.rebuildableOn(job.splits.object(split), worker.session.floor()));
   }

@@ -19,6 +19,9 @@ final class MapSizer {
   /** But no smaller than this part of the input, since every reader is told of every run. */
   private static final int MOST_SMALL_MAPS = 11_000;
 
+  /** What kept state lacks is mapped in a few hundred: their runs are read on many nights. */
+  private static final int MOST_SMALL_NEW_MAPS = 150;
+
   private static final int COLD_SLOWDOWN = 3;
   private static final double LONGEST_SECONDS = 45;
 
@@ -93,7 +96,8 @@ final class MapSizer {
 
   /** A smaller map would be news to every reader, for little progress. */
   long leastBytes(Backlog backlog) {
-    return backlog.totalWeight() / MOST_SMALL_MAPS;
+    return Math.min(
+        backlog.totalWeight() / MOST_SMALL_MAPS, backlog.newWeight() / MOST_SMALL_NEW_MAPS);
   }
 
   /** For a map that is wanted within so many seconds, as far as it can be made small. */
@@ -110,7 +114,7 @@ final class MapSizer {
     // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
     int slots = Math.max(1, share < 1 ? context.slots() / 2 : context.slots());
     double least = leastBytes(backlog);
-    double usual = Math.max(least, (double) usualBytes(backlog.totalWeight(), slots));
+    double usual = Math.max(least, (double) usualBytes(backlog.newWeight(), slots));
     double fits = RUN_SHARE * job.spec.getProgram().getMemoryBytes() / (expansion() * share);
     usual = fits > 0 ? Math.min(usual, fits) : usual;
     usual = millis > 0 ? Math.min(usual, LONGEST_SECONDS * 1000 * inputBytes / millis) : usual;

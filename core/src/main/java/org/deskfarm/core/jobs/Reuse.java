@@ -2,7 +2,6 @@ package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.KeptState;
@@ -34,7 +33,9 @@ final class Reuse {
         run.setDigest(ObjectIds.hash(run.getObject().getId()));
       }
       winner.getTaskBuilder().clearSplits();
-      map.getTask().getSplitsList().forEach(split -> add(split, winner, hashes));
+      map.getTask()
+          .getSplitsList()
+          .forEach(split -> add(JobInput.runOf(split, starts), split, winner, hashes));
       winners.add(winner.build());
     }
     if (state.hasBase()) {
@@ -43,17 +44,18 @@ final class Reuse {
               .setAttempt(KeptWork.BASE)
               .setKeptFrom(state.getJob())
               .setOutput(state.getBase().getTotals());
-      IntStream.range(0, state.getFilesCount())
-          .filter(file -> state.getFiles(file).getInBase())
-          .flatMap(file -> IntStream.range(starts[file], starts[file + 1]))
-          .forEach(split -> add(split, base, hashes));
+      for (int file = 0; file < state.getFilesCount(); file++) {
+        int end = state.getFiles(file).getInBase() ? starts[file + 1] : 0;
+        for (int split = starts[file]; split < end; split++) {
+          add(file, split, base, hashes);
+        }
+      }
       winners.add(base.build());
     }
     return winners;
   }
 
-  private void add(int old, Winner.Builder winner, int[] hashes) {
-    int file = JobInput.runOf(old, starts);
+  private void add(int file, int old, Winner.Builder winner, int[] hashes) {
     int split = splits.firstSplit(plan.getPlaces(file)) + old - starts[file];
     hashes[split] = state.getSplitHashes(old);
     winner.getTaskBuilder().addSplits(split);
