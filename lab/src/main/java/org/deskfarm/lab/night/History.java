@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -107,23 +108,37 @@ final class History {
     put(seat, TODAY, Math.ceilDiv(chunks, DAYS), false);
     KeptState.Builder stored = state.toBuilder();
     List<ObjectRef.Builder> runs = StateFile.runs(stored);
-    int lease =
-        put(
-            seat,
-            StateFile.PATH,
-            runs.stream().mapToLong(ObjectRef.Builder::getSize).toArray(),
-            false);
+    List<List<Pc>> holders = new ArrayList<>();
+    for (var range : state.getBase().getRangesList()) {
+      // The PC that folded a range kept a copy of each of its runs.
+      List<Pc> first = drawHolders();
+      holders.add(first);
+      Stream.generate(() -> withHolder(first.getFirst(), drawHolders()))
+          .limit(range.getRunsCount() - 1L)
+          .forEach(holders::add);
+    }
+    Stream.generate(this::drawHolders)
+        .limit((long) runs.size() - holders.size())
+        .forEach(holders::add);
+    long[] sizes = runs.stream().mapToLong(ObjectRef.Builder::getSize).toArray();
+    int lease = put(seat, StateFile.PATH, sizes, holders::get, false);
     IntStream.range(0, runs.size())
         .forEach(run -> runs.get(run).setId(ObjectIds.first(lease) + run));
     seat.restore(StateFile.write(seat.snapshot(), stored.build()));
   }
 
   private void put(Seat seat, String path, int count, boolean read) {
-    put(seat, path, LongStream.generate(() -> SIZE).limit(count).toArray(), read);
+    put(
+        seat,
+        path,
+        LongStream.generate(() -> SIZE).limit(count).toArray(),
+        _ -> drawHolders(),
+        read);
   }
 
   /** Stores objects of these sizes, and returns their lease. */
-  private int put(Seat seat, String path, long[] sizes, boolean read) {
+  private int put(
+      Seat seat, String path, long[] sizes, IntFunction<List<Pc>> holdersOf, boolean read) {
     int count = sizes.length;
     var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
     int lease =
@@ -134,7 +149,7 @@ final class History {
       PutChunk.Builder put = add.addChunksBuilder();
       Chunk.Builder chunk = put.getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
       chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
-      List<Pc> holders = drawHolders();
+      List<Pc> holders = holdersOf.apply(i);
       for (Pc holder : holders) {
         holder.write(id, sizes[i]);
         put.addCopies(holder.copy());
@@ -174,6 +189,19 @@ final class History {
       if (!holders.contains(extra)) {
         holders.add(extra);
       }
+    }
+    return holders;
+  }
+
+  /** In place of one on the same floor, if there is one. */
+  private static List<Pc> withHolder(Pc holder, List<Pc> holders) {
+    if (!holders.contains(holder)) {
+      Pc replaced =
+          holders.stream()
+              .filter(pc -> pc.floor == holder.floor)
+              .findFirst()
+              .orElse(holders.getFirst());
+      holders.set(holders.indexOf(replaced), holder);
     }
     return holders;
   }

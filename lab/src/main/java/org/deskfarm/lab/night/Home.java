@@ -26,7 +26,7 @@ final class Home {
   private static final double LARGEST_BATCH_BYTES = 100e6;
 
   /** A range that has its piece of every run. */
-  record Input(double bytes, long digest, int pieces) {}
+  record Input(double bytes, long digest, int pieces, double share) {}
 
   private record Reduce(int range, Consumer<Input> ready) {}
 
@@ -168,7 +168,7 @@ final class Home {
       Range range = requireNonNull(ranges.get(entry.getValue().range));
       if (complete && range.place == end.bytes() && range.missed.isEmpty()) {
         Consumer<Input> ready = requireNonNull(waiting.remove(entry.getKey())).ready;
-        ready.accept(new Input(range.place * range.share, end.digest(), end.runs()));
+        ready.accept(new Input(range.place * range.share, end.digest(), end.runs(), range.share));
       }
     }
   }

@@ -23,9 +23,16 @@ final class Keys {
   /**
    * Each range's part of the shuffle.
    *
+   * @param ofBusiestKey by range
    * @param unevenness the largest range without its busiest key, over an even share
    */
-  record Shares(DoubleList ofRange, double unevenness) {
+  record Shares(DoubleList ofRange, DoubleList ofBusiestKey, double unevenness) {
+    /** The part of a range that its busiest key has. */
+    double busy(int range) {
+      double key = ofBusiestKey.getDouble(range);
+      return key == 0 ? 0 : key / ofRange.getDouble(range);
+    }
+
     double of(Band band) {
       int first = band.getFirstRange();
       return ofRange.subList(first, first + band.getRanges()).doubleStream().sum();
@@ -68,7 +75,7 @@ final class Keys {
     }
     double largest =
         IntStream.range(0, shares.length).mapToDouble(r -> shares[r] - busiest[r]).max().orElse(0);
-    return new Shares(DoubleList.of(shares), largest * shares.length);
+    return new Shares(DoubleList.of(shares), DoubleList.of(busiest), largest * shares.length);
   }
 
   private static double share(int key) {

@@ -25,7 +25,8 @@ final class ReduceRun extends TaskRun {
   private final Home home;
   private int tries;
   private double fetchedBaseBytes;
-  private Home.Input input = new Home.Input(0, 0, 0);
+  private Home.Input input = new Home.Input(0, 0, 0, 0);
+  private double foldedBytes;
 
   ReduceRun(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work, order, ticket);
@@ -70,6 +71,7 @@ final class ReduceRun extends TaskRun {
         order.getName().getRange(),
         whole -> {
           input = whole;
+          foldedBytes = folds() ? Math.max(0, input.bytes() - apartBytes()) : 0;
           queue();
         });
   }
@@ -84,11 +86,12 @@ final class ReduceRun extends TaskRun {
     double cached = Math.min(1, RiskCosts.CACHED_BYTES / Math.max(1, home.fetchedBytes()));
     demand.add(pc.disk, input.bytes() * (1 - cached));
     demand.add(pc.disk, baseBytes() - Math.min(fetchedBaseBytes, RiskCosts.CACHED_BYTES));
-    double folding = folds() ? site.costs.folding(foldedBytes() + baseBytes()) : 0;
+    double folding = folds() ? site.costs.folding(foldedBytes + baseBytes()) : 0;
     return work.warmUp((input.bytes() + baseBytes()) / RiskCosts.SHUFFLED)
         + folding
-        + site.costs.reducing(input.bytes() - foldedBytes())
-        + site.costs.reducingBase(newBaseBytes())
+        + site.costs.reducing(input.bytes() - foldedBytes)
+        + site.costs.reducingBase(
+            newBaseBytes(), site.shares(order.getTask().getJob()).busy(order.getName().getRange()))
         + site.costs.fixed(Prices.RANGE + Prices.PIECE * input.pieces());
   }
 
@@ -158,13 +161,12 @@ final class ReduceRun extends TaskRun {
     return (double) base().mapToLong(run -> run.getObject().getSize()).sum();
   }
 
-  /** Of the pieces, which are taken to be of one size. */
-  private double foldedBytes() {
-    double apart = order.getTask().getReduce().getFold().getApartCount();
-    return folds() ? input.bytes() * Math.max(0, 1 - apart / Math.max(1, input.pieces())) : 0;
+  private double apartBytes() {
+    RunStream stream = site.stream(order.getTask().getJob(), order.getBand().getNumber());
+    return input.share() * stream.bytesOf(order.getTask().getReduce().getFold().getApartList());
   }
 
   private double newBaseBytes() {
-    return baseBytes() + foldedBytes() * RiskCosts.FOLDED;
+    return baseBytes() + foldedBytes * RiskCosts.FOLDED;
   }
 }

@@ -49,8 +49,10 @@ final class RiskCosts {
     return scale * shuffledBytes / SHUFFLED * REDUCING;
   }
 
-  double reducingBase(double baseBytes) {
-    return Prices.FOLDED_REDUCE * reducing(baseBytes / FOLDED);
+  /** Of which {@code busy} is the part that is one key's. */
+  double reducingBase(double baseBytes, double busy) {
+    double price = busy * Prices.FOLDED_REDUCE_OF_KEY + (1 - busy) * Prices.FOLDED_REDUCE;
+    return price * reducing(baseBytes / FOLDED);
   }
 
   double folding(double shuffledBytes) {

@@ -87,8 +87,11 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     double input = (double) site.scenario.job().readBytes();
     double base = (double) StateRuns.objects(state.getBase()).mapToLong(ObjectRef::getSize).sum();
     double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);
-    double cpu = site.costs.reducingBase(base) + site.costs.reducing(recent);
-    double cores = cpu * Math.max(Keys.BUSIEST_SHARE, 1 / (pcs * hardware.processor().cores()));
+    double unfolded = site.costs.reducing(recent);
+    double cores =
+        Math.max(
+            (site.costs.reducingBase(base, 1) + unfolded) * Keys.BUSIEST_SHARE,
+            (site.costs.reducingBase(base, 0) + unfolded) / pcs / hardware.processor().cores());
     double disks =
         (base + recent + Replication.COPIES * input * RiskCosts.OUTPUT) / disk(hardware, pcs);
     return cores > disks

@@ -33,6 +33,7 @@ final class RunStream {
     final long digest;
     private final long offset;
     private long object;
+    private long size;
     private List<Pc> holders = List.of();
     private boolean revoked = true;
 
@@ -72,6 +73,14 @@ final class RunStream {
 
   Mark after(int editions) {
     return marks.get(editions);
+  }
+
+  long bytesOf(List<Long> digests) {
+    return digests.stream()
+        .map(runs::get)
+        .filter(Objects::nonNull)
+        .mapToLong(run -> run.size)
+        .sum();
   }
 
   long sentBytes() {
@@ -116,6 +125,7 @@ final class RunStream {
         (run.holders.isEmpty() ? site.pcs : run.holders)
             .stream().mapToLong(holder -> holder.size(run.object)).reduce(1, Math::max);
     bytes += size;
+    run.size = size;
     var demand = new Demand();
     for (Pc holder : run.holders) {
       site.send(demand, holder, (double) size / run.holders.size(), site.switched());

@@ -36,11 +36,13 @@ public final class Prices {
    */
   public static final double FOLDED_BYTES = 0.33;
 
-  /** An estimate, like the next. Neither has been calibrated. */
   public static final double FOLDED_REDUCE = 0.4;
 
+  /** The same for a busy key, which has a fifth of the records left and writes only one line. */
+  public static final double FOLDED_REDUCE_OF_KEY = 0.2;
+
   /** Folding a shuffle into a base, over reducing it. */
-  public static final double FOLD = 1.0;
+  public static final double FOLD = 1.35;
 
   private Prices() {}
 
