@@ -24,6 +24,11 @@ final class Attempt {
   long stageSince;
   long advancedAt;
 
+  /** The first progress that this leader heard of, and when. */
+  float firstFraction;
+
+  long firstFractionAt;
+
   /** Its result is on the way into the log, and no longer depends on its host. */
   boolean reported;
 
@@ -63,6 +68,10 @@ final class Attempt {
         || progress.getFraction() != fraction
         || progress.getMovedBytes() != movedBytes) {
       advancedAt = now;
+    }
+    if (fraction == 0) {
+      firstFraction = progress.getFraction();
+      firstFractionAt = now;
     }
     stage = progress.getStage();
     fraction = progress.getFraction();

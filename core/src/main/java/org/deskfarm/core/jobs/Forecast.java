@@ -1,9 +1,10 @@
 package org.deskfarm.core.jobs;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.PhaseForecast.Estimate;
 import org.deskfarm.core.jobs.PhaseForecast.Running;
 import org.deskfarm.core.jobs.PhaseForecast.State;
@@ -25,15 +26,24 @@ final class Forecast {
   private static final double JAVA_MILLIS_PER_RECORD = 0.0001;
   private static final double SCRIPT_MILLIS_PER_RECORD = 0.0004;
   private static final double MILLIS_PER_REDUCE = 50;
-  private static final double TRANSFER_MILLIS = 150;
+  private static final double STORE_MILLIS = 150;
+
+  /** What the risk job's reduces take over its maps, on any PC. */
+  private static final double USUAL_REDUCES_OVER_MAPS = 0.7;
 
   private static final double FIRST_SIGN = 0.05;
   private static final int SAMPLED_MAPS = 20;
 
   private final Job job;
+  private final RangeSizes sizes;
   private final JobStatus lastRun;
   private final PhaseForecast maps = new PhaseForecast();
   private final PhaseForecast reduces = new PhaseForecast();
+
+  // As of the last update: the share of the input that is to be mapped, and all ranges' weights.
+  private double fresh;
+  private double reduceWeight;
+
   private double millis;
   private long madeAt;
   private boolean known;
@@ -41,8 +51,9 @@ final class Forecast {
   private long pendingTasks;
 
   /** {@code lastRun} is the default instance if the job has never committed. */
-  Forecast(Job job, JobStatus lastRun, long now) {
+  Forecast(Job job, RangeSizes sizes, JobStatus lastRun, long now) {
     this.job = job;
+    this.sizes = sizes;
     this.lastRun = lastRun;
     madeAt = now;
   }
@@ -67,35 +78,38 @@ final class Forecast {
 
   void update(Iterable<Attempt> attempts, int slots, long now) {
     JobStatus status = job.history.status();
-    List<Running> runningMaps = new ArrayList<>();
-    List<Running> runningReduces = new ArrayList<>();
-    Set<Long> seen = new HashSet<>();
+    fresh = freshShare(status);
+    long[] weights =
+        IntStream.range(0, job.winners.reduceTasks()).mapToLong(this::weight).toArray();
+    reduceWeight = (double) Math.max(1, Arrays.stream(weights).sum());
+    Map<TaskName, Running> byMap = new LinkedHashMap<>();
+    Map<TaskName, Running> byReduce = new LinkedHashMap<>();
     for (Attempt attempt : attempts) {
       TaskName task = attempt.task;
-      boolean first = seen.add((long) Tasks.key(task) << Integer.SIZE | task.getBands());
-      if (first && attempt.replaces == 0 && !task.getSample()) {
-        (task.hasRange() ? runningReduces : runningMaps).add(running(attempt, now));
+      if (attempt.replaces == 0 && !task.getSample()) {
+        (task.hasRange() ? byReduce : byMap).merge(task, running(attempt, now), Running::sooner);
       }
     }
+    List<Running> runningMaps = List.copyOf(byMap.values());
+    List<Running> runningReduces = List.copyOf(byReduce.values());
     State mapping = mapState(status, runningMaps);
     Estimate map = maps.update(mapping, slots, now);
-    JobFigures figures = status.getFigures();
-    millis =
-        job.winners.mapsComplete() ? 0 : map.millis() + transfer(figures.getMapTimes(), mapping);
+    millis = job.winners.mapsComplete() ? 0 : map.millis();
     known = map.known();
     pendingTasks = mapping.pendingTasks();
     double done = map.done();
     if (job.spec.getReducers() > 0) {
-      State reducing = reduceState(status, runningReduces);
+      State reducing = reduceState(status, runningReduces, weights, map.cost());
       Estimate reduce = reduces.update(reducing, slots, now);
       double mapTime = map.cost() / Math.min(slots, 1 / mapping.grain());
       double reduceTime = reduce.cost() / Math.min(slots, 1 / reducing.grain());
       done = (mapTime * done + reduceTime * reduce.done()) / Math.max(1, mapTime + reduceTime);
-      boolean begun = reducing.doneTasks() > 0 || !runningReduces.isEmpty();
-      // The last run knows of skew, which an even share for each range leaves out.
-      double longest = lastRun.getFigures().getReduceTimes().getLongestRunMillis() * growth();
-      millis += Math.max(reduce.millis(), begun ? 0 : longest);
-      millis += transfer(figures.getReduceTimes(), reducing);
+      boolean begun =
+          reducing.doneTasks() > 0 || runningReduces.stream().anyMatch(r -> r.millis() > 0);
+      double largest = (double) Arrays.stream(weights).max().orElse(0) / reduceWeight;
+      double least =
+          lastRun.getJob() != 0 ? lastReducingMillis() * growth() : largest * reduce.cost();
+      millis += Math.max(reduce.millis(), begun ? 0 : least);
       pendingTasks += job.winners.mapsComplete() ? reducing.pendingTasks() : 0;
     }
     progress = Math.min(0.999, Math.max(progress, done));
@@ -105,16 +119,20 @@ final class Forecast {
   private State mapState(JobStatus status, List<Running> running) {
     int splits = Math.max(1, job.splits.count());
     int asked = job.spec.getMaps();
+    double mapped =
+        bySize() ? (double) status.getMappedBytes() / status.getInputBytes() : job.winners.mapped();
     return new State(
-        bySize() ? (double) status.getMappedBytes() / status.getInputBytes() : job.winners.mapped(),
+        Math.max(0, 1 - (1 - mapped) / fresh),
         (double) status.getFigures().getMapTimes().getRunMillis(),
         status.getMapsDone(),
         running,
-        1.0 / (asked > 0 ? Math.min(asked, splits) : splits),
-        lastRun.getFigures().getMapTimes().getRunMillis() * growth());
+        1 / Math.max(1, fresh * (asked > 0 ? Math.min(asked, splits) : splits)),
+        lastRun.getFigures().getMapTimes().getRunMillis() * growth() * fresh / freshShare(lastRun),
+        storeMillis(status.getFigures().getMapTimes(), status.getMapsDone()));
   }
 
-  private State reduceState(JobStatus status, List<Running> running) {
+  private State reduceState(
+      JobStatus status, List<Running> running, long[] weights, double mapCost) {
     int ranges = ranges();
     double prior = lastRun.getFigures().getReduceTimes().getRunMillis() * growth();
     if (prior == 0) {
@@ -123,15 +141,20 @@ final class Forecast {
       // A usual price is a poor guide, so it gives way to the first sign of the real one.
       boolean seen =
           status.getRangesDone() > 0 || running.stream().anyMatch(r -> r.fraction() > FIRST_SIGN);
-      prior = seen ? 0 : price * shuffledRecords(status) + MILLIS_PER_REDUCE * ranges;
+      double usual = price * shuffledRecords(status);
+      // Slow maps may mean slow PCs, or only a slow mapper, so they count for half.
+      double byMaps = Math.max(usual, USUAL_REDUCES_OVER_MAPS * mapCost);
+      prior = seen ? 0 : Math.sqrt(usual * byMaps) + MILLIS_PER_REDUCE * ranges;
     }
+    long won = job.winners.reduces().stream().mapToLong(r -> weights[r.getTask().getRange()]).sum();
     return new State(
-        (double) status.getRangesDone() / ranges,
+        won / reduceWeight,
         (double) status.getFigures().getReduceTimes().getRunMillis(),
         status.getRangesDone(),
         running,
         1.0 / ranges,
-        prior);
+        prior,
+        storeMillis(status.getFigures().getReduceTimes(), status.getRangesDone()));
   }
 
   /** How many there will be once all maps are done. */
@@ -155,24 +178,52 @@ final class Forecast {
     } else if (attempt.stage != Stage.COMPUTING) {
       return new Running(share, 0, 0, false);
     }
-    // A script's pipe takes some input at once, so progress counts only while it keeps rising.
-    double rising = (double) (attempt.advancedAt - attempt.stageSince);
-    boolean telling =
-        attempt.fraction > 0 && attempt.fraction < 1 && now - attempt.advancedAt < rising;
-    return new Running(
-        share, (double) (now - attempt.stageSince), telling ? rising / attempt.fraction : 0, false);
+    // The pace counts from the first progress: a task is slow to start, a script's pipe takes some
+    // input at once, and it may have begun under another leader.
+    double millis = (double) (now - attempt.stageSince);
+    double rising = (double) (attempt.advancedAt - attempt.firstFractionAt);
+    double still = (double) (now - attempt.advancedAt);
+    if (attempt.fraction <= attempt.firstFraction || attempt.fraction >= 1 || still >= rising) {
+      return new Running(share, millis, 0, false);
+    }
+    double pace = rising / (attempt.fraction - attempt.firstFraction);
+    millis += attempt.firstFractionAt == attempt.stageSince ? attempt.firstFraction * pace : 0;
+    return new Running(share, millis, millis - still + (1 - attempt.fraction) * pace, false);
   }
 
   private double share(Attempt attempt) {
     TaskName task = attempt.task;
     if (task.hasRange()) {
-      return 1.0 / ranges();
+      return weight(task.getRange()) / reduceWeight;
     }
     double input =
         bySize()
             ? (double) attempt.weight / job.history.inputBytes()
             : (double) task.getSplitsCount() / job.splits.count();
-    return input * Integer.bitCount(job.shuffle.bandsOf(task)) / job.shuffle.bands().size();
+    double bands =
+        (double) Integer.bitCount(job.shuffle.bandsOf(task)) / job.shuffle.bands().size();
+    return input * bands / fresh;
+  }
+
+  private long weight(int range) {
+    return SMALL_SPLIT_BYTES + (job.shuffle.laidOut() ? sizes.bytes(range) : 0);
+  }
+
+  /** The part of a job's input that it has to map, since no kept run stands for it. Never 0. */
+  private static double freshShare(JobStatus status) {
+    double input = (double) Math.max(1, status.getInputBytes());
+    return Math.max(1, input - status.getFigures().getReusedInputBytes()) / input;
+  }
+
+  /** This takes in skew, disks and links, which the reduces' own times leave out. */
+  private long lastReducingMillis() {
+    JobFigures last = lastRun.getFigures();
+    return lastRun.getElapsedMillis()
+        - last.getMapsDoneMillis()
+        - last.getStalledMillis()
+        - last.getSuspendedMillis()
+        - last.getOutageMillis()
+        - last.getQueuedMillis();
   }
 
   private int ranges() {
@@ -190,10 +241,7 @@ final class Forecast {
         : (double) job.history.inputBytes() / Math.max(1, lastRun.getInputBytes());
   }
 
-  /** What a phase's last task takes besides computing. */
-  private static double transfer(TaskTimes times, State phase) {
-    return phase.doneTasks() == 0
-        ? TRANSFER_MILLIS
-        : (double) times.getStoreMillis() / phase.doneTasks();
+  private static double storeMillis(TaskTimes times, int tasks) {
+    return tasks == 0 ? STORE_MILLIS : (double) times.getStoreMillis() / tasks;
   }
 }

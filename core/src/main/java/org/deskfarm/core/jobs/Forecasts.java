@@ -73,7 +73,9 @@ final class Forecasts {
       JobExecution run = runs.apply(job.id());
       if (run != null) {
         running.add(run);
-        entries.computeIfAbsent(run, _ -> new Entry(new Forecast(job, lastRun(job.history), now)));
+        entries.computeIfAbsent(
+            run,
+            _ -> new Entry(new Forecast(job, run.planner.sizes, findLastRun(job.history), now)));
       }
     }
     int used = running.stream().mapToInt(run -> slotsOf(run, now)).sum();
@@ -148,15 +150,23 @@ final class Forecasts {
     return lastRuns.computeIfAbsent(job.id(), _ -> findLastRun(job));
   }
 
-  /** The user's latest committed job with the same code and name, or the default instance. */
+  /**
+   * The user's latest committed job with the same code and name, or the default instance. Once a
+   * job has begun, a full run is no guide to one that reuses kept state, nor the other way round.
+   */
   private JobStatus findLastRun(JobHistory job) {
     return jobs.histories()
         .all()
         .filter(other -> other.state() == JobState.COMMITTED && other.user().equals(job.user()))
         .filter(other -> other.view().getCodeDigest().equals(job.view().getCodeDigest()))
         .filter(other -> other.view().getName().equals(job.view().getName()))
+        .filter(other -> job.view().getWaiting() || reuses(other) == reuses(job))
         .max(Comparator.comparingLong(JobHistory::id))
         .map(JobHistory::status)
         .orElse(JobStatus.getDefaultInstance());
+  }
+
+  private static boolean reuses(JobHistory job) {
+    return job.view().getFigures().getReusedInputBytes() > 0;
   }
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
@@ -19,6 +20,15 @@ final class PhaseForecast {
     double fraction() {
       return expectedMillis > 0 ? Math.min(1, millis / expectedMillis) : 0;
     }
+
+    /** Of an attempt and its backup. */
+    Running sooner(Running other) {
+      return other.toldLeft() < toldLeft() ? other : this;
+    }
+
+    private double toldLeft() {
+      return computed ? 0 : expectedMillis > 0 ? expectedMillis - millis : Double.MAX_VALUE;
+    }
   }
 
   /**
@@ -26,6 +36,7 @@ final class PhaseForecast {
    *
    * @param grain the share of the smallest task that it can be cut into
    * @param priorCost from an earlier run or a usual price; 0 if there is none
+   * @param storeMillis what its last task takes after computing
    */
   record State(
       double doneShare,
@@ -33,7 +44,8 @@ final class PhaseForecast {
       int doneTasks,
       List<Running> running,
       double grain,
-      double priorCost) {
+      double priorCost,
+      double storeMillis) {
     double pendingShare() {
       return Math.max(0, 1 - doneShare - running.stream().mapToDouble(Running::share).sum());
     }
@@ -44,10 +56,14 @@ final class PhaseForecast {
   }
 
   /**
-   * @param millis until the phase has computed; only a lower bound unless {@code known}
+   * @param millis until the phase has ended; only a lower bound unless {@code known}
    * @param done from 0 to 1
    */
   record Estimate(double millis, double cost, double done, boolean known) {}
+
+  private record Pace(double millis, double trust) {
+    static final Pace UNKNOWN = new Pace(0, 0);
+  }
 
   private record Sample(long time, double slotMillis, double done, int tasks) {}
 
@@ -59,6 +75,9 @@ final class PhaseForecast {
 
   /** An attempt that is overdue is taken to need this much longer. */
   private static final double OVERDUE = 0.15;
+
+  /** A straggler in mid-phase gets a backup, and so ends within this many times a usual task. */
+  private static final int BACKED_UP = 2;
 
   /** After so many tasks for each slot, the phase's recent pace is the best guide. */
   private static final int STEADY_WAVES = 2;
@@ -82,11 +101,21 @@ final class PhaseForecast {
       double part = attempt.computed ? 1 : attempt.millis / Math.max(1, attempt.millis + left);
       done += known ? attempt.share * part : 0;
     }
-    double paced = pacedCost(state, cost, Math.min(1, done), slots, now);
-    double pendingCost = paced > 0 ? paced : known ? cost : leastCost(state);
+    double pendingCost = known ? cost : leastCost(state);
+    boolean backedUp = state.doneTasks >= slots && state.pendingTasks() > 0;
     double[] busy =
-        state.running.stream().mapToDouble(attempt -> millisLeft(attempt, cost)).toArray();
-    double millis = makespan(busy, slots, state.pendingTasks(), state.grain * pendingCost);
+        state.running.stream()
+            .mapToDouble(
+                each ->
+                    Math.min(
+                        millisLeft(each, cost),
+                        backedUp ? BACKED_UP * each.share * cost : Double.MAX_VALUE))
+            .toArray();
+    double dealt = makespan(busy, slots, state.pendingTasks(), state.grain * pendingCost);
+    Pace pace = pace(state, slots, now);
+    // Once the slots run short of tasks, the longest one sets the time.
+    double paced = Math.max(pace.millis, Arrays.stream(busy).max().orElse(0));
+    double millis = pace.trust * paced + (1 - pace.trust) * (dealt + state.storeMillis);
     return new Estimate(millis, pendingCost, Math.min(1, done), known);
   }
 
@@ -164,28 +193,30 @@ final class PhaseForecast {
   }
 
   /**
-   * The cost at the pace of the later half of the phase so far, or 0 if it is too soon to tell. It
-   * leaves out cold workers, and takes in slots that stood idle for the network or the leader.
+   * How long the tasks that have yet to win take at the pace of the later half of the phase so far.
+   * That leaves out cold workers, and takes in the waits for disks, links and the leader.
    */
-  private double pacedCost(State state, double cost, double done, int slots, long now) {
+  private Pace pace(State state, int slots, long now) {
     if (state.doneTasks == 0 && state.running.isEmpty()) {
-      return 0;
+      return Pace.UNKNOWN;
     }
     if (samples.isEmpty()) {
       begunAt = now;
     } else {
       slotMillis += (double) slots * (now - samples.getLast().time);
     }
-    samples.addLast(new Sample(now, slotMillis, done, state.doneTasks));
+    samples.addLast(new Sample(now, slotMillis, state.doneShare, state.doneTasks));
     long window = Math.min((now - begunAt) / 2, LONGEST_WINDOW_MILLIS);
     while (samples.getFirst().time < now - window) {
       samples.removeFirst();
     }
     Sample first = samples.getFirst();
-    boolean steady = state.doneTasks >= (long) STEADY_WAVES * slots && done > first.done;
+    if (state.doneTasks < (long) STEADY_WAVES * slots || state.doneShare <= first.done) {
+      return Pace.UNKNOWN;
+    }
     int tasks = Math.max(0, state.doneTasks - first.tasks);
-    double trust = (double) tasks / (tasks + TASKS_FOR_PACE);
-    double paced = (slotMillis - first.slotMillis) / (done - first.done);
-    return steady ? trust * paced + (1 - trust) * cost : 0;
+    double cost = (slotMillis - first.slotMillis) / (state.doneShare - first.done);
+    return new Pace(
+        cost * (1 - state.doneShare) / slots, (double) tasks / (tasks + TASKS_FOR_PACE));
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.PhaseForecast.Estimate;
 import org.deskfarm.core.jobs.PhaseForecast.Running;
 import org.deskfarm.core.jobs.PhaseForecast.State;
@@ -35,10 +37,27 @@ class PhaseForecastTest {
     assertThat(twoWaves(90_000, 8 * 10_000).millis()).isCloseTo(150_000, withinPercentage(1));
   }
 
+  @Test
+  void tasksThatQueueToStoreTheirOutputGoByThePaceAtWhichTheyWin() {
+    var phase = new PhaseForecast();
+    // Ten of 1,000 win each second, though all have long computed.
+    IntFunction<Estimate> after =
+        second -> {
+          int won = 10 * second;
+          var storing = Collections.nCopies(1_000 - won, new Running(0.001, 0, 0, true));
+          var state = new State(won / 1_000.0, won * 10, won, storing, 0.001, 0, 100);
+          return phase.update(state, 10, 1_000L * second);
+        };
+    IntStream.range(0, 70).forEach(after::apply);
+
+    assertThat(after.apply(70).millis()).isCloseTo(30_000, withinPercentage(15));
+  }
+
   /** Eight tasks of 90 s on four slots, after 30 s. */
   private static Estimate twoWaves(double expectedMillis, double priorCost) {
     List<Running> running =
         Collections.nCopies(4, new Running(1 / 8.0, 30_000, expectedMillis, false));
-    return new PhaseForecast().update(new State(0, 0, 0, running, 1 / 8.0, priorCost), 4, 30_000);
+    return new PhaseForecast()
+        .update(new State(0, 0, 0, running, 1 / 8.0, priorCost, 0), 4, 30_000);
   }
 }

@@ -27,7 +27,7 @@ final class Gauges {
     readAt = job.getElapsedMillis();
     return String.format(
         Locale.ROOT,
-        "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %d attempts;"
+        "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %d attempts; %s;"
             + " busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%, trunk %.0f%% and %.0f%%",
         readAt / 1_000,
         present.size(),
@@ -36,6 +36,7 @@ final class Gauges {
         job.getRangesDone(),
         job.getRanges(),
         job.getRunningAttempts(),
+        job.hasMillisLeft() ? job.getMillisLeft() / 1_000 + " s left" : "no forecast",
         percent(present.stream().map(pc -> pc.cores), seconds),
         percent(present.stream().map(pc -> pc.disk), seconds),
         percent(site.uplinks.stream(), seconds),

@@ -57,6 +57,11 @@ final class Scene {
     return reply.getJob().getStatus().getJob();
   }
 
+  /** With all the memory that it wants. */
+  Reply retry(long job) {
+    return user.await("it is retried", done -> user.retry(job, Code.AMPLE_MEMORY, done));
+  }
+
   JobStatus status(long job) {
     return user.await("the status is known", done -> user.watch(job, done));
   }

@@ -23,7 +23,7 @@ class UnattendedTest {
     assertThat(kept).isNotEmpty();
     scene.office.leader().crash();
 
-    assertThat(retry(scene, job).hasRefusal()).isFalse();
+    assertThat(scene.retry(job).hasRefusal()).isFalse();
     scene.awaitWinners(job, true, 1);
     assertThat(scene.winners(job, false)).containsAll(kept);
     JobFigures figures = scene.awaitCommit(job);
@@ -41,7 +41,7 @@ class UnattendedTest {
     scene.user.<Reply>await("the PC is set aside", done -> scene.user.change(aside, done));
 
     assertThat(scene.winners(job, false)).noneMatch(winner -> winner.getPeer().equals(peer));
-    retry(scene, job);
+    scene.retry(job);
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
   }
 
@@ -52,8 +52,26 @@ class UnattendedTest {
     String output = scene.status(job).getOutput();
     scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setOutput(output)));
 
-    assertThat(retry(scene, job).getRefusal().getMessage()).contains(output + " has changed");
+    assertThat(scene.retry(job).getRefusal().getMessage()).contains(output + " has changed");
     new Convergence(scene.office).require();
+  }
+
+  @EverySeed
+  void aFailedJobsWorkIsGivenUpOnceMostDisksAreFull(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = failed(scene);
+    List<Long> runs =
+        scene.winners(job, false).stream().flatMap(map -> Books.objects(map).stream()).toList();
+    scene.office.pcs.subList(0, 3).forEach(pc -> pc.disk.full = true);
+    scene.office.runFor(30_000);
+    assertThat(scene.status(job).getRetryUntilMillis()).isPositive();
+
+    scene.office.pcs.get(3).disk.full = true;
+    scene.office.runFor(30_000);
+
+    assertThat(scene.retry(job).getRefusal().getMessage()).contains("given up to make room");
+    assertThat(scene.office.pcs.stream().flatMap(pc -> pc.disk.objects().stream()))
+        .doesNotContainAnyElementsOf(runs);
   }
 
   @EverySeed
@@ -109,17 +127,29 @@ class UnattendedTest {
     assertThat(scene.status(job).getLate()).isTrue();
   }
 
+  @EverySeed
+  void aNewLeadersForecastKnowsThatTasksBeganBeforeItCame(long seed) {
+    var scene = new Scene(seed, 6);
+    long job = scene.submit(scene.generator(60_000, 5));
+    scene.office.runFor(25_000);
+    Pc leader = scene.office.leader();
+    Runnable wake = leader.sleep(false);
+    scene.office.await("another leads", 30_000, () -> !scene.office.leader().equals(leader));
+    wake.run();
+    scene.office.runFor(5_000);
+    JobStatus midway = scene.status(job);
+
+    scene.awaitCommit(job);
+    long left = scene.status(job).getElapsedMillis() - midway.getElapsedMillis();
+    assertThat(midway.getMillisLeft()).isCloseTo(left, within(left / 4));
+  }
+
   private static long failed(Scene scene) {
     long job = scene.submit(scene.job(Code.Kind.HUNGRY, 2_000, 12).setReplace(true));
     JobStatus status = scene.awaitEnd(job);
     assertThat(status.getState()).isEqualTo(JobState.FAILED);
     assertThat(status.getRetryUntilMillis()).isPositive();
     return job;
-  }
-
-  private static Reply retry(Scene scene, long job) {
-    return scene.user.await(
-        "it is retried", done -> scene.user.retry(job, Code.AMPLE_MEMORY, done));
   }
 
   private static SubmitJob.Builder reading(Scene scene, SubmitJob.Builder earlier) {
