@@ -174,6 +174,27 @@ final class Repairer {
     }
   }
 
+  /** That is a job's own work, so it is neither queued nor held to repair's share of the links. */
+  boolean restore(long id) {
+    if (!table.contains(id) || !locator.rebuildable(id)) {
+      return false;
+    } else if (underway.busy(id)) {
+      return true;
+    }
+    Member target =
+        targets.forCopy(
+            id,
+            true,
+            member -> mayTake(member, id, Need.LAST_COPY),
+            member -> member.acquiring == 0);
+    if (target != null) {
+      var repairTask = new RepairTask(table, locator, id, target);
+      repairTask.order(1);
+      underway.started(repairTask, true, 0);
+    }
+    return target != null;
+  }
+
   void discarded(long id) {
     queue.remove(id);
     underway.forgetFailures(id);

@@ -255,6 +255,7 @@ final class JobLedger {
     }
     job.outcomes.add(Optional.empty());
     names.reservationChanged(output);
+    office.ledger.states.retried(record.getJob());
     enter(job, Phase.RUNNING);
   }
 

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Refusal;
@@ -34,12 +36,16 @@ final class StateChecks {
   /** {@code rows} are what a pure map gives for the job's input, and null for any other. */
   private record Running(String state, @Nullable List<Row> rows) {}
 
+  /** A job that may be retried, and its state as it was then. */
+  private record Failed(Running job, Optional<KeptState> state) {}
+
   private static final Comparator<Row> ORDER =
       Comparator.comparingLong(Row::record).thenComparingInt(Row::key);
 
   private final Office office;
   private final Names names;
   private final Map<Long, Running> running = new TreeMap<>();
+  private final Map<Long, Failed> failed = new TreeMap<>();
   private final Map<String, Long> writers = new TreeMap<>();
   private boolean used;
 
@@ -88,6 +94,7 @@ final class StateChecks {
     }
     names.reservationChanged(job.state);
     if (status.getState() != JobState.COMMITTED) {
+      failed.put(status.getJob(), new Failed(job, state(job)));
       return;
     }
     office.trace.note(
@@ -114,6 +121,18 @@ final class StateChecks {
     office.trace.require(
         job.rows == null || !status.getReuseNote().contains("not pure"),
         "a pure map was taken for impure");
+  }
+
+  void retried(long id) {
+    Failed before = failed.remove(id);
+    if (before != null) {
+      office.trace.require(
+          !inUse(before.job.state) && state(before.job).equals(before.state),
+          "a job was retried, though its state has changed:",
+          id);
+      names.reservationChanged(before.job.state);
+      running.put(id, before.job);
+    }
   }
 
   /** Follows each record, once the model of the names has. */
@@ -170,6 +189,10 @@ final class StateChecks {
           .forEach(map -> runs.addAll(Books.objects(map)));
     }
     return runs.stream();
+  }
+
+  private Optional<KeptState> state(Running job) {
+    return Optional.ofNullable(office.history.books().states.get(job.state));
   }
 
   private boolean inUse(String state) {
