@@ -205,6 +205,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One class at a time for each eight cores. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -218,8 +220,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- One cluster at a time for each ten cores. -->
-          <forkCount>0.1C</forkCount>
+          <!-- One cluster at a time for each eight cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <deskfarm.launcher>${project.basedir}/../deskfarm</deskfarm.launcher>
             <deskfarm.version>${project.version}</deskfarm.version>
