@@ -12,7 +12,7 @@ choose_compiler() {
   case ${1:-} in
     peer) compiler_options=(-XX:TieredStopAtLevel=1) ;;
     # It runs all day beside an analyst's own programs, and garbage would fill any heap.
-    gateway) compiler_options+=(-Xmx640m -Xms48m -Xmn32m -XX:-ShrinkHeapInSteps) ;;
+    gateway) compiler_options+=(-Xmx640m -Xms48m -Xmn32m -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps) ;;
     run | stream | job | ls | mv | rm | trash | fsck | status | df)
       compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
       ;;
