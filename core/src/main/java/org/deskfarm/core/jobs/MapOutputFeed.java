@@ -180,7 +180,6 @@ final class MapOutputFeed {
           ListedRun.newBuilder()
               .setDigest(listing.run.getDigest())
               .setObject(object)
-              .setMap(listing.map.getTask().getSplits(0))
               .addAllHolders(holders.stream().map(this::number).toList()));
     }
     editions.add(draft.build().toByteString());

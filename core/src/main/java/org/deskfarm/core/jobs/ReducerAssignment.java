@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * take, if the job can wait.
  *
  * <p>A range that is far larger than the others sets the job's time. So it gets its homes to
- * itself, and has two if it is long to do again. Both reduce it.
+ * itself, and has two or three if it is long to do again. All of them reduce it.
  */
 final class ReducerAssignment {
   private static final long TINY_BYTES = 500_000;
@@ -43,6 +42,9 @@ final class ReducerAssignment {
 
   /** Gathering and reducing so much again takes about a minute. */
   private static final long LONG_BYTES = 1_500_000_000;
+
+  /** In an exodus, two homes of a range that takes this much longer are too often both lost. */
+  private static final int VERY_LONG = 3;
 
   private record Absence(List<Integer> ranges, long until) {}
 
@@ -69,8 +71,8 @@ final class ReducerAssignment {
   private final NavigableSet<Integer> homeless = new TreeSet<>();
   private final Map<WorkerState, NavigableSet<Integer>> homes = new LinkedHashMap<>();
 
-  /** The ranges that get two homes, and two attempts. */
-  private final Set<Integer> doubled = new HashSet<>();
+  /** The ranges that get several homes, with an attempt on each, and how many. */
+  private final Map<Integer, Integer> replicated = new HashMap<>();
 
   /** By floor. Hundreds of idle peers may ask at once, and the answer is the same for all. */
   private final Map<String, Long> noneSpareAt = new HashMap<>();
@@ -163,8 +165,9 @@ final class ReducerAssignment {
     Set<Candidate> chosen = new LinkedHashSet<>();
     for (int range : outsized(ranges)) {
       ranges.remove(range);
-      if (weight(range) * meanBytes > LONG_BYTES && doubled.add(range)) {
-        invalidate();
+      double length = weight(range) * meanBytes / LONG_BYTES;
+      if (length > 1) {
+        replicated.merge(range, length > VERY_LONG ? 3 : 2, Math::max);
       }
       List<Candidate> passed = new ArrayList<>();
       while (queue.size() > 1 && at(queue.element().worker).contains(range)) {
@@ -172,7 +175,8 @@ final class ReducerAssignment {
       }
       Candidate home = queue.remove();
       home.load += weight(range);
-      homes.computeIfAbsent(home.worker, _ -> new TreeSet<>()).add(range);
+      // The next review finds it one more home, if it wants one and there was a peer for this.
+      stale |= homes.computeIfAbsent(home.worker, _ -> new TreeSet<>()).add(range) && length > 1;
       chosen.add(home);
       queue.add(home);
       queue.addAll(passed);
@@ -195,7 +199,7 @@ final class ReducerAssignment {
   /** The largest first. */
   private List<Integer> outsized(Collection<Integer> ranges) {
     return ranges.stream()
-        .filter(range -> weight(range) > 1 || doubled.contains(range))
+        .filter(range -> weight(range) > 1 || replicated.containsKey(range))
         .sorted(Comparator.comparingDouble(range -> -weight(range)))
         .toList();
   }
@@ -207,7 +211,7 @@ final class ReducerAssignment {
   }
 
   private int wanted(int range) {
-    return doubled.contains(range) ? 2 : 1;
+    return replicated.getOrDefault(range, 1);
   }
 
   /** The band has moved, so its ranges need homes on its new floor. */
@@ -254,7 +258,7 @@ final class ReducerAssignment {
   private boolean evict(WorkerState worker) {
     boolean hadAny = at(worker).stream().anyMatch(range -> job.winners.open(Tasks.reduce(range)));
     homeless.addAll(at(worker));
-    stale |= at(worker).stream().anyMatch(doubled::contains);
+    stale |= at(worker).stream().anyMatch(replicated::containsKey);
     if (homes.remove(worker) != null) {
       tell(worker);
     }
@@ -269,9 +273,9 @@ final class ReducerAssignment {
     claims.compute(range, (_, count) -> count == null || count == 1 ? null : count - 1);
   }
 
-  /** An attempt at the range has succeeded, so it wants no second one. */
+  /** An attempt at the range has succeeded, so it wants no other. */
   void reduced(int range) {
-    doubled.remove(range);
+    replicated.remove(range);
   }
 
   /** About how many ranges have neither a winner nor an attempt. */

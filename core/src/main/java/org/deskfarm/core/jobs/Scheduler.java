@@ -207,9 +207,8 @@ final class Scheduler {
       beginJobs();
     }
     vainLooks = 0;
-    context.surveyBudget = SURVEY_BUDGET;
-    if (adopted()) {
-      runs.values().stream().sorted(FAIR).forEach(run -> run.planner.survey());
+    if (!runs.isEmpty() && adopted()) {
+      context.loop.execute(this::survey);
     }
     long gap =
         Math.min(context.workers().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
@@ -239,6 +238,19 @@ final class Scheduler {
   void close() {
     runs.values().forEach(run -> run.job.winners.watch(null));
     runs.clear();
+  }
+
+  /** In a turn of its own, since it takes as long as the rest of a tick. */
+  private void survey() {
+    context.surveyBudget = SURVEY_BUDGET;
+    List<Planner> ranked = runs.values().stream().sorted(FAIR).map(run -> run.planner).toList();
+    ranked.stream().filter(planner -> !planner.yielding()).forEach(Planner::survey);
+    context.surveyBudget = SURVEY_BUDGET / Crossings.YIELDED_PART;
+    for (Planner planner : ranked) {
+      if (planner.yielding() && context.surveyBudget > 0) {
+        planner.survey();
+      }
+    }
   }
 
   private @Nullable JobExecution runOf(long job, long attempt, WorkerState worker) {

@@ -1,9 +1,10 @@
 package org.deskfarm.core.jobs;
 
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.deskfarm.core.env.Loop;
@@ -36,7 +37,7 @@ final class SchedulerContext {
 
   private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
   private final Set<WorkerState> working = new LinkedHashSet<>();
-  private final Map<String, Integer> floorBits = new HashMap<>();
+  private final List<String> floors = new ArrayList<>();
   private int slots;
   private long changedAt;
 
@@ -61,7 +62,12 @@ final class SchedulerContext {
   }
 
   int floorBit(String floor) {
-    return floorBits.computeIfAbsent(floor, _ -> 1 << Math.min(floorBits.size(), FLOOR_BITS - 1));
+    int number = floors.indexOf(floor);
+    if (number < 0) {
+      number = floors.size();
+      floors.add(floor.intern());
+    }
+    return 1 << Math.min(number, FLOOR_BITS - 1);
   }
 
   /** Shares the trunk out afresh. */

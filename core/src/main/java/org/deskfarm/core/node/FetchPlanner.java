@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -51,9 +50,6 @@ public final class FetchPlanner<P> {
 
   /** While no reduce waits, a slow read costs nothing and a second one does. */
   private static final int LEISURE = 5;
-
-  private static final Comparator<ListedRun> MAP_ORDER =
-      Comparator.comparingInt(ListedRun::getMap).thenComparingLong(ListedRun::getObject);
 
   /** Some ranges of one run. */
   public record Want(long digest, long object, List<Integer> ranges) {}
@@ -119,9 +115,8 @@ public final class FetchPlanner<P> {
   private final List<Read> reads = new ArrayList<>();
 
   /** The runs' digests, until a run comes or goes. */
-  private @Nullable List<Long> inOrder;
-
   private boolean complete;
+
   private double usualGapMillis;
 
   public FetchPlanner(long job, int band, Contact self, RandomGenerator random) {
@@ -189,18 +184,10 @@ public final class FetchPlanner<P> {
         && lacking.stream().allMatch(run -> pieces.containsKey(run.listed.getDigest()));
   }
 
-  /** Of a range that is whole, in the order of the maps' first splits. */
+  /** Of a range that is whole. Their order doesn't matter, since the merge breaks every tie. */
   public List<P> pieces(int range) {
     Map<Long, P> pieces = requireNonNull(held.get(range));
-    if (inOrder == null) {
-      inOrder =
-          runs.values().stream()
-              .map(run -> run.listed)
-              .sorted(MAP_ORDER)
-              .map(ListedRun::getDigest)
-              .toList();
-    }
-    return inOrder.stream().map(digest -> requireNonNull(pieces.get(digest))).toList();
+    return runs.keySet().stream().map(digest -> requireNonNull(pieces.get(digest))).toList();
   }
 
   /**
@@ -318,7 +305,6 @@ public final class FetchPlanner<P> {
   }
 
   private void forget(long digest) {
-    inOrder = null;
     Run run = runs.remove(digest);
     if (run != null) {
       settle(run);

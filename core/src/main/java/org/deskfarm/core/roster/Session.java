@@ -35,6 +35,11 @@ public final class Session {
   final List<String> silentPeers = new ArrayList<>();
 
   private final PeerInfo info;
+  private final String name;
+
+  /** Interned, since it is compared for each holder of millions of chunks. */
+  private final String floor;
+
   private final SessionManager sessionManager;
   private final List<StoreOrder> storeOrders = new ArrayList<>();
   private final List<JobOrder> jobOrders = new ArrayList<>();
@@ -47,15 +52,17 @@ public final class Session {
     boot = hello.getBoot();
     number = hello.getSession();
     info = hello.getInfo();
+    name = info.getContact().getName();
+    floor = info.getContact().getFloor().intern();
     disk = hello.getReport().getDisk();
   }
 
   public String name() {
-    return info.getContact().getName();
+    return name;
   }
 
   public String floor() {
-    return info.getContact().getFloor();
+    return floor;
   }
 
   public PeerInfo info() {

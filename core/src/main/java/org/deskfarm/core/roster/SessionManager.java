@@ -106,13 +106,6 @@ public final class SessionManager {
         && !crowdArriving();
   }
 
-  /**
-   * Whether the office is so large that what its peers all do at once has to be shared or spread.
-   */
-  public boolean crowded() {
-    return log.seating().getSize() >= Timing.CROWD;
-  }
-
   /** Whether the peers are still taking their turns to call on this leader. */
   public boolean crowdArriving() {
     return loop.now() - openedAt < arrivalMillis()

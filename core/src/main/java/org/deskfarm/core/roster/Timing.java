@@ -12,9 +12,6 @@ public final class Timing {
   /** How late a beat may be before the other end counts as gone. */
   public static final long PATIENCE_MILLIS = 1_500;
 
-  /** With this many peers, what they all do at once has to be spread out. */
-  public static final int CROWD = 100;
-
   private Timing() {}
 
   /** A leader hears about 1,000 beats a second at most, until they are as slow as idle ones. */

@@ -223,6 +223,10 @@ final class ObjectTable {
     return objectsByPeer.digest(peer.number);
   }
 
+  int count(Peer peer) {
+    return objectsByPeer.held(peer.number);
+  }
+
   /** In ascending order. */
   long[] objectsOf(Peer peer) {
     IntList rows = objectsByPeer.rows(peer.number);

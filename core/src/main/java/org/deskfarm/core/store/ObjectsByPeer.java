@@ -48,6 +48,10 @@ final class ObjectsByPeer {
     return shelf(peer).digest;
   }
 
+  int held(int peer) {
+    return shelf(peer).count;
+  }
+
   IntList rows(int peer) {
     tidy(peer);
     return shelf(peer).rows;

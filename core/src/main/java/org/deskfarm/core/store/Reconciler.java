@@ -27,6 +27,9 @@ final class Reconciler {
   /** Digests differ for a moment whenever an object is on its way into or out of the catalogue. */
   private static final long SAME_MISMATCH_MILLIS = 2_000;
 
+  /** An inventory costs by its length, so a peer that holds more is given longer. */
+  private static final long MILLIS_PER_OBJECT = 4;
+
   private static final long ANY_MISMATCH_MILLIS = 30_000;
 
   private final Member member;
@@ -81,7 +84,8 @@ final class Reconciler {
     } else if (difference == excused) {
       agree();
     } else if (!member.reconciled
-        || now - mismatchChangedAt >= SAME_MISMATCH_MILLIS
+        || now - mismatchChangedAt
+            >= SAME_MISMATCH_MILLIS + MILLIS_PER_OBJECT * table.count(member.peer)
         || now - agreedAt >= ANY_MISMATCH_MILLIS) {
       askForInventory();
     }

@@ -21,6 +21,8 @@ final class RowIndex {
   /** Open addressing with linear probing. A slot holds a row plus one, or zero. */
   private int[] slots = new int[64];
 
+  private int lastFound;
+
   int size() {
     return ids.size() - freeRows.size();
   }
@@ -35,8 +37,13 @@ final class RowIndex {
     return ids.getLong(row);
   }
 
+  /** Most callers want the last row again, or the next, and those cost no cache miss. */
   int find(long id) {
-    return slots[slotOf(id)] - 1;
+    if (holds(lastFound, id)) {
+      return lastFound;
+    }
+    lastFound = holds(lastFound + 1, id) ? lastFound + 1 : slots[slotOf(id)] - 1;
+    return lastFound;
   }
 
   int insert(long id) {
@@ -105,6 +112,10 @@ final class RowIndex {
         slots[slot] = row + 1;
       }
     }
+  }
+
+  private boolean holds(int row, long id) {
+    return id != 0 && row != NONE && row < rows() && id(row) == id;
   }
 
   private int home(long id) {

@@ -17,7 +17,6 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.roster.Timing;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
@@ -69,13 +68,7 @@ final class Seat implements Replica.Log, Loop {
     random = timeline.random().split();
     coordinator = new Coordinator(this);
     Contact self = Contact.newBuilder().setName(NAME).build();
-    seating =
-        Seating.newBuilder()
-            .setTerm(1)
-            .setLeader(self)
-            .addSeats(self)
-            .setSize(peers / Timing.CROWD * Timing.CROWD)
-            .build();
+    seating = Seating.newBuilder().setTerm(1).setLeader(self).addSeats(self).setSize(peers).build();
   }
 
   /** For what was stored so long before the night. Later records must not be older. */

@@ -1,24 +1,19 @@
 package org.deskfarm.lab.sim;
 
-import java.util.PriorityQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** The simulated world's time and dice. One thread runs everything, so a seed replays exactly. */
 public final class Timeline {
-  private record Event(long micros, long order, Runnable action) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return micros == other.micros
-          ? Long.compare(order, other.order)
-          : Long.compare(micros, other.micros);
-    }
-  }
+  /** By moment. Most events share theirs with others. */
+  private final NavigableMap<Long, Deque<Runnable>> events = new TreeMap<>();
 
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long micros;
-  private long scheduled;
 
   public Timeline(long seed) {
     random = new SplittableRandom(seed);
@@ -38,7 +33,7 @@ public final class Timeline {
 
   /** Events for the same moment run in the order in which they were given. */
   public void atMicros(long moment, Runnable action) {
-    events.add(new Event(Math.max(moment, micros), scheduled++, action));
+    events.computeIfAbsent(Math.max(moment, micros), _ -> new ArrayDeque<>(2)).add(action);
   }
 
   public void after(long millis, Runnable action) {
@@ -53,14 +48,17 @@ public final class Timeline {
   public boolean runUntil(BooleanSupplier condition, long millis) {
     long end = micros + millis * 1_000;
     while (!condition.getAsBoolean()) {
-      Event next = events.peek();
-      if (next == null || next.micros() > end) {
+      var next = events.firstEntry();
+      if (next == null || next.getKey() > end) {
         micros = end;
         return false;
       }
-      events.remove();
-      micros = next.micros();
-      next.action().run();
+      micros = next.getKey();
+      Runnable action = next.getValue().remove();
+      if (next.getValue().isEmpty()) {
+        events.pollFirstEntry();
+      }
+      action.run();
     }
     return true;
   }
