@@ -17,7 +17,10 @@ final class MapSizer {
   private static final int TAPER = 8;
 
   /** But no smaller than this part of the input, since every reader is told of every run. */
-  private static final int MOST_SMALL_MAPS = 11_000;
+  private static final int MOST_SMALL_MAPS = 10_000;
+
+  /** The last few hundred are smaller still, or idle slots would wait for one long map. */
+  private static final int LAST_MAPS = 200;
 
   /** What kept state lacks is mapped in a few hundred: their runs are read on many nights. */
   private static final int MOST_SMALL_NEW_MAPS = 150;
@@ -124,6 +127,7 @@ final class MapSizer {
         Tasks.bands(job.shuffle.allBands()).mapToLong(backlog::pendingWeight).average().orElse(0);
     // Maps shrink as the backlog does, so that every slot has work until the end.
     double last = Math.max(usual / TAPER, pending / (3.0 * slots));
+    least = Math.min(least, pending / LAST_MAPS);
     // First maps of one size would all end together, and leave the links idle between their waves.
     least *= warm(peer) ? 1 : context.loop.random().nextDouble(1.0 / TAPER, 1);
     return (long) Math.min(usual, Math.max(least, Math.min(grown, last)));

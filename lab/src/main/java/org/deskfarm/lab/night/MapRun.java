@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class MapRun extends TaskRun {
   private static final int FETCH_TRIES = 3;
 
+  /** A batch ends once it uses so many disks and links, as a few rebuilds do. */
+  private static final int MOST_RESOURCES = 320;
+
   private static final long SAMPLED_BYTES_PER_SPLIT = 1_000_000;
 
   private final LongList lacking = new LongArrayList();
@@ -85,7 +88,11 @@ final class MapRun extends TaskRun {
     var reading = new Reading(site, pc);
     List<ObjectRef> orphans = new ArrayList<>();
     double bytes = 0;
+    List<Long> batch = new ArrayList<>();
     for (Location location : found.getLocationsList()) {
+      if (reading.demand.amounts.size() > MOST_RESOURCES) {
+        break;
+      }
       ObjectRef object = location.getObject();
       Recipe recipe = recipes.remove(object.getId());
       List<Contact> holders = location.getPresentList().stream().map(found::getPeers).toList();
@@ -99,6 +106,7 @@ final class MapRun extends TaskRun {
         reading.demand.add(pc.disk, (double) object.getSize());
       }
       bytes += (double) object.getSize();
+      batch.add(object.getId());
     }
     transfer(
         reading.demand,
@@ -108,7 +116,7 @@ final class MapRun extends TaskRun {
           orphans.forEach(pc::acquire);
           orphanBytes +=
               (long) (orphans.stream().mapToLong(ObjectRef::getSize).sum() / RiskCosts.STORED);
-          lacking.removeElements(0, Math.min(lacking.size(), atOnce));
+          lacking.removeElements(0, batch.size());
           tries = 0;
           fetch();
         },
