@@ -51,6 +51,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Putting and getting](put-and-get.md) in bounded memory, and packing small files
 - [Does the office model predict a real run?](predicting-the-beds.md)
 - [A night at full size](full-size-night.md), and what it found in the scheduler
+- [The coarse office model](office-model.md): its formula, other policies, and its errors
+- The finer rules of [the scheduler](scheduling-rules.md) and [the seats](seat-rules.md), with their numbers
 
 ## Moving bytes under churn
 

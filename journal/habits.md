@@ -60,7 +60,7 @@ No variant comes near 5 TB: parity for each night's output alone reads and sends
 
 ## Other stores' rules
 
-[The model's table](../docs/office-model.md#other-policies) has policies like HDFS's and Carbonite's.
+[The model's table](office-model.md#other-policies) has policies like HDFS's and Carbonite's.
 Carbonite's looked better than we expected: 19 of 20 nights, and less traffic than ours in `same` and
 `any`. It pays with 11 to 13 copies, and coarse chunks flatter it. With eight times as many chunks it met
 4 of its first 8 nights in `any`.

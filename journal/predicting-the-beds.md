@@ -1,6 +1,6 @@
 # Does the office model predict a real run?
 
-Only in part: [the manual](../docs/office-model.md#against-real-runs) has the present score. Two designs were tried.
+Only in part: [the manual](office-model.md#against-real-runs) has the present score. Two designs were tried.
 
 ## The first model: one price for a GB
 
