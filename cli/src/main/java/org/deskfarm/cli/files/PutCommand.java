@@ -63,7 +63,7 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--packed-only",
-      description = "Don't store a large gzip or zstd file's text too. One map then reads it all.")
+      description = "Don't store a gzip, zip or zstd file's text too. One map then reads it all.")
   private boolean packedOnly;
 
   @Mixin private ReadingOptions reading = new ReadingOptions();

@@ -3,6 +3,7 @@ package org.deskfarm.client.put;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.util.zip.ZipEntry;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.input.Unpacker;
 import org.deskfarm.format.text.ChunkCutter;
@@ -36,10 +37,17 @@ final class UnpackedCopy {
     FileKind kind = FileKind.of(start, start.length);
     // The other codecs are so slow that the put would take many times as long.
     boolean whole =
-        (kind == FileKind.GZIP || kind == FileKind.ZSTANDARD)
+        (kind == FileKind.GZIP || kind == FileKind.ZSTANDARD || isDeflatedZip(kind, start))
             && unpack(kind, new Tee(in, file), text);
     file.readFrom(in);
     return whole;
+  }
+
+  /** The library may hold all of an entry in memory if it is not compressed. */
+  private static boolean isDeflatedZip(FileKind kind, byte[] start) {
+    return kind == FileKind.ZIP
+        && start.length > ZipEntry.LOCHOW
+        && start[ZipEntry.LOCHOW] == ZipEntry.DEFLATED;
   }
 
   private static boolean unpack(FileKind kind, Tee packed, ChunkCutter text) throws IOException {

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.deskfarm.format.text.ChunkCutter;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +33,8 @@ class UnpackedCopyTest {
     twoMembers.write(gzip(Arrays.copyOfRange(TEXT, 100_001, TEXT.length)));
     twoMembers.write(new byte[500]);
 
-    for (byte[] file : new byte[][] {gzip(TEXT), twoMembers.toByteArray(), Zstd.compress(TEXT)}) {
+    for (byte[] file :
+        new byte[][] {gzip(TEXT), twoMembers.toByteArray(), Zstd.compress(TEXT), zip("a.csv")}) {
       assertThat(read(file)).isTrue();
       assertThat(text.toByteArray()).isEqualTo(TEXT);
     }
@@ -53,6 +56,20 @@ class UnpackedCopyTest {
     assertThat(read(Arrays.copyOf(packed, packed.length - 1))).isFalse();
     assertThat(read(changed)).isFalse();
     assertThat(read(followed)).isFalse();
+    assertThat(read(zip("a.csv", "b.csv"))).isFalse();
+    assertThat(read(zip("xl/sheet.xml"))).isFalse();
+  }
+
+  @Test
+  void aZipWithDamagedHeadersIsStoredAndNeverCopiedWrongly() throws IOException {
+    byte[] sound = zip("a.csv");
+    var random = new Random(1);
+    for (int trial = 0; trial < 300; trial++) {
+      byte[] file = sound.clone();
+      int at = trial % 3 == 0 ? file.length - 1 - random.nextInt(100) : random.nextInt(40);
+      file[at] = (byte) random.nextInt();
+      assertThat(!read(file) || Arrays.equals(text.toByteArray(), TEXT)).isTrue();
+    }
   }
 
   /** Checks that the file's own chunks are all of it. */
@@ -68,6 +85,17 @@ class UnpackedCopyTest {
 
   private static ChunkCutter cutter(ByteArrayOutputStream into) {
     return new ChunkCutter(70_000, cut -> into.write(cut.bytes(), 0, cut.chunk().getLength()));
+  }
+
+  private static byte[] zip(String... names) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new ZipOutputStream(packed)) {
+      for (String name : names) {
+        out.putNextEntry(new ZipEntry(name));
+        out.write(TEXT);
+      }
+    }
+    return packed.toByteArray();
   }
 
   private static byte[] gzip(byte[] plain) throws IOException {
