@@ -37,3 +37,12 @@ an old name. The message gives a new one.
 
 A replaced folder is a new folder, with a new date, so one number for each folder on a file's path is enough. A look-up counts only if those were known before it and
 are the same after it. A seeded test replaces the output between any two look-ups.
+
+## Memory
+
+A heap of 1.2 GB made a process of 1,430 MB, which stayed that large all day, since an idle JVM never collects. And each reader held a chunk beside the cache, with no limit.
+Now the heap is 640 MB, readers wait for room, and an idle gateway drops its chunks and collects. Side by side at a load of 60, on 500 MB, the peak was 885 MB for 1,434, and
+554 MB after a rest. Single readers were as fast; seven and 32 at once took 12.2 s for 10.1, and 3.2 s for 1.2, or 8.6 and 1.6 in another run.
+Less would need smaller chunks: pyarrow reads eight files at once, a megabyte at a time, and each needs its 22 MB kept.
+
+At that load pyarrow's requests of 1 MB gave only 50 to 70 MB/s, before and after, since each asks the leader. rclone gave 115 to 290.
