@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.PhaseForecast.Estimate;
 import org.deskfarm.core.jobs.PhaseForecast.Running;
 import org.deskfarm.core.jobs.PhaseForecast.State;
@@ -48,7 +47,9 @@ class PhaseForecastTest {
           var state = new State(won / 1_000.0, won * 10, won, storing, 0.001, 0, 100);
           return phase.update(state, 10, 1_000L * second);
         };
-    IntStream.range(0, 70).forEach(after::apply);
+    for (int second = 0; second < 70; second++) {
+      var _ = after.apply(second);
+    }
 
     assertThat(after.apply(70).millis()).isCloseTo(30_000, withinPercentage(15));
   }
