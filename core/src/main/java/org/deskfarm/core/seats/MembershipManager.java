@@ -46,7 +46,7 @@ final class MembershipManager {
   private final RaftTransport raftTransport;
   private final Directory directory;
   private final Member self;
-  private final FollowerProgress turnout;
+  private final FollowerProgress followers;
   private final Readmissions readmissions;
   private final int term;
   private final Invitations invitations = new Invitations();
@@ -84,7 +84,7 @@ final class MembershipManager {
     self = charter.getMember();
     term = consensus.term();
     audit = new StateAudit(loop, consensus, digests, self);
-    turnout = new FollowerProgress(loop, consensus, directory);
+    followers = new FollowerProgress(loop, consensus, directory);
     readmissions = new Readmissions(consensus, raftTransport);
     seating =
         Seating.newBuilder()
@@ -163,7 +163,7 @@ final class MembershipManager {
     if (membershipIndex != consensus.membershipIndex()) {
       membershipIndex = consensus.membershipIndex();
       membership = consensus.membership();
-      removed.addAll(turnout.follow(others()));
+      removed.addAll(followers.follow(others()));
       seatingStale = true;
       // A newcomer starts its Raft node on the first beat.
       beat();
@@ -185,7 +185,7 @@ final class MembershipManager {
     }
     reachability.echoed(member, message.getEcho());
     audit.echoed(member, message.getEcho());
-    if (turnout.echoed(link, member, message.getEcho())) {
+    if (followers.echoed(link, member, message.getEcho())) {
       consensus.resend(member);
       planSoon();
     } else if (pending != null) {
@@ -195,7 +195,7 @@ final class MembershipManager {
 
   /** A seat may be waiting for this standby, so it is promoted the moment that it has caught up. */
   void progressed(Member member) {
-    if (turnout.catchingUp(member)) {
+    if (followers.catchingUp(member)) {
       planSoon();
     }
   }
@@ -208,18 +208,18 @@ final class MembershipManager {
 
   void broken(Link link) {
     if (link.remote().role() == Identity.Role.PEER) {
-      turnout.broken(link);
+      followers.broken(link);
       planSoon();
     }
   }
 
   void paused() {
-    turnout.paused();
+    followers.paused();
   }
 
   boolean hasQuorum() {
     List<Member> voters = membership.getVotersList();
-    return 1 + voters.stream().filter(voter -> turnout.heardWithin(voter, QUORUM_MILLIS)).count()
+    return 1 + voters.stream().filter(voter -> followers.heardWithin(voter, QUORUM_MILLIS)).count()
         > voters.size() / 2;
   }
 
@@ -255,7 +255,7 @@ final class MembershipManager {
   private void readdress() {
     List<String> gone =
         others().stream()
-            .filter(member -> turnout.health(member) == Health.GONE)
+            .filter(member -> followers.health(member) == Health.GONE)
             .map(Member::getName)
             .toList();
     if (leadership != null && !gone.isEmpty()) {
@@ -303,7 +303,7 @@ final class MembershipManager {
   private SeatPlan newPlan(Replica.Leadership leadership) {
     Map<Member, Health> health = new LinkedHashMap<>();
     health.put(self, Health.READY);
-    others().forEach(member -> health.put(member, turnout.health(member)));
+    others().forEach(member -> health.put(member, followers.health(member)));
     return new SeatPlan(self, membership, health, leadership.eligible(), leadership::candidates);
   }
 
@@ -346,7 +346,9 @@ final class MembershipManager {
       pendingBeat = beats;
     }
     long answers =
-        next.getVotersList().stream().filter(voter -> turnout.answers(voter, pendingBeat)).count();
+        next.getVotersList().stream()
+            .filter(voter -> followers.answers(voter, pendingBeat))
+            .count();
     return 1 + answers > next.getVotersCount() / 2;
   }
 

@@ -2,7 +2,7 @@ package org.deskfarm.lab.office;
 
 /**
  * What the product's work costs, in CPU seconds of a standard core: one on which a GB of the warm
- * risk job takes 9. docs/office-model.md says where each comes from.
+ * risk job takes 9. journal/office-model.md says where each comes from.
  */
 public final class Prices {
   /** The share of a job's CPU time that comes before its reduces: the maps and the shuffle. */

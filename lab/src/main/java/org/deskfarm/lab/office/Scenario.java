@@ -4,7 +4,7 @@ import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.lab.local.Trace;
 
 /**
- * An office to be modelled, and what is asked of it. docs/office-model.md has every assumption.
+ * An office to be modelled, and what is asked of it. docs/office-model.md has the assumptions.
  *
  * @param trace more comings and goings, timed from the start of the first job
  * @param dataBytes the history, before compression
