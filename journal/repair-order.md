@@ -42,3 +42,25 @@ Still copied though nobody may read it: old history when the job reads only the 
 
 A copy that evens out the floors may pass the limit of six copies, since another is then trimmed. If a holder was away, nothing could be trimmed.
 Now nothing is borrowed while a holder is away, and a store that is over its limit trims a chunk that has four copies present and more than it should in all.
+
+## Three floors
+
+Of 600 seeds with kept state, 3,000,356 and 3,000,390 were still building parity when their 120 s ended. Both had three floors and 40 Mb/s, and about 190 chunks
+that each lay on one floor. A log of the orders showed two wastes.
+
+- Of two floors that lacked a chunk, the one with the emptier disks got it, however long its link was booked. One floor received almost nothing.
+- A floor with none of a group fetched all 8 chunks to build its 4 parity objects.
+
+Each variant was switched on as the faults stopped, so that all met the same damage.
+
+| Variant | Seconds until 3,000,356 is protected; 3,000,390 |
+|---|---|
+| Before | over 120; over 120 |
+| The floor that has the group builds parity for those that lack it | over 120, with 29 chunks left in place of 5; not comparable |
+| **A copy goes to a floor whose link is free, and a floor gets a sum for each parity object if that is quicker** | 104; 116 |
+
+The first variant was a wrong guess. The builder had all it needed at once, so it sent parity to floors whose copies were still to come, and took the trunk from those copies.
+On two floors it would have doubled an output's crossings. Sums cost a reading of the group for each object, so they are chosen by time and not by bytes: with a
+20 Gb/s trunk one shared reading always wins. A group's terms now keep to one other floor, since each floor sends a sum of its own.
+
+116 s is near the limit. Half of a 40 Mb/s link is all that parity may use, so a seed with more fresh output can still miss it.

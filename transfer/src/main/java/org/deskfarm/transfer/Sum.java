@@ -134,7 +134,7 @@ final class Sum implements Bytes {
    */
   private Map<Contact, List<Term>> share(Map<Long, Term> terms) {
     Map<Long, List<Contact>> choices = new LinkedHashMap<>();
-    terms.forEach((id, term) -> choices.put(id, term.getHoldersList()));
+    terms.forEach((id, term) -> choices.put(id, choices(term)));
     Map<Contact, List<Term>> shares = new LinkedHashMap<>();
     Map<String, Contact> speakers = new HashMap<>();
     holders
@@ -151,6 +151,12 @@ final class Sum implements Bytes {
               }
             });
     return shares;
+  }
+
+  /** The leader lists first the other floor that it has booked, and each floor costs a stream. */
+  private List<Contact> choices(Term term) {
+    List<String> floors = List.of(holders.floor(), term.getHolders(0).getFloor());
+    return keeping(term, holder -> floors.contains(holder.getFloor())).getHoldersList();
   }
 
   private static Term keeping(Term term, Predicate<Contact> wanted) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class Budget {
     return free(new Lane(Part.IN, target.floor(), target.name()), 0, now);
   }
 
+  boolean canEnter(String floor, long now) {
+    return free(new Lane(Part.ENTERING_FLOOR, floor, ""), 0, now);
+  }
+
   boolean allows(List<Flow> flows, long now) {
     double oneRead = flows.getFirst().bytes * 8_000.0 / port(flows.getFirst().from);
     return fullSpeedMillis(flows, true).keySet().stream()
@@ -68,6 +73,15 @@ final class Budget {
       longest = Math.max(longest, millis);
     }
     return longest;
+  }
+
+  /**
+   * Whether so many sums of these reads are quicker one by one than from one reading. Another floor
+   * then sends one stream for each, and not all its terms, which pays only over a narrow trunk.
+   */
+  boolean quickerApart(List<Flow> reads, long sums) {
+    return sums * Collections.max(fullSpeedMillis(reads, true).values())
+        < Collections.max(fullSpeedMillis(reads, false).values());
   }
 
   private boolean free(Lane lane, double readMillis, long now) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
@@ -95,6 +96,10 @@ final class Locator {
 
   /** Present holders, nearest first, and otherwise in an order that shares out the readers. */
   List<Member> nearest(long id, Reader reader) {
+    return nearest(id, reader, nearestTo(reader));
+  }
+
+  private List<Member> nearest(long id, Reader reader, Comparator<Member> nearer) {
     var holders = new ArrayList<>(present(id));
     holders.removeIf(holder -> reader.avoid.contains(holder.name()));
     long now = loop.now();
@@ -103,7 +108,7 @@ final class Locator {
       holders.removeIf(holder -> holder.session.quiet(now));
     }
     Collections.shuffle(holders, loop.random());
-    holders.sort(nearestTo(reader));
+    holders.sort(nearer);
     return holders;
   }
 
@@ -113,15 +118,19 @@ final class Locator {
     if (group == null) {
       return List.of();
     }
+    // Each other floor sends a sum, so a group's terms keep to one of them as far as they can.
+    Comparator<Member> nearer =
+        nearestTo(reader)
+            .thenComparingLong(holder -> ObjectIds.hash(group.key() + holder.floor().hashCode()));
     var sources = new ArrayList<Source>();
     for (int block = 0; block < group.blocks(); block++) {
-      List<Member> holders = nearest(group.id(block), reader);
+      List<Member> holders = nearest(group.id(block), reader, nearer);
       if (group.id(block) != id && !holders.isEmpty()) {
         sources.add(new Source(block, group.id(block), holders));
       }
     }
     Collections.shuffle(sources, loop.random());
-    sources.sort(Comparator.comparing(source -> source.holders.getFirst(), nearestTo(reader)));
+    sources.sort(Comparator.comparing(source -> source.holders.getFirst(), nearer));
     return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
   }
 

@@ -260,11 +260,20 @@ final class Repairer {
         // Or its floor would be given another copy as soon as this one had left.
         eligible = eligible.and(onAFloorThatLacks(id, staying));
       }
-      // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
-      return targets.forCopy(id, rescue, eligible, need.protection() ? _ -> true : ready);
+      if (need.protection()) {
+        // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
+        // But of the floors that lack it alike, it goes to one whose link is free.
+        ready = members.confined(staying) ? this::linkIsFree : _ -> true;
+      }
+      return targets.forCopy(id, rescue, eligible, ready);
     }
     Group group = requireNonNull(table.group(id));
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
+  }
+
+  private boolean linkIsFree(Member member) {
+    return routineBudget.canEnter(member.floor(), loop.now())
+        || urgentBudget.canEnter(member.floor(), loop.now());
   }
 
   private Predicate<Member> onAFloorThatLacks(long id, List<Peer> holders) {
@@ -339,6 +348,11 @@ final class Repairer {
             unbuilt.length,
             member ->
                 !member.doubtful(loop.now()) && placer.headroom.hasSpare(member, group.length));
+    long sharing =
+        1 + chosen.stream().filter(to -> to.floor().equals(repairTask.target.floor())).count();
+    if (routineBudget.quickerApart(repairTask.flows(), sharing)) {
+      return;
+    }
     for (int i = 0; i < chosen.size(); i++) {
       Member to = chosen.get(i);
       if (to.floor().equals(repairTask.target.floor())

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
@@ -74,6 +75,8 @@ final class FakeOffice {
   /** How many each floor has, for the peers that are added next. */
   int switches = 3;
 
+  List<String> floors = List.of("low", "high");
+
   /** From 100 on, the office is a crowd. */
   int publishedSize;
 
@@ -88,11 +91,11 @@ final class FakeOffice {
     run(4_000);
   }
 
-  /** New peers join, half of them on each floor. */
+  /** New peers join, as many on each floor. */
   void add(int count) {
     int first = peers.size();
     for (int i = first; i < first + count; i++) {
-      String floor = (i - first) * 2 < count ? "low" : "high";
+      String floor = floors.get((i - first) * floors.size() / count);
       var contact = Contact.newBuilder().setName("" + i).setFloor(floor);
       var info =
           PeerInfo.newBuilder()
@@ -204,11 +207,17 @@ final class FakeOffice {
 
   /** Commits a job's output, whose chunks were each written to one floor. */
   List<Long> publish(String path, int chunks) {
+    return publish(
+        path,
+        chunks,
+        i -> place(Place.newBuilder().setCount(1).setFloor(floors.get(i % 2))).getFirst());
+  }
+
+  List<Long> publish(String path, int chunks, IntFunction<List<FakePeer>> holders) {
     var manifest = Manifest.newBuilder().setSize(chunks);
     var ids = new ArrayList<Long>();
     for (int i = 0; i < chunks; i++) {
-      var place = Place.newBuilder().setCount(1).setFloor(i % 2 == 0 ? "low" : "high");
-      ids.add(store(Purpose.FILE, place(place).getFirst()));
+      ids.add(store(Purpose.FILE, holders.apply(i)));
       manifest
           .addChunksBuilder()
           .setObject(catalogue.objects.ref(ids.getLast()))

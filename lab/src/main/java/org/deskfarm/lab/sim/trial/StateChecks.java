@@ -143,7 +143,9 @@ final class StateChecks {
       return;
     }
     Books books = office.history.books();
-    Set<Long> alive = new HashSet<>(office.contents.records(names.kept().toList()));
+    // An output has its input's records too, and would hide that the input is gone.
+    List<Long> put = names.kept().filter(chunk -> office.contents.job(chunk) == 0).toList();
+    Set<Long> alive = new HashSet<>(office.contents.records(put));
     books.states.forEach(
         (path, state) -> {
           office.trace.require(

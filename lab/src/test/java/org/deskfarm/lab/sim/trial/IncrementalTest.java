@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.KeptState;
@@ -30,11 +31,17 @@ class IncrementalTest {
 
   @EverySeed
   void anImpureMapIsFoundOutHoweverSoonTheReducesEnd(long seed) {
-    var scene = new Scene(seed, 5);
+    var scene = new Scene(seed, new Office.Plan(5, 1, 2, 0), 1);
     run(scene, job(scene, Code.Kind.RANDOM));
     assertThat(scene.office.history.books().states).containsKey(STATE);
 
-    JobStatus second = run(scene, job(scene, Code.Kind.RANDOM));
+    scene.office.pcs.forEach(pc -> pc.slowness = 50);
+    long job = scene.submit(job(scene, Code.Kind.RANDOM));
+    scene.awaitAttempt(attempt -> attempt.name.getCheck() && attempt.stage == Stage.COMPUTING);
+    scene.office.pcs.forEach(pc -> pc.slowness = 1);
+    scene.awaitCommit(job);
+
+    JobStatus second = scene.status(job);
     assertThat(reused(second)).isZero();
     assertThat(second.getReuseNote()).contains("not pure");
     assertThat(scene.office.history.books().states).isEmpty();
@@ -56,15 +63,57 @@ class IncrementalTest {
   void aRunningJobGivesUpTheBaseWhenOneOfItsMakersIsQuarantined(long seed) {
     var scene = new Scene(seed, 5);
     run(scene, job(scene, Code.Kind.NAMED));
-    var quarantine = QuarantineChange.newBuilder().setPeer(state(scene).getBase().getPeers(0));
+    String maker = state(scene).getBase().getPeers(0);
 
     long job = scene.submit(job(scene, Code.Kind.NAMED));
-    Reply reply =
-        scene.user.await(
-            "the PC is set aside",
-            done -> scene.user.change(AccessRequest.newBuilder().setQuarantine(quarantine), done));
-    assertThat(reply.getRefusal().getMessage()).isEmpty();
+    quarantine(scene, maker);
     assertThat(scene.awaitCommit(job).getReusedInputBytes()).isZero();
+  }
+
+  @EverySeed
+  void aQuarantinedPcsMapsLeaveTheState(long seed) {
+    var scene = new Scene(seed, 5);
+    SubmitJob.Builder unfolded = job(scene, Code.Kind.NAMED);
+    unfolded.getIncrementalBuilder().setFolds(false);
+    run(scene, unfolded);
+    String peer = state(scene).getMaps(0).getPeer();
+
+    quarantine(scene, peer);
+    assertThat(state(scene).getMapsList())
+        .isNotEmpty()
+        .noneMatch(map -> map.getPeer().equals(peer));
+  }
+
+  @EverySeed
+  void aPurgedFilesRunsGoAtOnce(long seed) {
+    var scene = new Scene(seed, 5);
+    run(scene, job(scene, Code.Kind.NAMED));
+    assertThat(StateRuns.isEmpty(state(scene))).isFalse();
+
+    purgeInput(scene);
+    assertThat(StateRuns.isEmpty(state(scene))).isTrue();
+  }
+
+  @EverySeed
+  void aFileThatIsPurgedWhileItsJobRunsIsNotKept(long seed) {
+    var scene = new Scene(seed, 5);
+    long job = scene.submit(job(scene, Code.Kind.NAMED));
+    purgeInput(scene);
+
+    scene.awaitCommit(job);
+    assertThat(StateRuns.isEmpty(state(scene))).isTrue();
+  }
+
+  private static void purgeInput(Scene scene) {
+    scene.user.<Reply>await(
+        "the input is purged", done -> NightlyTraffic.remove(scene.user, Scene.INPUT, true, done));
+  }
+
+  private static void quarantine(Scene scene, String peer) {
+    var request =
+        AccessRequest.newBuilder().setQuarantine(QuarantineChange.newBuilder().setPeer(peer));
+    Reply reply = scene.user.await("the PC is set aside", done -> scene.user.change(request, done));
+    assertThat(reply.getRefusal().getMessage()).isEmpty();
   }
 
   private static SubmitJob.Builder job(Scene scene, Code.Kind kind) {
