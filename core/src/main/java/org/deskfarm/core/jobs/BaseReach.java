@@ -1,16 +1,10 @@
 package org.deskfarm.core.jobs;
 
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.deskfarm.format.wire.MapOutput;
-import org.deskfarm.format.wire.ObjectRef;
 
 /**
- * Where a job's kept base is, and when to give it up. Every old file has records in every range, so
- * one run that is out of reach means mapping them all. The job waits for about as long as that
- * takes.
+ * When to give up a job's kept base. Every old file has records in every range, so one run that is
+ * out of reach means mapping them all. The job waits for about as long as that takes.
  */
 final class BaseReach {
   private static final long LOOK_MILLIS = 500;
@@ -26,18 +20,6 @@ final class BaseReach {
     this.job = job;
     this.context = context;
     reachedAt = context.now();
-  }
-
-  /** The peers that can reduce a range without fetching the largest of its kept runs. */
-  static List<WorkerState> holders(Job job, SchedulerContext context, int range) {
-    return job.kept.base(range).stream()
-        .map(MapOutput::getObject)
-        .max(Comparator.comparingLong(ObjectRef::getSize))
-        .stream()
-        .flatMap(run -> context.store.presentHolders(run.getId()).stream())
-        .map(context::worker)
-        .filter(Objects::nonNull)
-        .toList();
   }
 
   boolean lost() {

@@ -71,6 +71,7 @@ final class JobExecution implements Winners.Listener {
   private boolean awaitingLog;
   private boolean layingOut;
   private boolean judging;
+  private boolean hadBase;
   private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
@@ -95,6 +96,7 @@ final class JobExecution implements Winners.Listener {
     headway = new Headway(context.now());
     disputes = new Disputes(job, this::distrust);
     base = new BaseReach(job, context);
+    hadBase = job.kept.hasBase();
     openFeeds();
     job.winners.watch(this);
     tickedAt = context.now();
@@ -384,6 +386,14 @@ final class JobExecution implements Winners.Listener {
   }
 
   private void reviewKeptRuns() {
+    if (hadBase && !job.kept.hasBase()) {
+      // They would wait for all the maps, and then read a base that no longer counts.
+      hadBase = false;
+      attempts.values().stream()
+          .filter(each -> each.task.hasRange() && !each.reported)
+          .toList()
+          .forEach(this::discard);
+    }
     if (judging) {
       return;
     }

@@ -290,7 +290,8 @@ final class ReducerAssignment {
   /** The largest range that waits for this peer. */
   @Nullable Integer own(WorkerState worker) {
     return at(worker).stream()
-        .filter(range -> claims.getOrDefault(range, 0) < wanted(range) && reducible(range))
+        .filter(range -> claims.getOrDefault(range, 0) < wanted(range))
+        .filter(range -> reducible(range) || startsEarly(range, worker))
         .filter(range -> worker.attempts.stream().noneMatch(each -> reduces(each, range)))
         .max(Comparator.comparingLong(sizes::bytes))
         .orElse(null);
@@ -376,6 +377,16 @@ final class ReducerAssignment {
         && job.winners.mapsComplete(job.shuffle.bandOf(range).getNumber());
   }
 
+  /**
+   * A base that is large, far away or to be rebuilt sets the job's time, so it is fetched while the
+   * maps run. One that is quick to fetch would only get in their way.
+   */
+  private boolean startsEarly(int range, WorkerState home) {
+    return job.kept.hasBase()
+        && job.winners.open(Tasks.reduce(range))
+        && (weight(range) > 1 || !BaseHomes.quickToFetch(job, context, range, home.session));
+  }
+
   private boolean reduces(Attempt attempt, int range) {
     return attempt.job == job.id() && attempt.task.hasRange() && attempt.task.getRange() == range;
   }
@@ -394,29 +405,11 @@ final class ReducerAssignment {
     worker.order(JobOrder.newBuilder().setGather(gather));
   }
 
-  /**
-   * Gives ranges to the holders of their kept runs, on any floor, since the base is most of what a
-   * reduce reads. No peer gets more than its share.
-   */
   private void settleAtBase(Set<WorkerState> workers) {
-    double ranges = homeless.size() + homes.values().stream().mapToInt(Set::size).sum();
-    double perSlot = ranges / Math.max(1, workers.stream().mapToInt(WorkerState::slots).sum());
-    Set<WorkerState> given = new LinkedHashSet<>();
-    for (int range : List.copyOf(homeless)) {
-      BaseReach.holders(job, context, range).stream()
-          .filter(
-              holder ->
-                  workers.contains(holder)
-                      && !at(holder).contains(range)
-                      && at(holder).size() < perSlot * holder.slots())
-          .min(Comparator.comparingDouble(holder -> (double) at(holder).size() / holder.slots()))
-          .ifPresent(
-              holder -> {
-                homeless.remove(range);
-                homes.computeIfAbsent(holder, _ -> new TreeSet<>()).add(range);
-                given.add(holder);
-              });
-    }
-    given.forEach(this::tell);
+    Map<Integer, WorkerState> chosen =
+        BaseHomes.choose(job, context, sizes, homeless, homes, workers);
+    chosen.forEach((range, home) -> homes.computeIfAbsent(home, _ -> new TreeSet<>()).add(range));
+    homeless.removeAll(chosen.keySet());
+    chosen.values().stream().distinct().forEach(this::tell);
   }
 }
