@@ -33,6 +33,9 @@ final class LostOutputs {
     long since;
     long neededUntil = Long.MIN_VALUE;
 
+    /** A kept map's runs are being rebuilt from parity. */
+    boolean restoring;
+
     Loss(Winner winner, long since) {
       this.winner = winner;
       this.since = since;
@@ -112,6 +115,12 @@ final class LostOutputs {
       }
     }
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
+    for (Loss loss : losses.values()) {
+      loss.restoring =
+          loss.winner.getKeptFrom() != 0
+              && now - loss.since < NAP_MILLIS
+              && unreadable(loss.winner).allMatch(store::restore);
+    }
   }
 
   /**
@@ -122,7 +131,7 @@ final class LostOutputs {
    */
   List<TaskName> due(long now, long asOf, long slackMillis, long reducedMillis) {
     return losses.values().stream()
-        .filter(loss -> isNeeded(loss, now))
+        .filter(loss -> isNeeded(loss, now) && !loss.restoring)
         .filter(loss -> asOf - loss.since >= grace(loss.winner, slackMillis, reducedMillis))
         .map(loss -> loss.winner.getTask())
         .toList();
@@ -164,13 +173,16 @@ final class LostOutputs {
   }
 
   private boolean readable(Winner winner) {
-    // A kept map's runs have parity, but peers that gather don't rebuild. Mapping again is as
-    // cheap.
+    return unreadable(winner).findAny().isEmpty();
+  }
+
+  /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
+  private Stream<Long> unreadable(Winner winner) {
     return Tasks.objects(winner.getOutput()).stream()
-        .allMatch(
+        .filter(
             id ->
                 winner.getKeptFrom() == 0
-                    ? store.readable(id)
-                    : !store.presentHolders(id).isEmpty());
+                    ? !store.readable(id)
+                    : store.presentHolders(id).isEmpty());
   }
 }

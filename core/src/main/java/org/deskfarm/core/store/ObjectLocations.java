@@ -27,6 +27,12 @@ public interface ObjectLocations {
   /** Recipes alone, for those of the objects that this floor lacks and can rebuild. */
   Locations recipesOn(List<Long> objects, String floor);
 
+  /**
+   * Has a peer rebuild an object that no present peer holds, at full speed, for many readers who
+   * wait. Returns whether that is under way. It may be asked again and again.
+   */
+  boolean restore(long object);
+
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 

@@ -253,6 +253,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public boolean restore(long object) {
+    return replicaReports.repairer.restore(object);
+  }
+
+  @Override
   public boolean reconciled(Session peer) {
     Member member = members.named(peer.name());
     return member != null && member.reconciled && member.session.equals(peer);

@@ -79,7 +79,10 @@ final class Trash {
   }
 
   void destroy(Inode node) {
-    inputs.finishPinning();
+    // No job has a state as its input, and each night's commit destroys one.
+    if (!node.isKeptState()) {
+      inputs.finishPinning();
+    }
     node.files().forEach(file -> file.packed().forEachObject(holdings::release));
     destroyed.accept(node);
   }
