@@ -17,7 +17,14 @@ Each peer had a network namespace with a 1 Gb/s port, on eight cores of a heavil
 | Has a 1 kB/s disk | 1.8, over, over | 1.5, 2.5, 3.1 |
 | Has a frozen file system | 2.2, over, 3.7 | 1.7, 1.2, 2.3 |
 
-The kinds followed each other on one cluster, so in the later rows the leader may still have suspected that PC. [The manual](../docs/store.md#one-ill-pc) has runs on a new cluster for each.
+The kinds followed each other on one cluster, so in the later rows the leader may still have suspected that PC. Later, at d26f0b3, four kinds each had a new cluster and two rounds. The machine's load was 60 to 120, which hides small losses.
+
+| The PC | Get, job and put when well | The worse round when ill |
+|---|---|---|
+| Has a 10 Mb/s port | 4.5, 2.4, 4.3 | 3.6, 3.4, 4.7 |
+| Takes no connections | 5.1, 4.1, 6.6 | 5.8, 4.8, 6.0 |
+| Makes none | 4.3, 3.6, 5.2 | 4.1, 3.8, 5.2 |
+| Has a frozen file system | 3.0, 2.0, 3.5 | 3.0, 2.8, 3.7 |
 
 ## Giving up on a slow peer
 

@@ -65,3 +65,14 @@ away least. On two floors, one always has the majority. Only a third place for a
 
 A wrong guess: the median of a storm's longest wait rose from 0.15 to 1.05 s with nine seats, and we blamed Raft's change of members. Prompting the followers at once changed nothing. The waits
 last as long as the leader's patience with a sleeping keeper of the sealed copy, so we take that for the cause; twelve peers with seven seats have them too.
+
+## On real peers
+
+At d26f0b3, with 24 local peers on a loaded machine.
+
+| What happened | Outcome |
+|---|---|
+| 7 crash as a job commits; or 30 s after, while another job runs | The output was read in 5 of 5 trials; in 3 of 3 |
+| 4 of the 9 seats crash at once | A read took 1.3 s at most, in 3 trials |
+| All go dark, and a random 16 return | A read took 3.2 s at most, in 5 trials. Each happened to bring back a majority |
+| One floor of two crashes | **Nothing could be read** when it held 8 of the 9 seats, seconds after the cluster had formed. A read took 1.4 s when it held one |

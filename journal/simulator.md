@@ -114,3 +114,38 @@ The 300 seeds of the test suite passed, and so had 1,200 more. Of 10,000, three 
 
 Seed 2,001,492 still fails. Repair is moving when its 120 s end, with 8 of 250 objects to go. The limit was left as it is.
 The search from 2,000,000 was stopped by its time limit, so there may be others like it.
+
+## The seeds after kept state
+
+SEEDS
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 283, at 7cb7e3e | A full disk evicted the only sound copy | [Copies are read before a trim](headroom.md#a-surplus-that-wasnt-one) |
+| 3,000,356 and 3,000,390 | Protection took over 120 s on three floors | [Repair uses every floor's link](repair-order.md#three-floors) |
+| 2,001,402 | A job stalled for good. Two maps ran again on a PC that passed no data, and reduces that waited for them filled every other PC's limit of attempts, so no backup could start | A map's backup goes before reduces and outside that limit. Waiting reduces no longer count against the budget of backups |
+
+The stall is the twin of one that [the audit](outside-audit.md) found for pending maps. That fix let those past the limit, and forgot the late ones.
+
+### 51 planted bugs
+
+Each was planted alone at d26f0b3, under 20 seeds with kept state, 60 with bands or 150 plain ones. That is fewer than the test suite runs, as a seed with kept state takes 6 CPU seconds.
+
+| Rules | Planted | Caught by seeds | By older tests | By checks written for them | Not caught |
+|---|---|---|---|---|---|
+| Reuse of kept state | 28 | 12 | not tried | 12 | 4 |
+| Bands | 13 | 7 | 6 | | |
+| Fences, reads, parity, copies | 10 | 7 | 2 | | 1 |
+
+- **One check could never fail.** "No state holds a purged record" looked for each record in any stored file, and the job's own output has them all. With purging switched off altogether,
+  20 seeds passed. It now looks only in what was put, and the first seed catches both bugs in purging.
+- **The seeds' users never change** their code, their reading options or their name, and a state that ignores `--reducers` or `--full` still gives right lines. `StateNamesTest` and `IncrementalTest` now hold those.
+- **Nothing required an impure map to be found out.** The check could be removed, or not awaited, or its verdict ignored. Nor did any seed quarantine a PC whose work was only in a kept map, or only folded into the base. These are now stories.
+
+| Not caught | Why, as far as we can tell |
+|---|---|
+| A second job may name a state in use | The check that the path can be replaced refuses it too |
+| A plan is accepted though its state has shrunk since | The plan is applied to the state as it then is |
+| A file that was once old becomes recent again | It changes which maps are folded, and the ledger still tiles the input |
+| A kept run keeps its old digest | It takes a new map with the same split numbers and the same records |
+| A job commits when a part has two copies | It takes a copy lost just before the commit, and the seeds count copies that a fault destroyed. This one is a real gap in the tests |
