@@ -36,7 +36,7 @@ Bugs were planted one at a time, under seeds 3,000,000 to 3,000,059.
 | The base counts a split's records for each band | The figures miscount |
 | A base that is out of reach is awaited | The job never ends |
 
-Not yet planted: faults in the state's name, in matching files, in purging and in cohorts.
+[28 more](simulator.md#51-planted-bugs) were planted later.
 
 ## What is left
 

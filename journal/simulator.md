@@ -117,7 +117,7 @@ The search from 2,000,000 was stopped by its time limit, so there may be others 
 
 ## The seeds after kept state
 
-SEEDS
+Four failed.
 
 | Seed | Cause | Fix |
 |---|---|---|
