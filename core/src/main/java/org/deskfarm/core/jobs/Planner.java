@@ -37,8 +37,11 @@ final class Planner {
   /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
   private static final long SLOW_TASK_MILLIS = 3_000;
 
-  /** A peer that is fetching this much takes no range from another home. */
+  /** A peer that is fetching this much takes no other task that it must fetch. */
   private static final long BUSY_PORT_BYTES = 100_000_000;
+
+  /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
+  private static final long UNREBUILT_BYTES = 600_000_000;
 
   private static final long SMALL_INPUT_BYTES = 16_000_000;
 
@@ -241,7 +244,7 @@ final class Planner {
     if (attempts >= (long) perSlot * worker.slots() || !trusted(worker, now)) {
       return null;
     }
-    if (search == Search.ANYWHERE && reducing() && fetchingBytes(worker) > BUSY_PORT_BYTES) {
+    if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
       return null;
     }
     TaskName task = reducing() ? reduce(worker, search) : map(worker, search, now);
@@ -276,7 +279,9 @@ final class Planner {
 
   /** Whether the attempt should rebuild its input on its own floor, where that can be done. */
   boolean rebuilds(Attempt attempt) {
-    return attempt.foreign && Double.isFinite(context.trunk.bytesPerSecond());
+    return attempt.foreign
+        && attempt.weight < UNREBUILT_BYTES
+        && Double.isFinite(context.trunk.bytesPerSecond());
   }
 
   private void claim(TaskName task) {
@@ -451,7 +456,7 @@ final class Planner {
   private long fetchingBytes(WorkerState worker) {
     return worker.attempts.stream()
         .filter(each -> each.job == job.id() && each.stage == Stage.FETCHING)
-        .mapToLong(this::bytes)
+        .mapToLong(each -> bytes(each) - each.localBytes)
         .sum();
   }
 
