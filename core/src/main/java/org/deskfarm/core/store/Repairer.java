@@ -383,7 +383,7 @@ final class Repairer {
     Member surplus = targets.toTrim(id, keepers);
     keepers.remove(surplus);
     List<Peer> others = keepers.stream().map(keeper -> keeper.peer).toList();
-    if (!reconcilers.apply(surplus).canTrim() || !trimmer.hasTime(others)) {
+    if (!reconcilers.apply(surplus).canTrim() || !trimmer.hasTime(others, shuffling)) {
       return Outcome.MUST_WAIT;
     }
     trimmer.trim(surplus, id, others, underway.rest(id));

@@ -23,6 +23,12 @@ final class Trimmer {
 
   private static final long BOOKED_AHEAD_MILLIS = 1_000;
 
+  /** Each trim is seven messages and a record, and thousands of disks could swamp the leader. */
+  private static final int MOST_AT_ONCE = 400;
+
+  /** A large job needs the leader and the disks. */
+  private static final int MOST_WHILE_SHUFFLING = 16;
+
   private record Trim(
       long id,
       Member holder,
@@ -44,10 +50,11 @@ final class Trimmer {
     this.reconcilers = reconcilers;
   }
 
-  /** Whether these keepers' disks have time for a trim that can wait. */
-  boolean hasTime(List<Peer> keepers) {
-    return witnesses(keepers).stream()
-        .allMatch(witness -> witness.verifyingUntil <= loop.now() + BOOKED_AHEAD_MILLIS);
+  /** Whether the leader and these keepers' disks have time for a trim that can wait. */
+  boolean hasTime(List<Peer> keepers, boolean shuffling) {
+    return trims.size() < (shuffling ? MOST_WHILE_SHUFFLING : MOST_AT_ONCE)
+        && witnesses(keepers).stream()
+            .allMatch(witness -> witness.verifyingUntil <= loop.now() + BOOKED_AHEAD_MILLIS);
   }
 
   /** A keeper must be present. {@code done} runs once the copy is trimmed, or is not to be. */
