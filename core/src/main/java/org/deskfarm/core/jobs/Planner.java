@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AttemptDone;
@@ -236,7 +237,13 @@ final class Planner {
     }
     int perSlot =
         speculator.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
-    // Reduces may be waiting for the very maps that are pending, so they never keep one out.
+    // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
+    if (search == Search.ANYWHERE && reducing() && trusted(worker, now)) {
+      TaskName map = backup(worker, task -> !task.hasRange());
+      if (map != null) {
+        return map;
+      }
+    }
     long attempts =
         worker.attempts.stream()
             .filter(each -> each.job == job.id() && (reducing() || !each.task.hasRange()))
@@ -248,7 +255,7 @@ final class Planner {
       return null;
     }
     TaskName task = reducing() ? reduce(worker, search) : map(worker, search, now);
-    return task == null && search == Search.ANYWHERE ? backup(worker) : task;
+    return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
   }
 
   void started(Attempt attempt) {
@@ -405,17 +412,20 @@ final class Planner {
     if (!reruns.isEmpty()) {
       attempts.forEach(attempt -> reruns.remove(attempt.task));
     }
+    // Reduces that wait for a lost output use nothing, and must leave the budget to its map.
+    Predicate<Attempt> excused =
+        each -> awaitingOutputs && each.task.hasRange() && each.stage == Stage.FETCHING;
     stragglers.clear();
     stragglers.addAll(
         speculator.review(
             attempts,
-            attempts.stream().filter(each -> doubled(each.task)).count() / 2,
+            attempts.stream().filter(excused.negate().and(each -> doubled(each.task))).count() / 2,
             each ->
                 (each.replaces == 0 || lost.contains(each.task))
                     && !each.task.getSample()
                     && !each.reported
                     && !doubled(each.task),
-            each -> awaitingOutputs && each.task.hasRange() && each.stage == Stage.FETCHING,
+            excused,
             context.workers().size(),
             now));
     costs.offer(
@@ -512,9 +522,10 @@ final class Planner {
         || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
   }
 
-  private @Nullable TaskName backup(WorkerState worker) {
+  private @Nullable TaskName backup(WorkerState worker, Predicate<TaskName> wanted) {
     for (Attempt late : stragglers) {
-      if (!late.worker.equals(worker)
+      if (wanted.test(late.task)
+          && !late.worker.equals(worker)
           && !late.reported
           && !costs.waitsForWarmer(worker, late.task)
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))

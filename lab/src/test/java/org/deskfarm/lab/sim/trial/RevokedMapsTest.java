@@ -7,6 +7,19 @@ import org.deskfarm.format.wire.Winner;
 /** Finished maps that are taken back, because their PC or their result is doubted. */
 class RevokedMapsTest {
   @EverySeed
+  void waitingReducesDoNotKeepOutTheBackupOfAMapThatRunsAgain(long seed) {
+    var scene = new Scene(seed, 4);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 60));
+    scene.awaitWinners(job, true, 2);
+    scene.office.pcs.forEach(pc -> pc.slowness = 10_000);
+    scene.loseMapOutput(job);
+    ModelAttempt stuck = scene.awaitAttempt(attempt -> attempt.task.hasMap());
+    scene.office.pcs.stream().filter(pc -> !pc.equals(stuck.pc)).forEach(pc -> pc.slowness = 1);
+
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
   void waitingReducersNeverStarveTheMapsOfAQuarantinedPc(long seed) {
     var scene = new Scene(seed, 4);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 100));
