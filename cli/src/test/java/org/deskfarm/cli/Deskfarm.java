@@ -64,6 +64,8 @@ final class Deskfarm {
     out = Files.createTempFile(logs, "", ".out");
     err = Files.createTempFile(logs, "", ".err");
     var builder = new ProcessBuilder(command).directory(folder.toFile());
+    // Or a test's peer would keep this very machine awake.
+    builder.environment().put("DBUS_SYSTEM_BUS_ADDRESS", "unix:path=" + logs.resolve("no-bus"));
     builder.environment().putAll(environment);
     process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
   }

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.Presence;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,10 +28,11 @@ final class OwnerIT {
     Path gate = folder.resolve("gate");
     Samples.text(
         folder.resolve("wait.sh"), "until [ -e '" + gate + "' ]; do sleep 0.1; done; cat\n");
+    Process logind = new ProcessBuilder("../tools/fake-logind", folder.toString()).start();
     try (Farm farm = Farm.start(folder, 4);
         Cluster cluster = farm.connect()) {
       farm.ok("put", Samples.text(folder.resolve("in"), "a\tb\n".repeat(800)), "/in");
-      Process caretaker = giveAnOwner(farm, serve);
+      Process caretaker = giveAnOwner(farm, serve, logind.inputReader().readLine());
       try {
         Farm.eventually("it works", () -> slots(cluster) == 2);
         Deskfarm job =
@@ -50,6 +53,7 @@ final class OwnerIT {
         Farm.eventually(
             "it has a script running",
             () -> caretaker.descendants().anyMatch(child -> commandOf(child).endsWith("wait.sh")));
+        Farm.eventually("it stays awake", () -> inhibitor().equals("sleep deskfarm block"));
         List<ProcessHandle> ours = caretaker.descendants().toList();
 
         long start = System.nanoTime();
@@ -57,11 +61,13 @@ final class OwnerIT {
         Farm.eventually("they are gone", () -> ours.stream().allMatch(p -> commandOf(p).isEmpty()));
         assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PROMISE);
         Farm.eventually("it stands aside", () -> slots(cluster) == (serve ? 0 : -1));
+        Farm.eventually("it may sleep", () -> inhibitor().isEmpty());
 
         Files.createFile(gate);
         job.await().expect(0);
         assertThat(farm.lines("/out")).hasSize(800).containsOnly("a\tb");
         assertThat(cluster.jobs().status(1).getFigures().getFailedAttempts()).isZero();
+        assertThat(inhibitor()).isEmpty();
 
         Files.createFile(away());
         Farm.eventually("it is back", () -> slots(cluster) == 2);
@@ -70,10 +76,13 @@ final class OwnerIT {
       } finally {
         caretaker.destroyForcibly();
       }
+    } finally {
+      ProcessTree.kill(logind.toHandle());
     }
   }
 
-  private Process giveAnOwner(Farm farm, boolean serve) throws IOException, InterruptedException {
+  private Process giveAnOwner(Farm farm, boolean serve, String bus)
+      throws IOException, InterruptedException {
     farm.peer(3).crash();
     Path peer = folder.resolve("cluster/peers/3");
     Files.writeString(
@@ -81,7 +90,13 @@ final class OwnerIT {
         "owner_idle_seconds = 0\nowner_command = test -e '%s'\nserve_while_busy = %s\n"
             .formatted(Files.createFile(away()), serve),
         APPEND);
-    return farm.begin("peer", "run", "--folder", peer).process;
+    return new Deskfarm(
+            folder, Map.of("DBUS_SYSTEM_BUS_ADDRESS", bus), "peer", "run", "--folder", peer)
+        .process;
+  }
+
+  private String inhibitor() throws IOException {
+    return Files.readString(folder.resolve("inhibitor"));
   }
 
   private Path away() {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
@@ -255,6 +256,17 @@ class SecurityIT {
     office.ok("--profile=erin.profile", "ls");
     assertThat(Profile.read(user).credentials().isDueForRenewal()).isFalse();
     office.ok("--profile=erin.profile", "cat", "/ann/notes");
+
+    new Profile(Ageing.nearlyExpired(Profile.read(user).credentials(), authority), peers)
+        .write(user);
+    Process dashboard = new Deskfarm(folder, Map.of(), "--profile", user, "dashboard").process;
+    try {
+      Farm.eventually(
+          "a dashboard has renewed", () -> !Profile.read(user).credentials().isDueForRenewal());
+      assertThat(dashboard.isAlive()).isTrue();
+    } finally {
+      dashboard.destroyForcibly();
+    }
   }
 
   @Test

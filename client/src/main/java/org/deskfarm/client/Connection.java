@@ -3,6 +3,7 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
@@ -16,6 +17,7 @@ import org.deskfarm.net.Credentials;
 import org.deskfarm.net.DirectoryFile;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Profile;
+import org.deskfarm.net.Renewal;
 import org.deskfarm.net.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,15 @@ public final class Connection implements AutoCloseable {
   /** A renewal rides on a user's command, so it must not hold that up for long. */
   private static final Duration RENEWAL_PATIENCE = Duration.ofSeconds(3);
 
+  /** A command that lasts this long may never end, so it renews as it runs. */
+  private static final long LONG_COMMAND_MILLIS = 5_000;
+
   final Profile profile;
   final String user;
   final Transport transport;
   private final EventLoop loop = new EventLoop();
-  private final @Nullable Path file;
+  private final @Nullable Renewal renewal;
+  private volatile @Nullable Thread renewer;
   private final DirectoryFile memory;
   private final Directory directory;
   private final Caller caller;
@@ -44,7 +50,6 @@ public final class Connection implements AutoCloseable {
   /** With no {@code file}, nothing is remembered for a later process. */
   public Connection(Profile profile, @Nullable Path file) throws IOException {
     this.profile = profile;
-    this.file = file;
     profile.credentials().requireUnexpired();
     profile.credentials().requireBegun();
     user = profile.credentials().identity().name();
@@ -57,6 +62,16 @@ public final class Connection implements AutoCloseable {
     transport.whenRevoked(() -> caller.refuseAll(revoked));
     if (file != null) {
       transport.rememberRevocations(beside(file, ".revocations"));
+      var own =
+          new Renewal(
+              profile.credentials(),
+              transport,
+              requests(RENEWAL_PATIENCE),
+              renewed -> store(file, renewed));
+      loop.after(LONG_COMMAND_MILLIS, () -> renewer = Thread.startVirtualThread(own::keepUp));
+      renewal = own;
+    } else {
+      renewal = null;
     }
     loop.execute(this::greetLeader);
   }
@@ -80,6 +95,7 @@ public final class Connection implements AutoCloseable {
   public void close() {
     renewIfDue();
     loop.close();
+    Optional.ofNullable(renewer).ifPresent(Thread::interrupt);
     transport.close();
     memory.close();
   }
@@ -92,11 +108,18 @@ public final class Connection implements AutoCloseable {
     return profileFile.resolveSibling(profileFile.getFileName() + ending);
   }
 
+  private static void store(Path file, Credentials renewed) throws IOException {
+    Profile stored = Profile.read(file);
+    // A dashboard runs for months, in which its user may be given another profile.
+    if (stored.credentials().hasKeyOf(renewed)) {
+      new Profile(renewed, stored.peers()).write(file);
+    }
+  }
+
   private void renewIfDue() {
     try {
-      if (file != null && profile.credentials().isDueForRenewal()) {
-        Credentials renewed = profile.credentials().renewed(requests(RENEWAL_PATIENCE));
-        new Profile(renewed, profile.peers()).write(file);
+      if (renewal != null) {
+        renewal.renewIfDue();
       }
     } catch (IOException | Refused _) {
       // There are months in which a later command can do it.

@@ -73,6 +73,10 @@ public final class Credentials {
     return identity;
   }
 
+  public boolean hasKeyOf(Credentials other) {
+    return certificate.getPublicKey().equals(other.certificate.getPublicKey());
+  }
+
   public Instant expires() {
     return certificate.getNotAfter().toInstant();
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.net.Connector.Protocol;
@@ -29,6 +30,7 @@ public final class Streams {
   private final Map<Contact, BulkConnection> outgoing = new HashMap<>();
   private final Set<BulkConnection> all = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Handler handler;
+  private final AtomicBoolean served = new AtomicBoolean();
   private final Patience patience = new Patience(System::nanoTime);
   private final TrunkPacer pacer = new TrunkPacer();
   private volatile String floor = "";
@@ -49,6 +51,11 @@ public final class Streams {
 
   public TrunkPacer pacer() {
     return pacer;
+  }
+
+  /** Whether another process has opened a stream to this one since the last call. */
+  public boolean takeServed() {
+    return served.getAndSet(false);
   }
 
   /** Waits for a connection if there is none yet, and fails if the peer is gone or silent. */
@@ -127,6 +134,7 @@ public final class Streams {
   }
 
   private void serve(BulkStream stream) {
+    served.set(true);
     PooledThread.execute(
         () -> {
           try (stream) {

@@ -20,25 +20,31 @@ public final class Main {
       System.err.println("usage: org.deskfarm.peer.Main PEER_FOLDER");
       System.exit(2);
     }
-    start(Path.of(args[0]), Peer.Limits.NONE);
+    start(Path.of(args[0]), Peer.Limits.NONE, () -> {});
     Thread.currentThread().join();
   }
 
-  /** Starts this process's peer, which gives notice when the process exits. */
-  public static void start(Path folder, Peer.Limits limits) throws InterruptedException {
+  /**
+   * Starts this process's peer, which gives notice when the process exits.
+   *
+   * @param atWork is run {@link Peer#whileWorking while the peer works}
+   */
+  public static void start(Path folder, Peer.Limits limits, Runnable atWork)
+      throws InterruptedException {
     // For the few buffers that Netty takes by itself, since its pools never shrink.
     System.getProperties().putIfAbsent("io.netty.allocator.type", "unpooled");
     var running = new AtomicReference<Peer>();
-    String host = open(folder, limits, running);
+    String host = open(folder, limits, atWork, running);
     HeapSweeper.start();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> giveNotice(Objects.requireNonNull(running.get())), "notice"));
-    Thread.startVirtualThread(() -> followAddress(folder, limits, running, host));
+    Thread.startVirtualThread(() -> followAddress(folder, limits, atWork, running, host));
   }
 
   /** Starts the peer in place of any that runs, and returns its address. */
-  private static String open(Path folder, Peer.Limits limits, AtomicReference<Peer> running)
+  private static String open(
+      Path folder, Peer.Limits limits, Runnable atWork, AtomicReference<Peer> running)
       throws InterruptedException {
     try {
       Peer old = running.get();
@@ -48,6 +54,7 @@ public final class Main {
       String host = PeerConfig.read(folder).contact().getHost();
       var peer = new Peer(folder, limits);
       running.set(peer);
+      peer.whileWorking(atWork);
       peer.whenRevoked(() -> Thread.ofPlatform().start(Main::stopAsRevoked));
       return host;
     } catch (IOException e) {
@@ -59,9 +66,13 @@ public final class Main {
 
   /** Every connection dies with the address, so a new start loses nothing more. */
   private static void followAddress(
-      Path folder, Peer.Limits limits, AtomicReference<Peer> running, String first) {
+      Path folder,
+      Peer.Limits limits,
+      Runnable atWork,
+      AtomicReference<Peer> running,
+      String first) {
     try {
-      for (String host = first; ; host = open(folder, limits, running)) {
+      for (String host = first; ; host = open(folder, limits, atWork, running)) {
         AddressWatch.awaitMove(folder, host);
       }
     } catch (InterruptedException _) {

@@ -20,6 +20,7 @@ import org.deskfarm.net.Credentials;
 import org.deskfarm.net.DirectoryFile;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.PeerConfig;
+import org.deskfarm.net.Renewal;
 import org.deskfarm.net.Transport;
 import org.deskfarm.peer.disk.PeerStorage;
 import org.deskfarm.peer.seat.CopyFile;
@@ -40,6 +41,7 @@ public final class Peer implements Closeable {
 
   private static final Logger log = LoggerFactory.getLogger(Peer.class);
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
+  private static final long WORK_CHECK_MILLIS = 2_000;
 
   private final EventLoop loop = new EventLoop();
   private final Transport transport;
@@ -95,7 +97,9 @@ public final class Peer implements Closeable {
           started.start();
         });
     renewal =
-        Thread.startVirtualThread(() -> Renewal.keepUp(folder, credentials, transport, requests));
+        Thread.startVirtualThread(
+            new Renewal(credentials, transport, requests, renewed -> renewed.write(folder))
+                ::keepUp);
   }
 
   /**
@@ -104,6 +108,22 @@ public final class Peer implements Closeable {
    */
   public void whenRevoked(Runnable action) {
     transport.whenRevoked(action);
+  }
+
+  /**
+   * Runs the action on the loop every few seconds, for as long as this peer takes part in a job,
+   * holds a seat or serves objects.
+   */
+  public void whileWorking(Runnable action) {
+    loop.after(
+        WORK_CHECK_MILLIS,
+        () -> {
+          Node running = node;
+          if (transport.streams().takeServed() || (running != null && running.working())) {
+            action.run();
+          }
+          whileWorking(action);
+        });
   }
 
   /** Says that this peer is going, kills its tasks and hands over any seat, in about a second. */

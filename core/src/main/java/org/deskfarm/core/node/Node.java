@@ -66,6 +66,11 @@ public final class Node implements Network.Receiver {
     sessionClient.start();
   }
 
+  /** Whether it takes part in a job or holds a seat. */
+  public boolean working() {
+    return sessionClient.busy() || seats.seated();
+  }
+
   public void tell(StoreEvent event) {
     sessionClient.tell(event);
   }

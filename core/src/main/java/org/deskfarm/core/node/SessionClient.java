@@ -76,6 +76,10 @@ public final class SessionClient implements Network.Receiver {
     }
   }
 
+  boolean busy() {
+    return taskSlots.busy();
+  }
+
   /** Gives notice, and opens no more sessions. */
   public void leave() {
     gone = true;

@@ -73,6 +73,10 @@ public final class Seats implements Network.Receiver {
     lifecycle.start();
   }
 
+  public boolean seated() {
+    return lifecycle.seated();
+  }
+
   /** Hands over the leadership and the seat if it can, then runs {@code done}, within a second. */
   public void leave(Runnable done) {
     var finished = new AtomicBoolean();

@@ -10,8 +10,6 @@ import java.lang.foreign.MemorySegment;
  * orphan no new parent, so nothing else would find it when the owner returns.
  */
 final class WindowsJob {
-  private static final long THIS_PROCESS = -1;
-
   // JOBOBJECT_EXTENDED_LIMIT_INFORMATION: its class, its size, and where its flags are.
   private static final long EXTENDED_LIMITS = 9;
   private static final long LIMITS_BYTES = 144;
@@ -27,11 +25,11 @@ final class WindowsJob {
       limits.set(JAVA_INT, FLAGS_OFFSET, KILL_ON_JOB_CLOSE);
       long job = call("CreateJobObjectW", 0, 0, 0, 0);
       call("SetInformationJobObject", job, EXTENDED_LIMITS, limits.address(), LIMITS_BYTES);
-      call("AssignProcessToJobObject", job, THIS_PROCESS, 0, 0);
+      call("AssignProcessToJobObject", job, WindowsApi.THIS_PROCESS);
     }
   }
 
-  private static int call(String function, long... words) {
+  private static int call(String function, Object... words) {
     int result = WindowsApi.KERNEL.call(function, words);
     if (result == 0) {
       throw new IllegalStateException("Windows refused " + function);

@@ -52,7 +52,10 @@ public final class Caretaker {
     }
     OwnerPolicy policy = OwnerPolicy.read(folder);
     if (!policy.owned()) {
-      Main.start(folder, new Peer.Limits(config.slots(), policy.memoryAllowanceBytes()));
+      Main.start(
+          folder,
+          new Peer.Limits(config.slots(), policy.memoryAllowanceBytes()),
+          Wakefulness.ofThisPc());
       Thread.currentThread().join();
     }
     var caretaker = new Caretaker(folder, policy);

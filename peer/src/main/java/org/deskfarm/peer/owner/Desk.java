@@ -1,5 +1,6 @@
 package org.deskfarm.peer.owner;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -8,11 +9,15 @@ interface Desk {
   static Desk ofThisPc() {
     return System.getProperty("os.name").startsWith("Windows")
         ? new WindowsDesk()
-        : new LinuxDesk(Logind.ofThisPc(), Path.of("/sys/class/power_supply"));
+        : new LinuxDesk(
+            new Logind(SystemBus.addressOnThisPc()), Path.of("/sys/class/power_supply"));
   }
 
   /** Whether everyone is logged off or idle. */
   boolean unattended() throws IOException, InterruptedException;
 
   boolean onMains() throws IOException;
+
+  /** Keeps the PC from sleeping until the result is closed, or this process ends. */
+  Closeable keepAwake() throws IOException;
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.peer.owner;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +9,7 @@ import java.nio.file.Path;
 record LinuxDesk(Logind logind, Path powerSupplies) implements Desk {
   @Override
   public boolean unattended() throws IOException, InterruptedException {
-    return logind.idleHint();
+    return logind.unattended();
   }
 
   @Override
@@ -30,6 +31,11 @@ record LinuxDesk(Logind logind, Path powerSupplies) implements Desk {
       }
     }
     return !hasBattery;
+  }
+
+  @Override
+  public Closeable keepAwake() throws IOException {
+    return logind.inhibitSleep();
   }
 
   private static String read(Path supply, String attribute) throws IOException {

@@ -1,23 +1,21 @@
 package org.deskfarm.peer.owner;
 
-import static java.lang.foreign.MemorySegment.NULL;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.deskfarm.engine.process.WindowsApi.KERNEL;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
+import org.deskfarm.engine.process.WindowsApi;
 
 /**
  * Asks 64-bit Windows. A service can't see a session's keyboard, so idle here means locked. This
  * class follows the Win32 reference, and has been run only under Wine.
  */
-@SuppressWarnings("restricted")
 final class WindowsDesk implements Desk {
   // WTS_SESSION_INFOW: its size, where its state is, and WTSActive.
   private static final long SESSION_BYTES = 24;
@@ -33,33 +31,37 @@ final class WindowsDesk implements Desk {
   private static final long POWER_BYTES = 12;
   private static final byte ONLINE = 1;
 
-  private final MethodHandle listSessions =
-      bind(
-          "wtsapi32",
-          "WTSEnumerateSessionsW",
-          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
-  private final MethodHandle querySession =
-      bind(
-          "wtsapi32",
-          "WTSQuerySessionInformationW",
-          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
-  private final MethodHandle free =
-      bind("wtsapi32", "WTSFreeMemory", FunctionDescriptor.ofVoid(ADDRESS));
-  private final MethodHandle powerStatus =
-      bind("kernel32", "GetSystemPowerStatus", FunctionDescriptor.of(JAVA_INT, ADDRESS));
+  // REASON_CONTEXT: its size, where its flags and its text are, and the flag for plain text.
+  private static final long REASON_BYTES = 32;
+  private static final long REASON_FLAGS_OFFSET = 4;
+  private static final long REASON_TEXT_OFFSET = 8;
+  private static final int SIMPLE_STRING = 1;
+
+  // POWER_REQUEST_TYPE.
+  private static final int SYSTEM_REQUIRED = 1;
+  private static final int EXECUTION_REQUIRED = 3;
+
+  private final WindowsApi terminals = new WindowsApi("wtsapi32");
 
   @Override
   public boolean unattended() throws IOException {
     try (var arena = Arena.ofConfined()) {
       MemorySegment list = arena.allocate(ADDRESS);
       MemorySegment count = arena.allocate(JAVA_INT);
-      call("list the sessions", listSessions, NULL, 0, 1, list, count);
+      terminals.require("WTSEnumerateSessionsW", 0, 0, 1, list, count);
       MemorySegment sessions = take(list, count.get(JAVA_INT, 0) * SESSION_BYTES, arena);
+      int console = KERNEL.call("WTSGetActiveConsoleSessionId");
+      boolean sawConsole = false;
       for (long at = 0; at < sessions.byteSize(); at += SESSION_BYTES) {
-        if (sessions.get(JAVA_INT, at + STATE_OFFSET) == ACTIVE
-            && !locked(sessions.get(JAVA_INT, at), arena)) {
+        int session = sessions.get(JAVA_INT, at);
+        if (sessions.get(JAVA_INT, at + STATE_OFFSET) == ACTIVE && !locked(session, arena)) {
           return false;
         }
+        sawConsole |= session == console;
+      }
+      // The list may leave out what this account has no right to ask about.
+      if (!sawConsole) {
+        throw new IOException("Windows doesn't list the console's session");
       }
       return true;
     }
@@ -69,41 +71,44 @@ final class WindowsDesk implements Desk {
   public boolean onMains() throws IOException {
     try (var arena = Arena.ofConfined()) {
       MemorySegment status = arena.allocate(POWER_BYTES, Integer.BYTES);
-      call("describe the power supply", powerStatus, status);
+      KERNEL.require("GetSystemPowerStatus", status);
       return status.get(JAVA_BYTE, 0) == ONLINE;
     }
+  }
+
+  @Override
+  public Closeable keepAwake() throws IOException {
+    int request;
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment reason = arena.allocate(REASON_BYTES, Long.BYTES);
+      reason.set(JAVA_INT, REASON_FLAGS_OFFSET, SIMPLE_STRING);
+      reason.set(ADDRESS, REASON_TEXT_OFFSET, arena.allocateFrom(Wakefulness.REASON, UTF_16LE));
+      request = KERNEL.call("PowerCreateRequest", reason);
+    }
+    Closeable release = () -> KERNEL.call("CloseHandle", request);
+    try {
+      KERNEL.require("PowerSetRequest", request, SYSTEM_REQUIRED);
+      // A PC with Modern Standby would otherwise suspend programs once its screen is off.
+      KERNEL.require("PowerSetRequest", request, EXECUTION_REQUIRED);
+    } catch (IOException e) {
+      release.close();
+      throw e;
+    }
+    return release;
   }
 
   private boolean locked(int session, Arena arena) throws IOException {
     MemorySegment info = arena.allocate(ADDRESS);
     MemorySegment size = arena.allocate(JAVA_INT);
-    call("describe a session", querySession, NULL, session, EXTENDED_INFO, info, size);
+    terminals.require("WTSQuerySessionInformationW", 0, session, EXTENDED_INFO, info, size);
     return take(info, size.get(JAVA_INT, 0), arena).get(JAVA_INT, FLAGS_OFFSET) == LOCKED;
   }
 
   /** Copies a buffer that Windows allocated, and frees it. */
-  private MemorySegment take(MemorySegment pointer, long bytes, Arena arena) throws IOException {
-    MemorySegment buffer = pointer.get(ADDRESS, 0).reinterpret(bytes);
+  private MemorySegment take(MemorySegment pointer, long bytes, Arena arena) {
+    MemorySegment buffer = WindowsApi.follow(pointer, 0).asSlice(0, bytes);
     MemorySegment copy = arena.allocate(bytes, Long.BYTES).copyFrom(buffer);
-    call("free a buffer", free, buffer);
+    terminals.call("WTSFreeMemory", buffer);
     return copy;
-  }
-
-  private static void call(String purpose, MethodHandle function, Object... arguments)
-      throws IOException {
-    Object result;
-    try {
-      result = function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IOException("Windows could not be asked to " + purpose, e);
-    }
-    if (result instanceof Integer succeeded && succeeded == 0) {
-      throw new IOException("Windows refused to " + purpose);
-    }
-  }
-
-  private static MethodHandle bind(String library, String name, FunctionDescriptor signature) {
-    MemorySegment address = SymbolLookup.libraryLookup(library, Arena.global()).findOrThrow(name);
-    return Linker.nativeLinker().downcallHandle(address, signature);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Runs {@code tools/fake-logind}, which at first says that the PC is idle. */
 final class FakeLogind implements AutoCloseable {
@@ -25,6 +26,16 @@ final class FakeLogind implements AutoCloseable {
 
   void say(String answer) throws IOException {
     Files.writeString(folder.resolve("answer"), answer);
+  }
+
+  /** Takes "CLASS idle|busy STATE" for each. */
+  void list(String... sessions) throws IOException {
+    Files.write(folder.resolve("sessions"), List.of(sessions));
+  }
+
+  /** Empty if none is held. */
+  String inhibitor() throws IOException {
+    return Files.readString(folder.resolve("inhibitor"));
   }
 
   @Override

@@ -55,6 +55,24 @@ class LookoutTest {
     assertThat(verdict.reason()).contains("can't tell", reason);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "greeter busy active, WORK",
+    "manager-early busy active; greeter busy active; background busy online, WORK",
+    "user busy closing; user idle online; greeter busy active, WORK",
+    "ending busy closing; greeter busy active, WORK",
+    "greeter busy online; user busy active, NONE",
+    "greeter busy active; unheard-of busy online, NONE",
+    "greeter busy active; garbled, NONE",
+    // Some program has told logind that the PC isn't idle, as one does during a presentation.
+    "user idle active, NONE"
+  })
+  void aLoginScreenIsNobody(String sessions, Duty duty) throws Exception {
+    logind.say("busy");
+    logind.list(sessions.split("; ", -1));
+    assertThat(lookout("").look(LATER).duty()).isEqualTo(duty);
+  }
+
   @Test
   void theBusIsFoundAgainAfterARestart() throws Exception {
     Lookout lookout = lookout("owner_idle_seconds = 0");
