@@ -42,6 +42,29 @@ class TrimmerTest {
   }
 
   @Test
+  void fewTrimsAreUnderWayDuringALargeJob() {
+    office.leader().shuffling(true);
+    office.peers.forEach(peer -> peer.answersVerify = false);
+    for (int chunk = 0; chunk < 100; chunk++) {
+      office.store(Purpose.FILE, office.peers);
+    }
+    office.run(20_000);
+    assertThat(verifiedObjects()).isEqualTo(16);
+
+    office.leader().shuffling(false);
+    office.run(5_000);
+    assertThat(verifiedObjects()).isGreaterThan(32);
+  }
+
+  private long verifiedObjects() {
+    return office.orders.stream()
+        .filter(given -> given.order().hasVerify())
+        .map(given -> given.order().getVerify())
+        .distinct()
+        .count();
+  }
+
+  @Test
   void aCopyStaysUntilTheOthersHaveAnswered() {
     long id = office.store(Purpose.FILE, office.peers.subList(0, 4));
     office.peer("3").answersVerify = false;
