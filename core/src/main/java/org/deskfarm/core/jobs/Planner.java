@@ -217,10 +217,14 @@ final class Planner {
     crossings.yielding = yielding;
   }
 
-  /** A band's reduces may start before the other bands' last maps have ended. */
+  /**
+   * A band's reduces may start before the other bands' last maps have ended. With a kept base they
+   * start before any has, and fetch it meanwhile.
+   */
   private boolean reducing() {
     return backlog.isEmpty()
-        && Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete);
+        && (job.kept.hasBase()
+            || Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete));
   }
 
   @Nullable TaskName next(WorkerState worker, Search search) {
@@ -412,9 +416,14 @@ final class Planner {
     if (!reruns.isEmpty()) {
       attempts.forEach(attempt -> reruns.remove(attempt.task));
     }
-    // Reduces that wait for a lost output use nothing, and must leave the budget to its map.
+    // Reduces that wait for a map use nothing, and must leave the budget to it.
     Predicate<Attempt> excused =
-        each -> awaitingOutputs && each.task.hasRange() && each.stage == Stage.FETCHING;
+        each ->
+            each.task.hasRange()
+                && each.stage == Stage.FETCHING
+                && (awaitingOutputs
+                    || !job.winners.mapsComplete(
+                        job.shuffle.bandOf(each.task.getRange()).getNumber()));
     stragglers.clear();
     stragglers.addAll(
         speculator.review(
