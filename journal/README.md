@@ -58,6 +58,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 
 - [The shuffle's layout](shuffle-layout.md), whole or striped, and what syncing it costs
 - [Kept state](kept-state.md): mapping only the new claims
+- [The next night](next-night.md): its roofline, and what closed the gap
 - [A band of the keys for each floor](bands.md), and mapping on both
 - [Pacing the trunk](pacing-the-trunk.md)
 - [Taking slots back](pre-emption.md) for small jobs and higher priorities

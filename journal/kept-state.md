@@ -40,8 +40,5 @@ Bugs were planted one at a time, under seeds 3,000,000 to 3,000,059.
 
 ## What is left
 
-In the full-size Night the next night took 208 s, against a roofline of 108 s and 644 s for the run that made the state. No plain full run was played beside it.
-
-Half of that passed before the last map won. 69 kept maps ran again, and only 1% of the mapped input was read where it lay. A kept map whose run has no holder present is mapped
-again whole, because peers that gather don't rebuild from parity. **The guess that this is as cheap was wrong**: those are a full run's large maps, and they run while the office idles.
-Rebuilding such runs first is the next thing to try. The leader's longest action was 1.7 s on a busy machine, and has not been profiled.
+[The next night's speed](next-night.md) has its own entry. A state has one key, so the runs that outlive a purge share it with those that went. A key for each map would have to reach every
+gatherer through the feed, and was not built.
