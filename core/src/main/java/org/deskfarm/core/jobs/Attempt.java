@@ -24,10 +24,8 @@ final class Attempt {
   long stageSince;
   long advancedAt;
 
-  /** The first progress that this leader heard of, and when. */
-  float firstFraction;
-
-  long firstFractionAt;
+  /** Of use while it computes. */
+  ProgressRate rate;
 
   /** Its result is on the way into the log, and no longer depends on its host. */
   boolean reported;
@@ -58,21 +56,20 @@ final class Attempt {
     startedAt = now;
     stageSince = now;
     advancedAt = now;
+    rate = new ProgressRate(0, now);
   }
 
   void update(AttemptProgress progress, long now) {
     if (progress.getStage() != stage) {
       stageSince = now;
+      rate = new ProgressRate(progress.getFraction(), now);
     }
     if (progress.getStage() != stage
         || progress.getFraction() != fraction
         || progress.getMovedBytes() != movedBytes) {
       advancedAt = now;
     }
-    if (fraction == 0) {
-      firstFraction = progress.getFraction();
-      firstFractionAt = now;
-    }
+    rate.update(progress.getFraction(), now);
     stage = progress.getStage();
     fraction = progress.getFraction();
     movedBytes = progress.getMovedBytes();

@@ -2,10 +2,12 @@ package org.deskfarm.core.jobs;
 
 import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.MapOutput;
@@ -43,7 +45,7 @@ final class BaseHomes {
       SchedulerContext context,
       RangeSizes sizes,
       Collection<Integer> homeless,
-      Map<WorkerState, ? extends Set<Integer>> homes,
+      Map<WorkerState, NavigableSet<Integer>> homes,
       Set<WorkerState> workers) {
     var loads = new Object2DoubleOpenHashMap<WorkerState>();
     double all = (double) homeless.stream().mapToLong(sizes::bytes).sum();
@@ -63,7 +65,7 @@ final class BaseHomes {
         if (worker == null
             || !workers.contains(worker)
             || loads.getDouble(worker) > most * worker.slots()
-            || (homes.get(worker) instanceof Set<Integer> own && own.contains(range))) {
+            || homes.getOrDefault(worker, Collections.emptyNavigableSet()).contains(range)) {
           continue;
         }
         double end =

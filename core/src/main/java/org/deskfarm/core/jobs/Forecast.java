@@ -178,17 +178,7 @@ final class Forecast {
     } else if (attempt.stage != Stage.COMPUTING) {
       return new Running(share, 0, 0, false);
     }
-    // The pace counts from the first progress: a task is slow to start, a script's pipe takes some
-    // input at once, and it may have begun under another leader.
-    double millis = (double) (now - attempt.stageSince);
-    double rising = (double) (attempt.advancedAt - attempt.firstFractionAt);
-    double still = (double) (now - attempt.advancedAt);
-    if (attempt.fraction <= attempt.firstFraction || attempt.fraction >= 1 || still >= rising) {
-      return new Running(share, millis, 0, false);
-    }
-    double pace = rising / (attempt.fraction - attempt.firstFraction);
-    millis += attempt.firstFractionAt == attempt.stageSince ? attempt.firstFraction * pace : 0;
-    return new Running(share, millis, millis - still + (1 - attempt.fraction) * pace, false);
+    return attempt.rate.running(share, now);
   }
 
   private double share(Attempt attempt) {

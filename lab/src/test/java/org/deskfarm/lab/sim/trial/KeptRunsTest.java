@@ -49,7 +49,9 @@ class KeptRunsTest {
     assertThat(scene.retry(job).hasRefusal()).isFalse();
     scene.awaitCommit(job);
 
-    long next = scene.submit(night(scene, Code.Kind.HUNGRY));
+    SubmitJob.Builder again = night(scene, Code.Kind.HUNGRY);
+    again.getProgramBuilder().setMemoryBytes(Code.AMPLE_MEMORY);
+    long next = scene.submit(again);
     assertThat(scene.awaitCommit(next).getReusedInputBytes())
         .isEqualTo(scene.status(next).getInputBytes());
   }

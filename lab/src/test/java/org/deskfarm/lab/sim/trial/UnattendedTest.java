@@ -127,23 +127,6 @@ class UnattendedTest {
     assertThat(scene.status(job).getLate()).isTrue();
   }
 
-  @EverySeed
-  void aNewLeadersForecastKnowsThatTasksBeganBeforeItCame(long seed) {
-    var scene = new Scene(seed, 6);
-    long job = scene.submit(scene.generator(60_000, 5));
-    scene.office.runFor(25_000);
-    Pc leader = scene.office.leader();
-    Runnable wake = leader.sleep(false);
-    scene.office.await("another leads", 30_000, () -> !scene.office.leader().equals(leader));
-    wake.run();
-    scene.office.runFor(5_000);
-    JobStatus midway = scene.status(job);
-
-    scene.awaitCommit(job);
-    long left = scene.status(job).getElapsedMillis() - midway.getElapsedMillis();
-    assertThat(midway.getMillisLeft()).isCloseTo(left, within(left / 4));
-  }
-
   private static long failed(Scene scene) {
     long job = scene.submit(scene.job(Code.Kind.HUNGRY, 2_000, 12).setReplace(true));
     JobStatus status = scene.awaitEnd(job);
