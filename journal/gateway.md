@@ -37,6 +37,7 @@ an old name. The message gives a new one.
 
 A replaced folder is a new folder, with a new date, so one number for each folder on a file's path is enough. A look-up counts only if those were known before it and
 are the same after it. A seeded test replaces the output between any two look-ups.
+At first the dates came from the parents' listings, which is quadratic: pyarrow gave up on a table of 2,000 folders. Now the leader gives a folder's own entry, and a slow page is cut short.
 
 ## Memory
 

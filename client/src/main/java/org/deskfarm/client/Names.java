@@ -35,6 +35,11 @@ public final class Names {
     return list(ListFiles.newBuilder().setPath(path));
   }
 
+  /** The files and folders that a name or pattern means, and not what is in them. */
+  public List<Entry> find(String path) throws Unreachable, InterruptedException {
+    return list(ListFiles.newBuilder().setPath(path).setItself(true));
+  }
+
   private List<Entry> list(ListFiles.Builder list) throws Unreachable, InterruptedException {
     return pages(StoreRequest.newBuilder().setList(list)).stream()
         .flatMap(page -> page.getListing().getEntriesList().stream())

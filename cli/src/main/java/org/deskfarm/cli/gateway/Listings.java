@@ -16,6 +16,10 @@ import org.deskfarm.format.wire.Entry;
 /** Answers ListObjects, in both its versions. */
 final class Listings {
   private static final int MOST_KEYS = 1_000;
+
+  /** A page is cut short after this, since pyarrow gives up on an answer after 3 s. */
+  private static final long PAGE_NANOS = 500_000_000;
+
   private static final int WALKS_KEPT = 8;
   private static final long WALK_NANOS = 60_000_000_000L;
 
@@ -83,6 +87,7 @@ final class Listings {
 
   private Page page(View view, Walk.Query query, int most)
       throws IOException, InterruptedException {
+    long start = System.nanoTime();
     Paused known;
     synchronized (paused) {
       known = paused.remove(new Place(view, query));
@@ -92,6 +97,9 @@ final class Listings {
     List<Walk.Item> items = new ArrayList<>();
     Walk.Item next = walk.peek();
     for (; next != null && items.size() < most; next = walk.peek()) {
+      if (!items.isEmpty() && System.nanoTime() - start > PAGE_NANOS) {
+        break;
+      }
       items.add(next);
       walk.take(next);
     }

@@ -27,7 +27,7 @@ final class StoredFiles implements Files {
 
   @Override
   public List<Entry> list(String folder) throws IOException, InterruptedException {
-    return matches(folder).stream()
+    return matches(folder, false).stream()
         .filter(entry -> entry.getPath().startsWith(folder))
         .filter(entry -> entry.getPath().indexOf('/', folder.length()) < 0)
         .toList();
@@ -35,9 +35,9 @@ final class StoredFiles implements Files {
 
   @Override
   public @Nullable Entry find(String path) throws IOException, InterruptedException {
-    List<Entry> found = matches(path);
-    if (found.isEmpty() || !found.getFirst().getPath().equals(path)) {
-      found = matches(path.substring(0, path.lastIndexOf('/') + 1));
+    List<Entry> found = matches(path, true);
+    if (found.stream().anyMatch(entry -> entry.getPath().startsWith(path + "/"))) {
+      throw new IOException("the cluster's leader is too old for the gateway");
     }
     return found.stream().filter(entry -> entry.getPath().equals(path)).findAny().orElse(null);
   }
@@ -70,9 +70,10 @@ final class StoredFiles implements Files {
     return file;
   }
 
-  private List<Entry> matches(String path) throws IOException, InterruptedException {
+  private List<Entry> matches(String path, boolean itself)
+      throws IOException, InterruptedException {
     try {
-      return names.list(path);
+      return itself ? names.find(path) : names.list(path);
     } catch (Refused refused) {
       if (refused.reason() == Reason.NOT_FOUND || refused.reason() == Reason.INVALID) {
         return List.of();

@@ -54,6 +54,17 @@ final class Reads {
     if (request.getTrash()) {
       List<Entry> trash = names.trashed(Paths.tidy(request.getPath())).getEntriesList();
       return listing(trash.size(), trash::get);
+    } else if (request.getItself()) {
+      List<Entry> named = new ArrayList<>();
+      names
+          .selection()
+          .matches(request.getPath())
+          .forEach(
+              (path, node) -> {
+                Entry.Builder entry = node.toEntry(path);
+                named.add((node.isFolder() ? entry.clearSize() : entry).build());
+              });
+      return listing(named.size(), named::get);
     }
     var found = new FileList.Builder();
     names
