@@ -61,7 +61,7 @@ That meets 5% of the job, narrowly. It leaves out the sums that are taken inside
 
 A later run had no wrong result in 4,282 flips of workers, 629 of puts and 738 of peers. But 138 of its 330 jobs retried a task, in streaks of up to twenty.
 In the one that we looked at, a flip in the JVM's class data made every reduce on one PC throw `AbstractMethodError`. That counted as the job's failure, so the worker
-stayed. Damage can look like any exception, so now every failure retires its worker. A job that fails by itself pays for a cold worker. Half the jobs still retried afterwards, at 15 flips each, but those that we read were new catches by the checks.
+stayed. Damage can look like any exception, so now every failure retires its worker. A job that fails by itself pays for a cold worker. Another 4,058 flips then gave no wrong result. Half the jobs still retried, at 15 flips each, but those that we read were new catches by the checks.
 
 ## Catching the PC
 
