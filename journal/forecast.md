@@ -6,8 +6,8 @@ The aim is an error within 25% once a quarter of the time has passed. [The manua
 ## The model
 
 Each phase has a cost in slot time, from finished tasks, from running ones whose progress keeps rising, and from the job's last run, which fades out as the first 15% of the
-phase is seen. What is left is dealt to the job's slots in whole tasks, so a last wave of one task counts in full. After two waves the recent pace counts too, since it
-leaves out cold workers and takes in time lost to the network. Before any reduce has run, a first run goes by a price for each shuffled record.
+phase is seen. What is left is dealt to the job's slots in whole tasks, so a last wave of one task counts in full. After two waves the recent pace of winners counts too, since it
+leaves out cold workers and takes in time lost to the network. Ranges weigh by their size, and kept runs not at all. Before any reduce has run, a first run goes by a price for each shuffled record.
 
 ## What changed
 
@@ -22,9 +22,25 @@ All are errors in the time left, from `bench/forecast`, one run each, on a machi
 Jobs of a second or two were out by up to 889%: the forecast is renewed every 250 ms, and knows nothing of warming up. The benchmark's jobs were made longer.
 One run of the risk job, with the benchmark's reader on the peers' one core, gave a single late reading of +428%. The reader now has cores of its own.
 
+## Under churn, and in the Night
+
+`bench/forecast --storm` plays the storm on ten peers. The machine's load was 50 to 130 and far from steady, and workers yield to everything else.
+
+| Seen | Cause | Change | Then |
+|---|---|---|---|
+| -92% and -93% at a quarter of one wave that reports its progress, in a storm | Most likely a new leader, which took a half-done task to have just begun | The pace counts from the first step of progress that a leader sees | -57% and -39%: the exodus came later |
+| 413 s left where about 65 were, in a Night of 100 PCs | Maps that queued to store their output counted as done, and one crawling attempt set the time | The pace is that of winners. A backup's progress counts, and a straggler in mid-phase is taken to get one | At 200 PCs, the maps' end was within 10% from 90 s of their 205 on, with or without an exodus |
+| +71% to +143% late in a slow reducer, ten peers on four cores | Not known | The same | -5% to +34%, but not held to four cores |
+| -84% as the risk job's reduces began | The price of a record is a quick PC's | It is averaged with what the maps suggest | +271% and +89%. **No better**, and perhaps worse |
+
+First runs in a storm were out by -30, +2 and -12% (uneven tasks); -57, -34 and 0% (one wave); nothing, -49 and +10% (a silent wave); and +5, +15 and +30% (word count).
+All of these runs came before one last change: a test showed that the rest of a step was still taken for a whole one after a failover.
+
 ## Misses
 
 - A first run of one wave of silent tasks has no forecast, and stays at 0%. A guess from the time so far would look like knowledge. It is still late once that time alone says so.
 - A first run can't know how slow its reducer is until one runs.
 - Near the end, a second is a large share of what is left.
-- Nothing was measured on real machines, under churn, or at full size.
+- It expects no departures, and takes slots to be independent. Where ten share a core, the last tasks speed up, and it is far too gloomy.
+- The Night's runs count no records, so a first run there has no forecast for its reduces. The next night at full size, which took 125 s, was forecast at 30, 60 and 90 s to end at 167, 107 and 136.
+- Nothing was measured on real machines, or on a quiet one.

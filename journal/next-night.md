@@ -28,11 +28,12 @@ One seed, 4,000 PCs, 2,239 present. Every row starts from the same saved evening
 | Maps are sized by what is new; a kept run with no holder present is rebuilt from parity, and not mapped again | 18 s | 149 s |
 | A range's home goes by all its runs, and every reduce starts during the maps, to fetch its base | 27 s | 130 s |
 | Instead, only large ranges start early, and those that their floor has | 25 s | 119 s |
-| Instead, only those that are large, far away, to be rebuilt, or all on the home's disk | 23 s | **117 s** |
+| Instead, only those that are large, far away, to be rebuilt, or all on the home's disk | 23 s | 117 s |
+| The same, once the scheduler also shrank every job's last maps, which makes 1,472 of them | 17 s | **125 s** |
 
 From the second row on, the model gives a range's runs one holder in common, as the PC that folded them is.
 
-- **Sizes.** The least size of a map was 1/11,000 of the history, which is a ninth of a day. One split to a map would be quickest, but its run is then gathered on 26 nights. A day now has about 650.
+- **Sizes.** The least size of a map was 1/11,000 of the history, which is a ninth of a day. One split to a map would be quickest, but its run is then gathered on 26 nights. A day had about 650 in the first four rows.
 - **A full run's recent puts** went into thousands of maps of a few splits, since a PC holds few of any one day. They now go last, and are filled up from neighbours. At 500 PCs that left 3,006 kept maps, from 6,981.
 - **Who rebuilds.** A thousand gatherers could each add up their own pieces, at eight reads for one. Mapping the splits afresh in small maps is quick, but gives runs with other digests, and so voids the band's
   finished reduces. One peer rebuilds the object, and the feed then lists it as any new copy.
@@ -40,10 +41,12 @@ From the second row on, the model gives a range's runs one holder in common, as 
 
 **A wrong guess:** that starting every reduce early could only help. The fetches took the trunk and the disks from the maps.
 
+The run that made the state took 678 s, or 1.26 full runs.
+
 ## What is left
 
 - The last ranges are those that the home must rebuild, or fetch 2.3 GB for with some runs across the trunk. They took 40 to 100 s to fetch, while the three busiest keys whose runs weren't at home then needed 50 more.
   Giving a range's runs the same holders, or restoring a large range's runs on its home's floor before the evening, would be next.
 - The model flatters it in two ways. Connections cost nothing, though each gatherer reads kept runs from about a thousand holders. And the state is given the history's spread of copies, while repair rescues
   a put's last copy before a job, and not a state's. It is harsh in one: the PC that folded a range is away as often as any other.
-- The leader's longest action was still 1.1 s, on a machine at a load of 80.
+- The leader's longest action was still 1.1 to 1.4 s, on a machine at a load of 80 or more.
