@@ -14,8 +14,11 @@ import java.util.stream.IntStream;
  */
 record BandShares(
     List<Floor> floors, double inputBytes, double shuffleBytes, double trunk, boolean pure) {
-  /** {@code reach} is the part of the input that a present peer of the floor holds. */
-  record Floor(String name, int peers, int slots, long freeBytes, double reach) {}
+  /**
+   * Peers of one machine share a disk. {@code reach} is the part of the input that a present peer
+   * of the floor holds.
+   */
+  record Floor(String name, int machines, int slots, long freeBytes, double reach) {}
 
   private static final double MAPPED_BYTES_PER_SLOT_SECOND = 200e6;
   private static final double REDUCED_BYTES_PER_SLOT_SECOND = 25e6;
@@ -33,8 +36,7 @@ record BandShares(
 
   /** In the order of the floors. They are tried between shares by slots and one floor alone. */
   double[] best() {
-    double slots = floors.stream().mapToInt(Floor::slots).sum();
-    double[] best = floors.stream().mapToDouble(floor -> floor.slots / slots).toArray();
+    double[] best = bySlots();
     double[] even = best;
     for (int favourite = 0; favourite < floors.size(); favourite++) {
       for (int step = 1; step <= STEPS; step++) {
@@ -49,6 +51,24 @@ record BandShares(
       }
     }
     return best;
+  }
+
+  /**
+   * Whether the floors could gather from each other, at this many bytes a second, in the time that
+   * the maps take anyway. One band then serves them all, and each map stores one run, on its own
+   * floor.
+   */
+  boolean oneBandWillDo(double provenTrunk) {
+    double[] shares = bySlots();
+    double crossing = Arrays.stream(shares).map(share -> share * (1 - share)).max().orElse(0);
+    var unlimited =
+        new BandShares(floors, inputBytes, shuffleBytes, Double.POSITIVE_INFINITY, pure);
+    return crossing * shuffleBytes < provenTrunk * unlimited.mapSeconds(shares, false);
+  }
+
+  private double[] bySlots() {
+    double slots = floors.stream().mapToInt(Floor::slots).sum();
+    return floors.stream().mapToDouble(floor -> floor.slots / slots).toArray();
   }
 
   double seconds(double[] shares) {
@@ -69,7 +89,7 @@ record BandShares(
       double computing = mapped * inputBytes / floor.slots / MAPPED_BYTES_PER_SLOT_SECOND;
       double arriving = shares[i] * (1 - mapped) * shuffleBytes / trunk;
       double diskBytes = mapped * inputBytes * STORED_SHARE + WRITES * shares[i] * shuffleBytes;
-      double disks = diskBytes / floor.peers / DISK_BYTES_PER_SECOND;
+      double disks = diskBytes / floor.machines / DISK_BYTES_PER_SECOND;
       seconds = Math.max(seconds, Math.max(Math.max(computing, disks), arriving));
     }
     return seconds;

@@ -37,13 +37,17 @@ final class LayoutPlanner {
             .sorted(Comparator.comparingDouble(floor -> -floor.slots() * floor.reach()))
             .limit(Math.min(Shuffle.MOST_BANDS, ranges))
             .toList();
-    if (byFloor.size() < 2 || floors.isEmpty()) {
+    double trunk = context.trunk.bytesPerSecond();
+    var model =
+        new BandShares(
+            floors, job.history.inputBytes(), shuffleBytes, trunk, job.spec.getPureMap());
+    if (byFloor.size() < 2
+        || floors.isEmpty()
+        || (floors.size() == byFloor.size()
+            && model.oneBandWillDo(context.trunk.provenBytesPerSecond()))) {
       return layout.addBandRanges(ranges).build();
     }
-    double trunk = context.trunk.bytesPerSecond();
-    double[] shares =
-        new BandShares(floors, job.history.inputBytes(), shuffleBytes, trunk, job.spec.getPureMap())
-            .best();
+    double[] shares = model.best();
     double below = 0;
     int first = 0;
     for (int i = 0; i < shares.length; i++) {
@@ -63,7 +67,7 @@ final class LayoutPlanner {
     int bit = context.floorBit(name);
     return new BandShares.Floor(
         name,
-        workers.size(),
+        (int) workers.stream().map(worker -> worker.session.info().getMachine()).distinct().count(),
         workers.stream().mapToInt(WorkerState::slots).sum(),
         workers.stream().mapToLong(worker -> worker.session.disk().getFreeBytes()).sum(),
         index.count(reach -> reach > 0 && (reach & bit) != 0)

@@ -39,6 +39,15 @@ class BandSharesTest {
     assertThat(shares(1e12, true, cramped, floor(44, 1))[0]).isBetween(0.15, 0.2);
   }
 
+  @Test
+  void oneBandWillDoOnlyWhereTheTrunkOutrunsTheDisks() {
+    var model = new BandShares(List.of(floor(64, 1), floor(64, 1)), 400e9, 50e9, 37e6, true);
+
+    assertThat(model.oneBandWillDo(0)).isFalse();
+    assertThat(model.oneBandWillDo(37e6)).isFalse();
+    assertThat(model.oneBandWillDo(370e6)).isTrue();
+  }
+
   private static double[] shares(double trunk, boolean pure, BandShares.Floor... floors) {
     return new BandShares(List.of(floors), 400e9, 50e9, trunk, pure).best();
   }
