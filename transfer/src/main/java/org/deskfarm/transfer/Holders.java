@@ -46,6 +46,7 @@ public final class Holders {
 
   private final Ticks ticks = new Ticks();
   private final Lags lags = new Lags(ticks);
+  private final Patience patience = new Patience(System::nanoTime);
   private volatile Consumer<String> complaints = _ -> {};
   private volatile double leniency = 1;
 
@@ -115,7 +116,7 @@ public final class Holders {
   public void officeHas(int peers) {
     leniency = Timing.leniency(peers);
     streams.bePatient(leniency);
-    lags.bePatient(leniency);
+    patience.leniency(leniency);
   }
 
   /** Names who hears of each peer that a transfer from here finds silent, broken or too slow. */
@@ -126,6 +127,10 @@ public final class Holders {
   void failed(String peer) {
     suspects.add(peer);
     complaints.accept(peer);
+  }
+
+  Patience patience() {
+    return patience;
   }
 
   Ticks ticks() {
@@ -177,7 +182,8 @@ public final class Holders {
             stream,
             request.hasWrite()
                 ? Lags.Kind.WRITE
-                : far && !floor.isEmpty() ? Lags.Kind.FAR_READ : Lags.Kind.READ);
+                : far && !floor.isEmpty() ? Lags.Kind.FAR_READ : Lags.Kind.READ,
+            patience.millis());
       }
       return stream;
     } catch (IOException e) {

@@ -12,8 +12,6 @@ import org.deskfarm.net.BulkStream;
  * given up. Only streams with somewhere else to go are watched (journal/gray-failures.md).
  */
 final class Lags {
-  static final long GRACE_MILLIS = 750;
-
   /** A peer that moves 5 MB/s is never too slow. */
   private static final double TOLERABLE_MILLIS_PER_MB = 200;
 
@@ -46,29 +44,26 @@ final class Lags {
 
   private final Ticks ticks;
   private final Map<Kind, LinkedHashMap<String, Tally>> recent = new LinkedHashMap<>();
-  private volatile long graceMillis = GRACE_MILLIS;
 
   Lags(Ticks ticks) {
     this.ticks = ticks;
   }
 
-  void bePatient(double times) {
-    graceMillis = (long) (GRACE_MILLIS * times);
-  }
-
-  void watch(BulkStream stream, Kind kind) {
-    ticks.repeat(new Watch(stream, kind));
+  void watch(BulkStream stream, Kind kind, long graceMillis) {
+    ticks.repeat(new Watch(stream, kind, graceMillis));
   }
 
   /** Runs on the thread of {@link Ticks} alone. */
   private final class Watch implements BooleanSupplier {
     private final BulkStream stream;
     private final Kind kind;
+    private final long graceMillis;
     private long waitedTicks;
     private long millis;
     private double megabytes;
 
-    Watch(BulkStream stream, Kind kind) {
+    Watch(BulkStream stream, Kind kind, long graceMillis) {
+      this.graceMillis = graceMillis;
       this.stream = stream;
       this.kind = kind;
     }

@@ -104,6 +104,11 @@ public final class Transfers {
     return new RunReader(holders, fileOf, memory);
   }
 
+  /** A peer tells it of its attempts. */
+  public Patience patience() {
+    return holders.patience();
+  }
+
   /** Adds one answer about locations to others. */
   public static void append(Locations.Builder merged, Locations answer) {
     int shift = merged.getPeersCount();

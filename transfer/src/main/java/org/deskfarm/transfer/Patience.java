@@ -1,0 +1,43 @@
+package org.deskfarm.transfer;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * How long a transfer may be kept waiting before its peer is compared with others. A long job fills
+ * every disk's queue, so a wait of seconds is no sign of illness then, and costs that job little.
+ * The limit therefore grows with the time for which this PC has had tasks without a break
+ * (journal/gray-failures.md).
+ */
+public final class Patience {
+  static final long LEAST_MILLIS = 750;
+  static final long MOST_MILLIS = 15_000;
+
+  private final LongSupplier nanos;
+  private double leniency = 1;
+  private int attempts;
+  private long busySince;
+
+  Patience(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  public synchronized void attemptBegan() {
+    if (attempts++ == 0) {
+      busySince = nanos.getAsLong();
+    }
+  }
+
+  public synchronized void attemptEnded() {
+    attempts--;
+  }
+
+  synchronized void leniency(double times) {
+    leniency = times;
+  }
+
+  synchronized long millis() {
+    long busy = attempts == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - busySince);
+    return Math.max((long) (LEAST_MILLIS * leniency), Math.min(busy / 2, MOST_MILLIS));
+  }
+}
