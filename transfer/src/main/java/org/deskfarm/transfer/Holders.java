@@ -46,7 +46,7 @@ public final class Holders {
 
   private final Ticks ticks = new Ticks();
   private final Lags lags = new Lags(ticks);
-  private final Patience patience = new Patience(System::nanoTime);
+  private final Grace grace = new Grace(System::nanoTime);
   private volatile Consumer<String> complaints = _ -> {};
   private volatile double leniency = 1;
 
@@ -116,7 +116,7 @@ public final class Holders {
   public void officeHas(int peers) {
     leniency = Timing.leniency(peers);
     streams.bePatient(leniency);
-    patience.leniency(leniency);
+    grace.leniency(leniency);
   }
 
   /** Names who hears of each peer that a transfer from here finds silent, broken or too slow. */
@@ -129,8 +129,8 @@ public final class Holders {
     complaints.accept(peer);
   }
 
-  Patience patience() {
-    return patience;
+  Grace grace() {
+    return grace;
   }
 
   Ticks ticks() {
@@ -183,7 +183,7 @@ public final class Holders {
             request.hasWrite()
                 ? Lags.Kind.WRITE
                 : far && !floor.isEmpty() ? Lags.Kind.FAR_READ : Lags.Kind.READ,
-            patience.millis());
+            grace.millis());
       }
       return stream;
     } catch (IOException e) {
@@ -195,7 +195,8 @@ public final class Holders {
   /** A peer that is only busy may be silent this long too, so giving up on it is never final. */
   private Duration hastyPatience(Contact peer) {
     double times = suspects.ever(peer.getName()) ? 1 : leniency;
-    return Duration.ofMillis((long) (streams.learnedPatience().toMillis() * times));
+    return Duration.ofMillis(
+        Math.max((long) (streams.learnedPatience().toMillis() * times), grace.millis()));
   }
 
   static long receiveLength(BulkStream stream) throws IOException {

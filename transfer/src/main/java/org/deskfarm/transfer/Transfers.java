@@ -105,8 +105,8 @@ public final class Transfers {
   }
 
   /** A peer tells it of its attempts. */
-  public Patience patience() {
-    return holders.patience();
+  public Grace grace() {
+    return holders.grace();
   }
 
   /** Adds one answer about locations to others. */

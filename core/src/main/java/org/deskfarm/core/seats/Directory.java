@@ -100,9 +100,9 @@ public final class Directory implements Network.Receiver {
     return question.hasSender() ? seating.getSize() : 0;
   }
 
-  /** A millisecond for each peer, up to a second, for the collector's pauses on a loaded seat. */
+  /** For the pauses of a loaded seat, whose load grows with the peers. */
   long allowanceMillis() {
-    return Math.min(size(), 1_000);
+    return Math.min(4L * size(), 1_400);
   }
 
   /** The newest known seating, with the newest addresses, and no leader if it is suspected. */

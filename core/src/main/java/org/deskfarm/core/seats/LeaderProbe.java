@@ -2,9 +2,11 @@ package org.deskfarm.core.seats;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.SeatEcho;
 
@@ -13,20 +15,22 @@ import org.deskfarm.format.wire.SeatEcho;
  * nothing, so when someone complains, it tries a new one.
  */
 final class LeaderProbe {
-  /** Time for a lost first packet to be sent again. */
+  /** Time for a lost first packet to be sent again. A larger office's busier leader gets more. */
   private static final long PATIENCE_MILLIS = 2_000;
 
   private static final long GAP_MILLIS = 3_000;
 
   private final Loop loop;
   private final Network network;
+  private final IntSupplier peers;
   private final Set<String> cutOff = new LinkedHashSet<>();
   private long term;
   private long probedAt = Long.MIN_VALUE / 2;
   private long answeredProbe = probedAt;
   private long failedAt = probedAt;
 
-  LeaderProbe(Loop loop, Network network) {
+  LeaderProbe(Loop loop, Network network, IntSupplier peers) {
+    this.peers = peers;
     this.loop = loop;
     this.network = network;
   }
@@ -40,7 +44,7 @@ final class LeaderProbe {
 
   void probe(Contact leader, long ofTerm) {
     long now = loop.now();
-    if (ofTerm != term || now - probedAt >= GAP_MILLIS) {
+    if (ofTerm != term || now - probedAt >= lenient(GAP_MILLIS)) {
       failedAt = ofTerm == term ? failedAt : Long.MIN_VALUE / 2;
       term = ofTerm;
       probedAt = now;
@@ -51,7 +55,7 @@ final class LeaderProbe {
             failedAt = Long.MIN_VALUE / 2;
           });
       loop.after(
-          PATIENCE_MILLIS,
+          lenient(PATIENCE_MILLIS),
           () -> {
             if (probedAt == now && answeredProbe != now) {
               failedAt = loop.now();
@@ -62,8 +66,12 @@ final class LeaderProbe {
 
   void describe(SeatEcho.Builder echo, long ofTerm) {
     if (ofTerm == term) {
-      echo.addAllCutOff(cutOff).setProbeFailed(loop.now() - failedAt < GAP_MILLIS);
+      echo.addAllCutOff(cutOff).setProbeFailed(loop.now() - failedAt < lenient(GAP_MILLIS));
     }
     cutOff.clear();
+  }
+
+  private long lenient(long millis) {
+    return (long) (millis * Timing.leniency(peers.getAsInt()));
   }
 }

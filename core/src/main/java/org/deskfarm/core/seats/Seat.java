@@ -67,7 +67,7 @@ final class Seat {
     directory = ports.directory();
     ports.shelf().prepareToSeal();
     clock = new AgreedClock(loop);
-    probe = new LeaderProbe(loop, ports.network());
+    probe = new LeaderProbe(loop, ports.network(), directory::size);
     charter = stored.charter();
     self = charter.getMember();
     machine = new Machine(loop, ports.replicas().get(), charter.getEpoch());

@@ -76,7 +76,7 @@ final class AttemptRun implements Runnable {
 
   @Override
   public void run() {
-    tools.transfers().patience().attemptBegan();
+    tools.transfers().grace().attemptBegan();
     try {
       TaskResult result = compute(fetch());
       if (result.hasOutput()) {
@@ -93,7 +93,7 @@ final class AttemptRun implements Runnable {
       log.warn("An attempt at job {} failed on this PC", task.getJob(), e);
       fail(Blame.HOST, "The PC could not run the task: " + e);
     } finally {
-      tools.transfers().patience().attemptEnded();
+      tools.transfers().grace().attemptEnded();
       logTimes();
       tools.loop().execute(() -> ticket.close(done));
       if (task.hasReduce()) {

@@ -4,12 +4,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * How long a transfer may be kept waiting before its peer is compared with others. A long job fills
- * every disk's queue, so a wait of seconds is no sign of illness then, and costs that job little.
- * The limit therefore grows with the time for which this PC has had tasks without a break
- * (journal/gray-failures.md).
+ * How long a transfer may be kept waiting before it gives up on its peer and tries another. A long
+ * job fills every queue, of disks and of cores, so a wait of seconds is no sign of illness then,
+ * and costs that job little. The limit therefore grows with the time for which this PC has had
+ * tasks without a break (journal/gray-failures.md).
  */
-public final class Patience {
+public final class Grace {
   static final long LEAST_MILLIS = 750;
   static final long MOST_MILLIS = 15_000;
 
@@ -18,7 +18,7 @@ public final class Patience {
   private int attempts;
   private long busySince;
 
-  Patience(LongSupplier nanos) {
+  Grace(LongSupplier nanos) {
     this.nanos = nanos;
   }
 
@@ -38,6 +38,6 @@ public final class Patience {
 
   synchronized long millis() {
     long busy = attempts == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - busySince);
-    return Math.max((long) (LEAST_MILLIS * leniency), Math.min(busy / 2, MOST_MILLIS));
+    return Math.min((long) (leniency * Math.max(LEAST_MILLIS, busy / 2)), MOST_MILLIS);
   }
 }
