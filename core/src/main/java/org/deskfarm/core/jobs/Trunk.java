@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs;
 
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +45,9 @@ final class Trunk {
   /** A queue lowers the speed no further than to this part of the most that the link delivered. */
   private static final double LEAST_OF_PEAK = 0.6;
 
+  /** A stated speed stands through so many windows with a queue, as senders may start in a rush. */
+  private static final int DOUBTED_WINDOWS = 3;
+
   /** Reports don't line up with windows, so the peak is of a mean over about this many. */
   private static final int PEAK_WINDOWS = 3;
 
@@ -54,7 +56,11 @@ final class Trunk {
 
   private final Map<PeerInfo, Long> stated = new LinkedHashMap<>();
   private final Map<String, Long> inflow = new TreeMap<>();
-  private final Map<PeerInfo, Boolean> sawQueue = new LinkedHashMap<>();
+
+  // By peer, the shortest round trips of this window.
+  private final Map<PeerInfo, Integer> farDelays = new LinkedHashMap<>();
+  private final Map<PeerInfo, Integer> nearDelays = new LinkedHashMap<>();
+
   private double statedRate = Double.POSITIVE_INFINITY;
   private double measuredRate = Double.POSITIVE_INFINITY;
   private double recentRate;
@@ -65,6 +71,7 @@ final class Trunk {
 
   private boolean heldBack;
   private int calmWindows;
+  private int queuedWindows;
   private long windowStart;
 
   Trunk(long now) {
@@ -116,8 +123,10 @@ final class Trunk {
     heldBack |= wantsMore(use);
     if (use.hasFarDelayMillis()) {
       baseDelayMillis = Math.min(baseDelayMillis, use.getFarDelayMillis());
-      int usual = baseDelayMillis + QUEUE_MILLIS + NEAR_DELAYS * use.getNearDelayMillis();
-      sawQueue.merge(peer, use.getFarDelayMillis() > usual, Boolean::logicalAnd);
+      farDelays.merge(peer, use.getFarDelayMillis(), Math::min);
+    }
+    if (use.hasNearDelayMillis()) {
+      nearDelays.merge(peer, use.getNearDelayMillis(), Math::min);
     }
   }
 
@@ -130,8 +139,13 @@ final class Trunk {
     double delivered = bytes * 1000.0 / millis;
     recentRate += (delivered - recentRate) / (peakRate == 0 ? 1 : PEAK_WINDOWS);
     peakRate = Math.max(peakRate, recentRate);
-    int witnesses = Collections.frequency(sawQueue.values(), true);
-    if (witnesses >= FEWEST_WITNESSES && 2 * witnesses > sawQueue.size() && bytes >= FEWEST_BYTES) {
+    // A link that has carried far more is not filled by this, whatever delays the round trips.
+    boolean queued = bytes >= FEWEST_BYTES && delivered >= LEAST_OF_PEAK * peakRate && queued();
+    queuedWindows = queued ? queuedWindows + 1 : 0;
+    if (queuedWindows
+        > (Double.isFinite(bytesPerSecond()) && Double.isInfinite(measuredRate)
+            ? DOUBTED_WINDOWS
+            : 0)) {
       if (Double.isInfinite(measuredRate)) {
         log.info("The link between floors is full at about {} Mb/s", (long) delivered / 125_000);
       }
@@ -145,7 +159,25 @@ final class Trunk {
     windowStart = now;
     heldBack = false;
     inflow.clear();
-    sawQueue.clear();
+    farDelays.clear();
+    nearDelays.clear();
+  }
+
+  /**
+   * Busy PCs answer late too, but also within a floor. A peer that has no such round trip of its
+   * own is compared with the others', since it may be just as busy.
+   */
+  private boolean queued() {
+    double usualNear = nearDelays.values().stream().mapToInt(each -> each).average().orElse(0);
+    long witnesses =
+        farDelays.entrySet().stream()
+            .filter(
+                far -> {
+                  double near = nearDelays.getOrDefault(far.getKey(), (int) usualNear);
+                  return far.getValue() > baseDelayMillis + QUEUE_MILLIS + NEAR_DELAYS * near;
+                })
+            .count();
+    return witnesses >= FEWEST_WITNESSES && 2 * witnesses > farDelays.size();
   }
 
   /** The most that each peer on this floor may send across in a second, or 0 for no limit. */

@@ -63,6 +63,30 @@ class TrunkTest {
     assertThat(trunk.bytesPerSecond()).isGreaterThan(5e6);
   }
 
+  @Test
+  void aStatedSpeedYieldsOnlyToALastingQueue() {
+    trunk.joined(pc("up", 0).toBuilder().setTrunkBitsPerSecond(800_000_000).build());
+    window(10, 1, 5, 100_000, 0);
+    window(10, 1, 400, 500_000, 0);
+    window(10, 1, 5, 1_500_000, 0);
+    assertThat(trunk.bytesPerSecond()).isEqualTo(92e6);
+
+    for (int second = 0; second < 4; second++) {
+      window(10, 1, 400, 1_500_000, 0);
+    }
+    assertThat(trunk.bytesPerSecond()).isLessThan(15e6);
+  }
+
+  @Test
+  void aQueueBesideATrickleSaysNothingOfALinkThatHasCarriedMore() {
+    window(10, 1, 5, 20_000_000, 0);
+    for (int second = 0; second < 10; second++) {
+      window(10, 1, 400, 4_000_000, 0);
+    }
+
+    assertThat(trunk.bytesPerSecond()).isInfinite();
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "another building, 10, 1, 70, 1500000",
