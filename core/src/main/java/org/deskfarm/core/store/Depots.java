@@ -107,7 +107,7 @@ final class Depots {
     if (pair == null
         || !pairs.contains(pair)
         || !usable.test(pair)
-        || pair.bytes > Math.min(FULL_BYTES, LOPSIDED * least + OUTPUTS_OF_LEEWAY * size)) {
+        || lopsided(pair, least, size)) {
       mend(floor, pairs);
       pair = choose(floor, pairs, usable, holders, size);
     }
@@ -118,6 +118,10 @@ final class Depots {
     pair.bytes += size;
     pair.members.forEach(member -> given.addTo(member.name(), size));
     return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
+  }
+
+  private static boolean lopsided(Pair pair, long leastBytes, long size) {
+    return pair.bytes > Math.min(FULL_BYTES, LOPSIDED * leastBytes + OUTPUTS_OF_LEEWAY * size);
   }
 
   /** A few of the floor's depots, so that an output which is copied again is sure to find one. */
@@ -174,8 +178,10 @@ final class Depots {
         Comparator.comparingInt(
             pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
     long now = loop.now();
+    long least = pairs.stream().filter(usable).mapToLong(each -> each.bytes).min().orElse(0);
     Comparator<Pair> order =
-        exposure
+        Comparator.comparing((Pair each) -> lopsided(each, least, size))
+            .thenComparing(exposure)
             .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
             .thenComparingLong(each -> each.bytes);
     int most = Math.clamp(members.reconciledOn(floor) / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS);
@@ -216,7 +222,7 @@ final class Depots {
   }
 
   /**
-   * A peer apart from its partner and from these holders, that has had few turns, and on a machine
+   * A peer that has had few turns, apart from its partner and from these holders, and on a machine
    * and a switch with few depots.
    */
   private @Nullable Member recruit(String floor, Pair pair, List<Pair> pairs, List<Peer> holders) {
@@ -229,8 +235,8 @@ final class Depots {
         .filter(each -> each.floor().equals(floor) && all.onPeer(each.peer) == 0)
         .filter(each -> partner.onMachine(each.peer) == 0 && !spared.test(each))
         .min(
-            Comparator.comparingInt((Member each) -> partner.onSwitch(each.peer))
-                .thenComparingLong(each -> given.getLong(each.name()) / FULL_BYTES)
+            Comparator.comparingLong((Member each) -> given.getLong(each.name()) / FULL_BYTES)
+                .thenComparingInt(each -> partner.onSwitch(each.peer))
                 .thenComparingLong(
                     each ->
                         Spread.rank(

@@ -103,4 +103,8 @@ final class Member {
   long freeBytes() {
     return session.disk().getFreeBytes();
   }
+
+  double given(Load load) {
+    return loads.getOrDefault(load, 0.0);
+  }
 }

@@ -114,6 +114,10 @@ final class Members {
     return sample;
   }
 
+  List<Member> sample(String floor) {
+    return sample(reconciledByFloor.getOrDefault(floor, List.of()));
+  }
+
   /** The same for the switch of this peer. */
   List<Member> sampleBeside(Peer peer) {
     return sample(reconciledBySwitch.getOrDefault(Spread.switchOf(peer), List.of()));

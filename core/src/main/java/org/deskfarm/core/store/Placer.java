@@ -7,7 +7,9 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,6 +37,15 @@ final class Placer {
    * runs fill the uplinks, so two of the three copies lie on one switch.
    */
   private static final long LARGE_RUN_BYTES = 60_000_000;
+
+  /**
+   * A peer may be this far ahead of its floor for the sake of its switch. Beyond that, a switch
+   * with few PCs would take a copy of everything that the others write, and set every job's pace.
+   */
+  private static final long LEAD_BYTES = 500_000_000;
+
+  private static final int LEAST_LEAD = 2;
+  private static final int MOST_LEAD = 100;
 
   private final Loop loop;
   private final Peers peers;
@@ -119,6 +130,12 @@ final class Placer {
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
     boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
+    int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
+    Map<String, Double> usual = new HashMap<>();
+    Predicate<Member> ahead =
+        member ->
+            member.given(load)
+                > lead + usual.computeIfAbsent(member.floor(), floor -> usualLoad(floor, load));
     boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun;
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.
@@ -143,6 +160,7 @@ final class Placer {
               Spread.rank(
                   spread.onMachine(member.peer),
                   rightFloor.test(member) ? 0 : 1,
+                  ahead.test(member) ? 1 : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
       List<Member> nominees =
@@ -168,6 +186,12 @@ final class Placer {
     return targets;
   }
 
+  private double usualLoad(String floor, Member.Load load) {
+    double[] loads =
+        members.sample(floor).stream().mapToDouble(each -> each.given(load)).sorted().toArray();
+    return loads[loads.length / 2];
+  }
+
   private List<Member> depotsFor(Place request, List<Peer> holders, Set<String> avoid) {
     long now = loop.now();
     Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
@@ -188,7 +212,7 @@ final class Placer {
       if (fits.test(member)) {
         long memberRank = rank.applyAsLong(member) + (member.doubtful(now) ? 1L << 60 : 0);
         // The dice keep the same three peers from being chosen together again and again.
-        double given = member.loads.getOrDefault(load, 0.0) + loop.random().nextDouble();
+        double given = member.given(load) + loop.random().nextDouble();
         if (memberRank < bestRank || (memberRank == bestRank && given < bestLoad)) {
           best = member;
           bestRank = memberRank;

@@ -38,6 +38,23 @@ class PlacementTest {
   }
 
   @Test
+  void aSwitchWithOnePcDoesNotTakeACopyOfEverything() {
+    var office = new FakeOffice(24, 3);
+    for (FakePeer peer : office.peers) {
+      String name = Integer.parseInt(peer.name) % 12 == 0 ? "annexe" : "main";
+      peer.info = peer.info.toBuilder().setSwitchName(name).build();
+      peer.join();
+    }
+    office.run(100);
+    var runs = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(200_000_000).setCount(240);
+    var counts = new HashMap<FakePeer, Integer>();
+
+    office.place(runs).forEach(all -> all.forEach(peer -> counts.merge(peer, 1, Integer::sum)));
+
+    assertThat(counts.values()).allSatisfy(count -> assertThat(count).isLessThan(45));
+  }
+
+  @Test
   void peersOnOneMachineDoNotShareAnObject() {
     var office = new FakeOffice(12, 2);
     for (FakePeer peer : office.peers) {
