@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.deskfarm.format.Replication;
 
 /**
  * Chooses each floor's share of a job's keys: the shares with which its slots, its disks and the
@@ -10,10 +11,16 @@ import java.util.stream.IntStream;
  * others still map for it as fast as the trunk allows; so they are those of a quick job.
  *
  * @param trunk bytes a second, each way
+ * @param orphans the part of the input that no present peer holds
  * @param pure whether each floor may map what it holds for its own band alone
  */
 record BandShares(
-    List<Floor> floors, double inputBytes, double shuffleBytes, double trunk, boolean pure) {
+    List<Floor> floors,
+    double inputBytes,
+    double shuffleBytes,
+    double orphans,
+    double trunk,
+    boolean pure) {
   /**
    * Peers of one machine share a disk. {@code reach} is the part of the input that a present peer
    * of the floor holds.
@@ -29,8 +36,11 @@ record BandShares(
   /** What a byte of input takes on disk. */
   private static final double STORED_SHARE = 0.25;
 
-  /** Three copies, and what the readers gather. */
-  private static final int WRITES = 4;
+  /** What a map reads of it, since most jobs skip some columns. */
+  private static final double READ_SHARE = 0.2;
+
+  /** A PC that gathers more than this writes it to disk, on top of the three copies. */
+  private static final double GATHERED_IN_MEMORY_BYTES = 2e9;
 
   private static final int STEPS = 20;
 
@@ -62,7 +72,7 @@ record BandShares(
     double[] shares = bySlots();
     double crossing = Arrays.stream(shares).map(share -> share * (1 - share)).max().orElse(0);
     var unlimited =
-        new BandShares(floors, inputBytes, shuffleBytes, Double.POSITIVE_INFINITY, pure);
+        new BandShares(floors, inputBytes, shuffleBytes, orphans, Double.POSITIVE_INFINITY, pure);
     return crossing * shuffleBytes < provenTrunk * unlimited.mapSeconds(shares, false);
   }
 
@@ -87,18 +97,30 @@ record BandShares(
       Floor floor = floors.get(i);
       double mapped = shares[i] == 0 ? 0 : Math.min(floor.reach, twice ? 1 : shares[i]);
       double computing = mapped * inputBytes / floor.slots / MAPPED_BYTES_PER_SLOT_SECOND;
-      double arriving = shares[i] * (1 - mapped) * shuffleBytes / trunk;
-      double diskBytes = mapped * inputBytes * STORED_SHARE + WRITES * shares[i] * shuffleBytes;
+      // The other floor's part of a rebuild crosses as one chunk's worth.
+      double rebuilding = shares[i] * orphans * inputBytes * STORED_SHARE;
+      double arriving = (shares[i] * (1 - mapped) * shuffleBytes + rebuilding) / trunk;
+      double diskBytes = mapped * inputBytes * READ_SHARE + writtenBytes(floor, shares[i]);
       double disks = diskBytes / floor.machines / DISK_BYTES_PER_SECOND;
       seconds = Math.max(seconds, Math.max(Math.max(computing, disks), arriving));
     }
     return seconds;
   }
 
-  /** The bytes that the floors' disks would have no room for. */
+  private double writtenBytes(Floor floor, double share) {
+    double band = share * shuffleBytes;
+    return Replication.COPIES * band
+        + (band > GATHERED_IN_MEMORY_BYTES * floor.machines ? band : 0);
+  }
+
+  /** The bytes that the floors' disks would have no room for, were nothing gathered in memory. */
   private double overflow(double[] shares) {
     return IntStream.range(0, shares.length)
-        .mapToDouble(i -> Math.max(0, WRITES * shares[i] * shuffleBytes - floors.get(i).freeBytes))
+        .mapToDouble(
+            i ->
+                Math.max(
+                    0,
+                    (Replication.COPIES + 1) * shares[i] * shuffleBytes - floors.get(i).freeBytes))
         .sum();
   }
 }

@@ -38,9 +38,10 @@ final class LayoutPlanner {
             .limit(Math.min(Shuffle.MOST_BANDS, ranges))
             .toList();
     double trunk = context.trunk.bytesPerSecond();
+    double orphans = index.count(reach -> reach == 0) / Math.max(1.0, index.count(_ -> true));
     var model =
         new BandShares(
-            floors, job.history.inputBytes(), shuffleBytes, trunk, job.spec.getPureMap());
+            floors, job.history.inputBytes(), shuffleBytes, orphans, trunk, job.spec.getPureMap());
     if (byFloor.size() < 2
         || floors.isEmpty()
         || (floors.size() == byFloor.size()

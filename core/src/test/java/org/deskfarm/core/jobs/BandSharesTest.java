@@ -41,7 +41,7 @@ class BandSharesTest {
 
   @Test
   void oneBandWillDoOnlyWhereTheTrunkOutrunsTheDisks() {
-    var model = new BandShares(List.of(floor(64, 1), floor(64, 1)), 400e9, 50e9, 37e6, true);
+    var model = new BandShares(List.of(floor(64, 1), floor(64, 1)), 400e9, 50e9, 0, 37e6, true);
 
     assertThat(model.oneBandWillDo(0)).isFalse();
     assertThat(model.oneBandWillDo(37e6)).isFalse();
@@ -49,7 +49,7 @@ class BandSharesTest {
   }
 
   private static double[] shares(double trunk, boolean pure, BandShares.Floor... floors) {
-    return new BandShares(List.of(floors), 400e9, 50e9, trunk, pure).best();
+    return new BandShares(List.of(floors), 400e9, 50e9, 0, trunk, pure).best();
   }
 
   private static BandShares.Floor floor(int slots, double reach) {
