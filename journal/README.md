@@ -61,6 +61,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [The next night](next-night.md): its roofline, and what closed the gap
 - [A band of the keys for each floor](bands.md), and mapping on both
 - [Pacing the trunk](pacing-the-trunk.md)
+- [Busy is not ill](false-alarms.md): detectors that fired on calm, full-size jobs
 - [Taking slots back](pre-emption.md) for small jobs and higher priorities
 - [Gathering](gathering.md) from a shared feed, and how long to wait for those who are away
 - [Ranges from a sample](sampling-ranges.md)

@@ -73,15 +73,26 @@ So slow maps on the other floor made a floor less willing to stop waiting for th
 Adding the whole time of a map to the wait was rejected untimed: with maps of 10 to 45 s nearly every idle slot would rebuild, at eight times the reads. Only the time by which
 running maps exceed the usual one is added, which changes nothing where the floors are alike. All 36 seeds then pass.
 
-## What is left
+## When the trunk became the limit again
 
-The roofline is 86 s. The maps take 89 s, and the disks are full for nearly all of it.
+[Reading only the job's columns](tables.md) and [gathering in memory](peer-cycles.md#gathered-pieces-in-memory) cut the disks' load from 410 to 290 GB. Once [the false alarms](false-alarms.md) were cured,
+the Evening took 108.7 s. The disks were done after 66 s, the trunk to the weaker floor after 90, and that floor then reduced alone.
 
-| Idea | Disk bytes saved, of 410 GB | Why not yet |
+| The shares' model | Simulated, s | Real, s |
 |---|---|---|
-| Read only the columns that the job uses | 60 | A table is sealed whole, so stored files would have to be written again |
-| Keep gathered pieces in memory | 47 | Workers read files. A file in `/dev/shm` would outlive a killed peer, in its owner's memory |
-| Gather only as the maps end, so that pieces are deleted before they are flushed | Up to 47 | Not tried. Runs would be needed for longer, so more maps would run again |
+| A map reads all that is stored; a run is written four times; only output crosses | 90.9 | 108.7 |
+| It reads 60% of that; three times | 94.6 | |
+| **It reads 80%; three times while the pieces fit in memory; and half of the rebuilds cross** (`77e8e0d`) | | 94.0 |
+
+The simulator preferred the old constants, because its disks were slower than the real ones. The third row was worked out by hand from the real timeline, which promised 89 s.
+
+What is left: the trunk carries a third of its speed in the first 10 s, while workers are cold. Three copies of the runs are half of the disks' load. Rebuilding the 0.6% of chunks that nobody has reads 32 blocks for each, which is about 18 GB.
+
+## A switch with two PCs
+
+A simulated night of 100 PCs took 882 s against a roofline of 282, with every resource nearly idle. It looked like the trunk's pacing, and wasn't. Each floor had 48 PCs on one switch and two on another.
+Every run wants a copy on a second switch, so those two disks took a third of all writes. The switch now counts only while a PC is less than 500 MB ahead of its floor (`af43483`). The night
+then took 349 s, on a build that also had other changes to the scheduler. The office of 4,000 has full switches, which is why no earlier night showed it.
 
 ## Where bands lose
 
@@ -95,7 +106,8 @@ On 640 peers that share 128 cores, with a trunk ten times as wide, calm jobs too
 
 The maps end later, and what follows them is shorter. No profile was taken, so these causes are counted and not measured. A run for another floor takes three hops and
 not two. Each map stores two objects of 1.5 MB in place of one. And about a sixth of the splits were mapped twice, because 640 slots look like more computing than 128 cores are.
-The thing to try next is one band on all floors where a stated trunk is wide enough, judged by machines and not by peers. An unknown trunk must still get bands.
+So a job now has one band on all floors where the trunk would carry its share of the shuffle in the time that the disks need anyway (`3f3104e`). Disks are counted by machines and not by peers, and an
+unknown trunk still gets bands. On 320 peers, one warm job took 33.5 s with one band and 2,912 maps, and the next 42.6 s with two and 5,289.
 
 ## Jobs of the first release
 
