@@ -42,6 +42,7 @@ From the second row on, the model gives a range's runs one holder in common, as 
 **A wrong guess:** that starting every reduce early could only help. The fetches took the trunk and the disks from the maps.
 
 The run that made the state took 678 s, or 1.26 full runs.
+In the coarse office model, 80 nights with kept state took a median of 129 s, and 246 at worst, after a first of 720. Without it, 95 took 567. Neither run was played to 100.
 
 ## What is left
 
