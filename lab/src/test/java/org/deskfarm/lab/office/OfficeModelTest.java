@@ -47,10 +47,12 @@ class OfficeModelTest {
 
   @Test
   void aJobTakesAsLongAsItsShuffleNeedsOfTheTrunk() {
-    // With 30% away a floor lacks 9% of the input, whose map output has to cross to it.
+    // With 30% away a floor lacks about 9% of the input, whose map output has to cross to it.
     long trunk = TRUNK / 4;
     double hoursOfTrunk = DATA * 0.13 * 0.09 / (trunk / 8.0) / 3_600;
-    assertThat(run(Routine.SAME, 1, DATA, trunk).jobHours(50)).isGreaterThan(hoursOfTrunk);
+    double hours = run(Routine.SAME, 1, DATA, trunk).jobHours(50);
+    assertThat(hours / hoursOfTrunk).isBetween(0.75, 1.25);
+    assertThat(run(Routine.SAME, 1, DATA, trunk / 4).jobHours(50) / hours).isBetween(3.5, 4.2);
     assertThat(run(Routine.SAME, 1, DATA / 50, trunk).jobHours(50)).isLessThan(hoursOfTrunk);
   }
 
