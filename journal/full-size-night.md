@@ -76,9 +76,57 @@ Each row is one full night, and includes those above it. Most rows hold several 
 - **The error on Desks** was 27% against a build that read its gathered pieces from disk, which the model doesn't. Against the build with that cured it is 3 to 19%.
 - The rules for crowds became general ones, and were checked on the fault simulator's scenarios only. What each was worth on the Fleet was not measured.
 
+## The third round
+
+The load was 50 to 120 on 32 cores. Full nights took 8 to 13 minutes each, from a saved evening, so an exodus began at a given second
+(45, 203 and 362) and not at an exact share of the calm time. The manual's exoduses in `same` ran just before `10ebe9b`, with its changes.
+
+| Early exodus, full size; each row includes those above | Last map, s | Commit, s | Leader's cores | GB sent |
+|---|---|---|---|---|
+| `c6846df` | 345 | 620 | 0.71 | 2.83 |
+| Three homes for the longest ranges; cheaper lookups and inventories; a shorter feed (`0321fac`) | 327 | 576 | 0.54 | 2.52 |
+| With verified trims, and the changes to the tail below | The job stood still from about 200 s | | | |
+| Trims are bounded (`10ebe9b`) | 265 | 491 | 0.69 | 2.55 |
+
+The cores rose again, with the machine's load and a shorter job. At 18:00 the default night took 540 s before and 539 s after: the trunk and the busiest key set its time.
+
+**A wrong guess:** that an exodus costs its time by taking homes. Most went to the maps' tail: 99% were done at 240 s, and the rest took 105 s.
+A list of the running attempts every five seconds showed the causes. They were timed apart on 1,000 PCs with maps of the full size, one run each:
+
+| Change | Last map, s | Maps |
+|---|---|---|
+| None | 280 | 7,646 |
+| One large remote map at a time. An idle peer could take six, since a fetching attempt holds no slot, and they shared its port | 252 | 7,784 |
+| And the least size of a map falls to a sixteenth of what is pending | 252 | 8,152 |
+| And the model fetches a few rebuilds at a time, as a real peer keeps those that have arrived | 250 | 8,154 |
+| **To a hundredth** | **236** | 8,430 |
+| To a three-hundredth, with larger usual maps | 279 | 8,896 |
+
+- The product has a two-hundredth, which keeps the full office under 30,000 maps. At 18:00 these changes gain nothing (400 s against 398).
+- In the last row, one map of 1.1 GB that its floor lacked was fetching for 90 s. Such a map gets recipes, and would rebuild from 8 GB of parity. Maps of over 600 MB no longer do. That was not timed by itself.
+- **Three homes.** An exodus takes a PC within the 260 s of gathering and reducing the busiest key with a chance of 14%. With ten such keys, two homes are both lost on about 18% of such nights,
+  and three on 3%, for 1% more gathering. That is arithmetic; no test has a range so large.
+- **Verified trims swamped the leader.** Each disk's time was budgeted, but not the leader's: 3,300 disks allowed about 4,400 trims a second, of seven messages each. 133,000 trims were pending,
+  and three of five nights stopped. Slices of 1,000 PCs showed nothing. Now 400 may be under way, and 16 during a large job.
+- **The survey** of splits took 130 ms of each 100 ms tick at a job's start, and half of the leader with 19 jobs of lower priority. The cost was cache misses in finding an object's row and a peer's floor.
+  The row index now tries the last row and the next one first. Yielding jobs share a sixteenth of the budget.
+- **Inventories** were a quarter of the leader's time in one 20 s profile, since a run that is stored but not yet logged makes the digests differ. The wait before asking now grows with the inventory.
+- **The feed** named each run's first split, only so that pieces came in the maps' order. The merge breaks every tie by itself, so that went. At 18:00 the leader sent 2.01 GB before, and 1.82 after.
+
+### The commit misses 200 ms
+
+It takes 0.39 to 0.65 s here. By stack samples: packing 10,000 manifests and taking holds 38%, the audit 22%, joining the manifests 15%, listing the runs to release 14%, and checking copies 6%.
+With a quarter of the chunks and as many ranges it still takes 0.3 s, so about half is cold code that runs once for each range. At a guessed 1 µs for each of its 145,000 chunks and 10 ns for each of 5.4 million splits, one action can't be under about 0.2 s.
+
+Two designs have been tried: moving parity and releases to later records (1.7 s to 0.44), and cheaper lookups (no gain beyond the noise). What is left is to pack each file as its last range wins,
+and to audit the maps as they complete. That would move the last check away from the commit, to spare one pause a night, so it was not built.
+
 ## Open
 
-- **An early exodus can cost 1.73 times calm.** One range was left from about 500 s to 799. It seems to have lost both of its homes: its attempts were fetching until about 620 s while lost maps ran again, and then took 180 s. An earlier run took 1.17. A third home was not tried.
+- Before the exodus, the commit comes 219 s after the last map, and the busiest key needs 186. Its homes are probably behind with gathering, since the uplinks are full.
+- A run that loses all three holders late holds a new home up for 75 s or more: the grace, and then the whole map again on a PC that must fetch its input.
+- The feed is two thirds of what the leader sends, and grows with the square of the office.
+- The simulated seat has no limit on its memory, so `--other-jobs` runs all its jobs at once.
 - A range can't be split once the maps have begun.
 - Snapshots, and a submit or put of a million files, are each still one action.
 - `lab/crowd` stays, since it loads real seats with Raft and TLS, and the Night has neither. The office's formula stays, since 100 full nights would take 12 hours.
