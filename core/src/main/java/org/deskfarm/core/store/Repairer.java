@@ -307,12 +307,13 @@ final class Repairer {
       return Outcome.MUST_WAIT;
     }
     boolean urgent =
-        need.urgent() || (mayBorrowUrgentShare(id, need) && !routineBudget.allows(reads, now));
+        need.urgent()
+            || (mayBorrowUrgentShare(id, need, reads) && !routineBudget.allows(reads, now));
     Budget budget = urgent ? urgentBudget : routineBudget;
     if (!budget.allows(reads, now)) {
       return Outcome.MUST_WAIT;
     }
-    if (repairTask.buildsParity()) {
+    if (repairTask.buildsParity() && !urgent) {
       addDeliveries(repairTask, need);
     }
     double share = urgent ? URGENT_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
@@ -323,11 +324,15 @@ final class Repairer {
     return Outcome.STARTED;
   }
 
-  /** For a chunk that one floor's power cut would put out of reach, while that share is idle. */
-  private boolean mayBorrowUrgentShare(long id, Need need) {
-    return need == Need.EXTRA_COPY
-        && !shuffling
-        && members.confined(table.holders(id))
+  /**
+   * While that share is idle, and one object at a time: for a chunk that one floor's power cut
+   * would put out of reach, and for parity that only the trunk holds back.
+   */
+  private boolean mayBorrowUrgentShare(long id, Need need, List<Budget.Flow> reads) {
+    return !shuffling
+        && (need == Need.EXTRA_COPY
+            ? members.confined(table.holders(id))
+            : need == Need.PARITY && routineBudget.quickerApart(reads, 1))
         && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
   }
 
