@@ -326,6 +326,15 @@ final class JobLedger {
     return job.committed() && names.exists(name) && names.chunks(name) == job.output;
   }
 
+  /** Whether a name at the top is among so many neighbours, from the first on. */
+  private boolean spans(String first, int count, String name) {
+    return name.equals("/" + first)
+        || names.all().stream()
+            .dropWhile(each -> !each.equals("/" + first))
+            .limit(count)
+            .anyMatch(name::equals);
+  }
+
   /** Leaves out a folder in which the leader rightly found no files, whatever came since. */
   private List<String> read(SubmitJob spec, Admitted admitted, boolean chosen, int askedAt) {
     return spec.getInputsList().stream()
@@ -337,7 +346,8 @@ final class JobLedger {
                     || admitted.getInput().getFoldersList().stream()
                         .anyMatch(
                             run ->
-                                run.getFolder().equals(name) || name.equals("/" + run.getFirst())))
+                                run.getFolder().equals(name)
+                                    || spans(run.getFirst(), run.getIdsCount(), name)))
         .toList();
   }
 
