@@ -68,7 +68,8 @@ last as long as the leader's patience with a sleeping keeper of the sealed copy,
 
 ## On real peers
 
-At d26f0b3, with 24 local peers on a loaded machine.
+At d26f0b3, on a loaded machine, `bench/morning --gb 1.2 --chunk-size 4MB` met 3 mornings of 3. The output was read in 2.0 to 2.6 s, the new job took 2.4 to 2.6 s, and all 308 chunks
+of the history were in reach. These had 24 local peers:
 
 | What happened | Outcome |
 |---|---|

@@ -63,4 +63,6 @@ The first variant was a wrong guess. The builder had all it needed at once, so i
 On two floors it would have doubled an output's crossings. Sums cost a reading of the group for each object, so they are chosen by time and not by bytes: with a
 20 Gb/s trunk one shared reading always wins. A group's terms now keep to one other floor, since each floor sends a sum of its own.
 
-116 s is near the limit. Half of a 40 Mb/s link is all that parity may use, so a seed with more fresh output can still miss it.
+116 s was near the limit, and the next 160 seeds had one over it: 3,000,612, with 335 chunks. Its links' half share was booked for about 110 s of the 120, while the share for last copies
+lay idle once the copies were made. Parity that only the trunk holds back may now borrow that too, one sum at a time, so that a last copy never waits long. Its last order then came
+at 106 s. The three shares are all that repair has, so a seed with still more fresh output can miss the limit.

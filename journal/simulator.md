@@ -117,12 +117,13 @@ The search from 2,000,000 was stopped by its time limit, so there may be others 
 
 ## The seeds after kept state
 
-Four failed.
+Of about 10,000 seeds, five failed. The first row is from an earlier search.
 
 | Seed | Cause | Fix |
 |---|---|---|
 | 283, at 7cb7e3e | A full disk evicted the only sound copy | [Copies are read before a trim](headroom.md#a-surplus-that-wasnt-one) |
-| 3,000,356 and 3,000,390 | Protection took over 120 s on three floors | [Repair uses every floor's link](repair-order.md#three-floors) |
+| 3,000,737, at 0db06a0 | The model was wrong. A day had been empty, and was put again while a submit was on its way. The job rightly read it, but the model knew a run of files only by its first name | The model follows the whole run |
+| 3,000,356, 3,000,390 and 3,000,612 | Protection took over 120 s on three floors | [Repair uses every floor's link](repair-order.md#three-floors) |
 | 2,001,402 | A job stalled for good. Two maps ran again on a PC that passed no data, and reduces that waited for them filled every other PC's limit of attempts, so no backup could start | A map's backup goes before reduces and outside that limit. Waiting reduces no longer count against the budget of backups |
 
 The stall is the twin of one that [the audit](outside-audit.md) found for pending maps. That fix let those past the limit, and forgot the late ones.
