@@ -117,7 +117,7 @@ The search from 2,000,000 was stopped by its time limit, so there may be others 
 
 ## The seeds after kept state
 
-Of 8,160 seeds, on three builds from d26f0b3 to 0db06a0, five failed. 5,000 were plain, 400 large, 2,000 with a narrow trunk and 760 with kept state. The first row is from an earlier search.
+Of 10,260 seeds, on three builds from d26f0b3 to 0db06a0, five failed. 7,100 were plain, 400 large, 2,000 with a narrow trunk and 760 with kept state. The first row is from an earlier search.
 
 | Seed | Cause | Fix |
 |---|---|---|
