@@ -44,10 +44,12 @@ import org.deskfarm.cli.office.UserCommand;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.cli.windows.TypedArguments;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.IoThreads;
 import org.deskfarm.peer.owner.Caretaker;
 import picocli.CommandLine;
@@ -97,7 +99,8 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(String[] arguments) throws Exception {
+  public static void main(String[] given) throws Exception {
+    String[] arguments = Platform.WINDOWS ? TypedArguments.after(Main.class, given) : given;
     NativeLibraries.chooseFolder();
     if (arguments.length == 4 && List.of(arguments).subList(0, 3).equals(SERVICE)) {
       System.exit(runService(Path.of(arguments[3])));

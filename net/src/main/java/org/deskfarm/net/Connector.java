@@ -12,6 +12,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -123,6 +124,8 @@ final class Connector implements AutoCloseable {
         new ServerBootstrap()
             .group(IoThreads.GROUP)
             .channel(NioServerSocketChannel.class)
+            // Every PC calls a new leader at once, and Windows refuses all beyond Netty's 200.
+            .option(ChannelOption.SO_BACKLOG, Math.max(NetUtil.SOMAXCONN, 4096))
             .childOption(ChannelOption.ALLOCATOR, Buffers.SHARED)
             .childHandler(
                 watching(() -> new Guard(tls.toAnswerCaller(), authority, revocations, acceptor)))

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -28,7 +29,10 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(folder, ".", ".tmp");
     try {
       Files.writeString(draft, text, WRITE, SYNC);
-      Files.move(draft, file, ATOMIC_MOVE);
+      BusyFiles.retrying(() -> Files.move(draft, file, ATOMIC_MOVE));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(file + " was in use");
     } finally {
       Files.deleteIfExists(draft);
     }

@@ -41,9 +41,12 @@ public final class Tokens {
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(packed.toByteArray());
   }
 
-  /** White space is ignored, since mail and chat programs break long lines. */
+  /**
+   * White space is ignored, since mail and chat programs break long lines. So are a byte order mark
+   * and zeros, since PowerShell saves a token in UTF-16.
+   */
   public static Profile decode(String text) throws IOException {
-    String word = text.replaceAll("\\s", "");
+    String word = text.replaceAll("[\\s\\x00\\x{FEFF}\\x{FFFD}]", "");
     if (!word.startsWith(PREFIX)) {
       throw new IOException("that is not a token: one starts with " + PREFIX);
     }

@@ -1,6 +1,8 @@
 package org.deskfarm.net;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -40,6 +42,12 @@ class FuzzTest {
 
   private interface Decoder {
     void decode(byte[] input) throws Exception;
+  }
+
+  @Test
+  void aTokenThatPowerShellSavedIsRead() throws Exception {
+    byte[] saved = ("\uFEFF" + Tokens.encode(profile) + "\r\n").getBytes(UTF_16LE);
+    assertThat(Tokens.decode(new String(saved, UTF_8)).peers()).isEqualTo(profile.peers());
   }
 
   @Test

@@ -40,7 +40,7 @@ public final class Confinement {
   static Optional<Launcher> on(Platform platform, Path folder) throws IOException {
     Optional<Launcher> launcher = of(folder, platform::confining);
     if (platform.runsAsLocalSystem()) {
-      log.warn("As LocalSystem, a job could do anything to this PC. Run the peer as LocalService.");
+      log.warn("As LocalSystem, a job could do anything to this PC. Use `deskfarm peer install`.");
       return Optional.empty();
     }
     if (!launcher.equals(Optional.of(Launcher.PLAIN))) {

@@ -8,14 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import javax.xml.xpath.XPath;
-import javax.xml.xpath.XPathConstants;
 import javax.xml.xpath.XPathFactory;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.xml.sax.InputSource;
 
 class ConfinementTest {
   private static final XPath XPATH = XPathFactory.newInstance().newXPath();
@@ -40,17 +38,6 @@ class ConfinementTest {
     Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\nconfine_jobs = false\n");
     assertThat(Confinement.on(windows(false), folder)).contains(Launcher.PLAIN);
     assertThat(Confinement.on(windows(true), folder)).isEmpty();
-  }
-
-  /** Each version of WinSW reads one spelling, and takes LocalSystem if that is missing. */
-  @Test
-  void theWindowsServiceNamesItsAccountForBothVersionsOfItsWrapper() throws Exception {
-    var service = new InputSource(Path.of("../packaging/service/deskfarm-service.xml").toString());
-    Object account = XPATH.evaluate("/service/serviceaccount", service, XPathConstants.NODE);
-
-    assertThat(XPATH.evaluate("concat(domain, '\\', user)", account))
-        .isEqualTo(XPATH.evaluate("username", account))
-        .isEqualTo("NT AUTHORITY\\LocalService");
   }
 
   private static Platform windows(boolean asLocalSystem) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.ShippedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ final class Shipping implements AutoCloseable {
     Path source = local(mark < 0 ? argument : argument.substring(0, mark));
     String name = mark < 0 ? String.valueOf(source.getFileName()) : argument.substring(mark + 1);
     BasicFileAttributes kind = Files.readAttributes(source, BasicFileAttributes.class);
-    if (!kind.isDirectory() && !kind.isRegularFile()) {
+    if (Platform.isSpecialFile(kind)) {
       throw new IOException(source + " is neither a file nor a folder");
     }
     if (name.equals(namesBySource.put(source.toRealPath(), name))) {
@@ -131,7 +132,8 @@ final class Shipping implements AutoCloseable {
       for (Path entry : entries) {
         String name = folder.relativize(entry).toString().replace(File.separatorChar, '/');
         boolean isFolder = Files.isDirectory(entry);
-        if (!isFolder && !Files.isRegularFile(entry)) {
+        if (!Files.exists(entry)
+            || Platform.isSpecialFile(Files.readAttributes(entry, BasicFileAttributes.class))) {
           throw new IOException(entry + " is neither a file nor a folder");
         }
         var header = new ZipEntry(isFolder ? name + "/" : name);

@@ -20,7 +20,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm peer}. */
-@Command(name = "peer", description = "Join or run this PC; list, drain or revoke any.")
+@Command(
+    name = "peer",
+    subcommands = {ServiceCommands.Install.class, ServiceCommands.Uninstall.class},
+    description = "Join or run this PC; list, drain or revoke any.")
 public final class PeerCommand extends AccessCommand {
   private static final Duration DRAIN_POLL = Duration.ofSeconds(1);
   private static final int LONGEST_TOKEN = 20_000;

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.deskfarm.cli.windows.FolderRights;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.PrivateFiles;
@@ -43,5 +45,8 @@ final class PeerFolder {
       }
     }
     PrivateFiles.makeFolder(path());
+    if (Platform.WINDOWS) {
+      FolderRights.restrict(path());
+    }
   }
 }

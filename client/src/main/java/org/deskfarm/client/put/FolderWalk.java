@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.deskfarm.engine.process.Platform;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a put's files, and those that links would have it store twice. */
@@ -80,7 +81,7 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
 
   @Override
   public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-    if (!attributes.isRegularFile()) {
+    if (attributes.isSymbolicLink() || Platform.isSpecialFile(attributes)) {
       String kind = attributes.isSymbolicLink() ? "a broken link" : "a pipe, socket or device";
       throw new IOException(file + " is " + kind + ", which can't be stored");
     }

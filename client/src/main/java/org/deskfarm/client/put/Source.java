@@ -13,6 +13,7 @@ import java.util.List;
 import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Paths;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Refusal;
 
@@ -39,7 +40,7 @@ public final class Source {
 
   /** Follows symbolic links. Whatever can't be stored is refused now, before a byte is sent. */
   public static Source of(Path path, Links links) throws IOException {
-    if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
+    if (Platform.isSpecialFile(Files.readAttributes(path, BasicFileAttributes.class))) {
       return of(Files.newInputStream(path));
     }
     var walk = new FolderWalk(path, links);

@@ -1,16 +1,13 @@
 package org.deskfarm.engine.process;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Little but what the JDK can do: orphans aren't found, and a script's memory isn't measured. */
+/** Little but what the JDK can do: orphans aren't found, and only Windows measures memory. */
 final class OtherPlatform implements Platform {
-  private static final boolean WINDOWS = File.separatorChar == '\\';
-
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
     return Optional.empty();
@@ -73,6 +70,6 @@ final class OtherPlatform implements Platform {
 
   @Override
   public boolean holdMoreThan(List<ProcessHandle> processes, long bytes) {
-    return false;
+    return WINDOWS && processes.stream().mapToLong(WindowsMemory::residentBytes).sum() > bytes;
   }
 }

@@ -1,14 +1,26 @@
 package org.deskfarm.engine.process;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 
 /** What running other people's programs needs from the operating system. */
 public interface Platform {
+  boolean WINDOWS = File.separatorChar == '\\';
+
   Platform CURRENT =
       System.getProperty("os.name").equals("Linux") ? new LinuxPlatform() : new OtherPlatform();
+
+  /**
+   * Whether this is a pipe, socket or device. On Windows the JDK calls every reparse point "other",
+   * and deduplicated and cloud files are those.
+   */
+  static boolean isSpecialFile(BasicFileAttributes attributes) {
+    return attributes.isOther() && !WINDOWS;
+  }
 
   /** A command that runs the given one, and whatever it starts, below the owner's programs. */
   List<String> atLowPriority(List<String> command);

@@ -2,11 +2,13 @@ package org.deskfarm.engine.process;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** A process together with everything that it started. */
 public final class ProcessTree {
-  /** How the JDK reports a process that SIGTERM ended. */
-  private static final int TERMINATED = 128 + 15;
+  /** The status after SIGTERM, and those with which Windows ends processes as it shuts down. */
+  private static final Set<Integer> TERMINATED =
+      Set.of(128 + 15, 0xC000013A, 0xC000026B, 0x40010004);
 
   private static final long DEPARTURE_MILLIS = 3000;
 
@@ -39,7 +41,7 @@ public final class ProcessTree {
    * So before a terminated process is blamed, the peer gets time to go, or to cancel the task.
    */
   public static void allowForDeparture(int exitStatus) throws InterruptedException {
-    if (exitStatus == TERMINATED) {
+    if (TERMINATED.contains(exitStatus)) {
       Thread.sleep(DEPARTURE_MILLIS);
     }
   }

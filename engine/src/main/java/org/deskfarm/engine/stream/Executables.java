@@ -97,7 +97,9 @@ final class Executables {
     return candidates
         .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
         .map(Path::toString)
-        .findFirst();
+        .findFirst()
+        // Python's own installer puts only this launcher on the PATH.
+        .or(() -> program.equals("python3") ? installed("py.exe") : Optional.empty());
   }
 
   /** Python's installers for Windows make no python3.exe. */

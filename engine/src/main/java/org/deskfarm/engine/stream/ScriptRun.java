@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.engine.TaskContext;
@@ -28,8 +29,8 @@ final class ScriptRun {
 
   private static final long TRICKLE_PAUSE_NANOS = 250_000;
 
-  /** A shell's status for "command not found". */
-  private static final int NOT_FOUND = 127;
+  /** "Command not found" from a shell and from cmd.exe, and Windows's "DLL not found". */
+  private static final Set<Integer> NOT_FOUND = Set.of(127, 9009, 0xC0000135);
 
   private static final int KILLED_BY_SIGNAL = 128;
 
@@ -149,7 +150,7 @@ final class ScriptRun {
   private TaskException badExit(int status) throws InterruptedException {
     ProcessTree.allowForDeparture(status);
     String message = subject + " exited with status " + status;
-    if (status == NOT_FOUND) {
+    if (NOT_FOUND.contains(status)) {
       return new TaskException(Blame.HOST, message + ": a program that it calls is missing here.");
     }
     boolean signalled = status > KILLED_BY_SIGNAL && status < KILLED_BY_SIGNAL + 32;

@@ -6,15 +6,19 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.Inet4Address;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import org.deskfarm.engine.process.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,21 +30,25 @@ final class Link implements Closeable {
 
   private final SocketChannel socket;
 
-  private Link(SocketChannel socket) {
+  private Link(SocketChannel socket) throws IOException {
     this.socket = socket;
+    if (Platform.WINDOWS) {
+      socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    }
   }
 
   /** The peer's end, until its worker has connected. */
   static final class Invitation implements Closeable {
     private final ServerSocketChannel server =
-        ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+        ServerSocketChannel.open(
+            Platform.WINDOWS ? StandardProtocolFamily.INET : StandardProtocolFamily.UNIX);
     private final byte[] secret = new byte[SECRET_BYTES];
-    private final Path path;
+    private final SocketAddress address;
 
     Invitation() throws IOException {
       // In the system's temporary folder: the worker's own may have too long a path for a socket.
       try {
-        path = ((UnixDomainSocketAddress) server.bind(null).getLocalAddress()).getPath();
+        address = server.bind(Platform.WINDOWS ? loopback(0) : null).getLocalAddress();
       } catch (IOException e) {
         server.close();
         throw e;
@@ -51,7 +59,10 @@ final class Link implements Closeable {
     /** Tells the worker where to connect, and waits until it has or the invitation is closed. */
     Link accept(OutputStream workersInput) throws IOException {
       try (var out = new DataOutputStream(workersInput)) {
-        out.writeUTF(path.toString());
+        out.writeUTF(
+            address instanceof InetSocketAddress tcp
+                ? Integer.toString(tcp.getPort())
+                : ((UnixDomainSocketAddress) address).getPath().toString());
         out.write(secret);
       }
       // Other jobs run under the same account, and could connect too.
@@ -67,16 +78,29 @@ final class Link implements Closeable {
     @Override
     public void close() throws IOException {
       server.close();
-      Files.deleteIfExists(path);
+      if (address instanceof UnixDomainSocketAddress file) {
+        Files.deleteIfExists(file.getPath());
+      }
     }
   }
 
   /** The worker's end. */
   static Link connect(InputStream invitation) throws IOException {
     var in = new DataInputStream(invitation);
-    Link link = new Link(SocketChannel.open(UnixDomainSocketAddress.of(in.readUTF())));
+    String place = in.readUTF();
+    Link link =
+        new Link(
+            SocketChannel.open(
+                Platform.WINDOWS
+                    ? loopback(Integer.parseInt(place))
+                    : UnixDomainSocketAddress.of(place)));
     link.write(ByteBuffer.wrap(in.readNBytes(SECRET_BYTES)));
     return link;
+  }
+
+  /** For Windows, whose Unix sockets can't be tried under Wine. */
+  private static SocketAddress loopback(int port) {
+    return new InetSocketAddress(Inet4Address.ofLiteral("127.0.0.1"), port);
   }
 
   /** An interrupt closes the link, so a thread that runs a job's code must not call this. */

@@ -3,15 +3,14 @@ package org.deskfarm.peer.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.deskfarm.net.BusyFiles.retrying;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -35,7 +34,6 @@ final class ObjectFolder implements Closeable {
   private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
 
   /** Pauses that double from 10 ms: about 2.5 s in all. */
-  private static final int RETRIES = 8;
 
   /** Damaged copies are kept for a person to look at, each in one of this many places. */
   private static final int QUARANTINE_PLACES = 4;
@@ -180,24 +178,5 @@ final class ObjectFolder implements Closeable {
       throw new IOException(file + " is damaged, or was written by a newer version of deskfarm");
     }
     return HexFormat.fromHexDigitsToLong(label.group(1));
-  }
-
-  private interface Step {
-    void run() throws IOException;
-  }
-
-  /** Windows won't rename or delete a file that a reader or a virus scanner has open. */
-  private static void retrying(Step step) throws IOException, InterruptedException {
-    for (int retry = 0; ; retry++) {
-      try {
-        step.run();
-        return;
-      } catch (FileSystemException e) {
-        if (retry == RETRIES || e instanceof NoSuchFileException) {
-          throw e;
-        }
-        Thread.sleep(10L << retry);
-      }
-    }
   }
 }
