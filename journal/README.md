@@ -111,6 +111,8 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Forecasting a job's end](forecast.md)
 - [Feature levels](feature-levels.md), for upgrades without a stop
 - [Rolling out](rollout.md) under systemd and Wine
+- [The Windows package](windows-package.md)
+- [Staying awake](staying-awake.md), and the login screen
 - [What the dashboard may cost the coordinator](dashboard.md)
 - [An S3 gateway](gateway.md) that never mixes two versions
 - [Parquet as an input](parquet.md)
