@@ -71,7 +71,7 @@ class Client:
             out, error = process.communicate()
             self.check("every command ends", False, words)
         answer = Answer(process.returncode, out, error.decode(errors="replace"), start, self.now())
-        self.note(f"call {words[0]} -> {answer.status}",
+        self.note(f"call {words[2 if words[0] == '--profile' else 0]} -> {answer.status}",
                   f"from {start:.2f} {' '.join(map(str, words))} | {len(out)} bytes | {answer.error[-400:]!r}")
         return answer
 

@@ -2,13 +2,18 @@
 import collections
 import csv
 from pathlib import Path
+from typing import Iterable
 
 RETENTION, COVER = 5_000_000, 95_000_000
 
 
 def answer(folder: Path) -> list[bytes]:
+    return answer_of(folder.iterdir())
+
+
+def answer_of(files: Iterable[Path]) -> list[bytes]:
     claims = collections.defaultdict(list)
-    for path in folder.iterdir():
+    for path in files:
         with open(path, newline="", encoding="utf-8-sig") as file:
             for row in csv.DictReader(file):
                 claims[row["policy_id"], row["loss_date"][:4], row["claim_id"]].append(
