@@ -88,8 +88,10 @@ final class JobsIT {
           farm.ok("run", "risk", "--input", "/gz/" + name, "--output", name, "--maps", 6, "--json")
               .out();
       assertThat(farm.lines(name)).isNotEmpty().isEqualTo(RiskOracle.answer(plain));
-      int maps = JsonParser.parseString(report).getAsJsonObject().get("maps").getAsInt();
-      assertThat(maps > 1).isEqualTo(name.equals("both"));
+      var figures = JsonParser.parseString(report).getAsJsonObject();
+      assertThat(figures.get("maps").getAsInt() > 1).isEqualTo(name.equals("both"));
+      assertThat(figures.get("input_bytes").getAsLong())
+          .isEqualTo(Files.size(name.equals("both") ? plain.resolve("claims.csv") : packed));
     }
     assertThat(farm.begin("run", "risk", "--input", "/gz/short", "--output", "short").await().err())
         .contains("the gzip file is cut short");

@@ -387,7 +387,7 @@ public final class JobTable {
       long time) {
     storage.freezeInput(
         history.id(), admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles());
-    history.started(admitted, input, time);
+    history.started(admitted, input.asReadBy(spec.getProgram()), time);
     var image =
         JobImage.newBuilder()
             .setSpec(spec.toBuilder().setReducers(admitted.getReducers()))
