@@ -29,7 +29,10 @@ final class Inode {
   record Origin(long job, boolean altered) {}
 
   final String owner;
-  final long createdMillis;
+
+  /** Of a folder: when it got its name. Readers tell one version of a name from another by it. */
+  long createdMillis;
+
   @Nullable Origin origin;
 
   /** How many jobs have pinned this file. */

@@ -124,7 +124,7 @@ final class Namespace {
     }
     checkFits(to, node, user);
     String parentOwner = parentOwner(to, node, user, owned);
-    attach(to, root.detach(Paths.names(from)), parentOwner, false);
+    attach(to, renamed(root.detach(Paths.names(from)), owned), parentOwner, false);
   }
 
   /** Removes all that was matched, or nothing. */
@@ -165,7 +165,8 @@ final class Namespace {
     String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
     checkFits(to, item.node(), user);
     trash.take(item);
-    attach(to, item.node(), parentOwner(to, item.node(), user, owned), false);
+    Inode node = to.equals(path) ? item.node() : renamed(item.node(), owned);
+    attach(to, node, parentOwner(to, node, user, owned), false);
   }
 
   void emptyTrash(String typed, Identity user) {
@@ -196,6 +197,14 @@ final class Namespace {
   /** As `mv` reads a target that ends in a slash: a folder may become it, a file never does. */
   private String inFolder(String folder, String from, Inode node) {
     return node.isFolder() && find(folder) == null ? folder : Paths.join(folder, Paths.name(from));
+  }
+
+  /** The folders of one put share a date, so one could pass for another. Protocol 1 let it. */
+  private Inode renamed(Inode node, boolean owned) {
+    if (owned && node.isFolder()) {
+      node.createdMillis = clock.date;
+    }
+    return node;
   }
 
   private String parentOwner(String path, Inode node, Identity user, boolean owned) {

@@ -133,6 +133,26 @@ class NamespaceTest {
     refused("nothing of yours", () -> restore(ANN, "/a"));
   }
 
+  /** The gateway would otherwise mix their files under that name. */
+  @Test
+  void foldersOfOnePutThatTakeOneNameInTurnDifferInDate() {
+    put(ANN, "/all", "a/f", "b/f", "c/f");
+    remove(ANN, "/all/c");
+    long time = 1;
+    for (StoreRecord.Builder change :
+        List.of(
+            StoreRecord.newBuilder().setMove(Move.newBuilder().setFrom("/all/a").setTo("/now")),
+            StoreRecord.newBuilder().setMove(Move.newBuilder().setFrom("/all/b").setTo("/now")),
+            StoreRecord.newBuilder()
+                .setRestore(Restore.newBuilder().setPath("/all/c").setTo("/now")))) {
+      catalogue.apply(change.setOwned(true).build(), ANN, ++time);
+
+      assertThat(catalogue.names.get("/now").createdMillis).isEqualTo(time);
+      assertThat(catalogue.names.get("/now/f").createdMillis).isEqualTo(1);
+      remove(ANN, "/now");
+    }
+  }
+
   private void refused(String reason, ThrowingCallable action) {
     List<ByteString> before = catalogue.snapshot();
     assertThatThrownBy(action).isInstanceOf(Refused.class).hasMessageContaining(reason);
