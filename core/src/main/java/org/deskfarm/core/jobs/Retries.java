@@ -82,7 +82,8 @@ final class Retries {
       return;
     }
     boolean disksFull = false;
-    if (context.now() >= roomReviewAt) {
+    // The first PCs to find a new leader may be the full ones.
+    if (context.now() >= roomReviewAt && context.sessionManager.settled()) {
       roomReviewAt = context.now() + ROOM_REVIEW_MILLIS;
       disksFull = disksFull();
     }
@@ -105,7 +106,7 @@ final class Retries {
                 disk ->
                     disk.getFreeBytes() < LEAST_FREE * (disk.getFreeBytes() + disk.getUsedBytes()))
             .count();
-    return !context.store.writeRefusal().isEmpty() || 2 * full > present.size();
+    return context.store.outOfRoom() || 2 * full > present.size();
   }
 
   /** The oldest of the user who has most, so that one user's failures don't push out another's. */

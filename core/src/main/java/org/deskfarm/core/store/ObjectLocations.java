@@ -45,6 +45,9 @@ public interface ObjectLocations {
   /** Why writes are being refused; empty if none has been lately. */
   String writeRefusal();
 
+  /** Whether a write was lately refused for want of room, or most disks stay nearly full. */
+  boolean outOfRoom();
+
   /** Repair's share of the link between floors is a share of this, if it is less than is stated. */
   void trunkCarries(double bytesPerSecond);
 

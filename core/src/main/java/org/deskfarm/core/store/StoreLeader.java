@@ -300,13 +300,18 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public boolean outOfRoom() {
+    return placer.headroom.exhausted(members.everyReconciled());
+  }
+
+  @Override
   public void trunkCarries(double bytesPerSecond) {
     replicaReports.repairer.trunkCarries(bytesPerSecond);
   }
 
   /** The chance to resume a put gives way to writes that need its room now. */
   private void abortSilentPutsIfFull() {
-    if (placer.headroom.exhausted(members.everyReconciled())) {
+    if (outOfRoom()) {
       for (int lease : catalogue.puts.silentFor(SILENT_PUT_MILLIS)) {
         recorder.append(
             StoreRecord.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)), () -> {});

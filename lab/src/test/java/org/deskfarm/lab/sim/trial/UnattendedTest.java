@@ -75,6 +75,22 @@ class UnattendedTest {
   }
 
   @EverySeed
+  void aFailedJobsWorkOutlastsAWriteThatLacksOnlyPeers(long seed) {
+    var scene = new Scene(seed, 3);
+    long job = failed(scene);
+    Pc away = scene.office.leader();
+    away.crash();
+    scene.office.runFor(10_000);
+    long other = scene.submit(scene.generator(300, 1));
+    scene.office.runFor(30_000);
+    away.start();
+    scene.awaitCommit(other);
+
+    assertThat(scene.retry(job).getRefusal().getMessage()).isEmpty();
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
   void aChainGoesOnWithoutItsClientOrItsLeader(long seed) {
     var scene = new Scene(seed, 6);
     SubmitJob.Builder first = scene.job(Code.Kind.STEADY, 2_000, 2);
