@@ -156,3 +156,60 @@ The answer was right, and no finished map ran again. `repair_bytes` was 387 MB, 
 Over the whole job, the copies of input and parity took 0.3% of the busiest port, and 2.3% of the trunk
 for those that had to cross. With four copies of each chunk this exodus leaves little to repair, so the budget never
 binds; `RepairTest` is what shows it holding under pressure.
+
+## In detail
+
+### What `deskfarm audit` does
+
+Eight clients put, get, list, move and remove files and folders, and submit and cancel jobs, on a few
+names at a time. The job sends each numbered record to a random reducer. Half the clients give up after
+1 s, which leaves calls whose outcome is unknown. All of it happens in a new folder, `/audit-…`, which
+is removed if all was well.
+
+With `--peers`, faults come in spells of one to four: crash, leave, sleep, cut, wipe, an old disk put
+back, and every peer killed. They hit the leader, up to a majority of the seats, or any peers. A spell
+costs at most two disks (one, with fewer than five peers), and the next waits for repair.
+
+| It exits 1 if | Promise |
+|---|---|
+| A read gives bytes that no put wrote, or a name can't be read once the faults have stopped | 1 |
+| An output lacks or repeats a record | 2, 5 |
+| An output lacks a part file | 3 |
+| No order of the calls, one at a time and within their real times, explains the answers. An unanswered call may be placed at any time after its start, or nowhere; a refused one must have had no effect | 1, 2, 3 |
+| A finished map ran again, though fewer than three peers were out during the job. Checked only with `--peers` | 4 |
+| A job fails, one submit makes two jobs, or a peer stops by itself or never rejoins | 5 |
+| Jobs or repair are unfinished 2 minutes after the faults stop | 1, 5 |
+
+It then keeps `history.txt`, with every call and fault, and the peers' logs. The seed draws the calls
+and the faults, but timing is real, so a run doesn't repeat exactly. Files are small, up to 2 MB.
+`HistoryTest` and `ContentTest` check the checker on doctored histories.
+
+### Failures known from other systems
+
+| Failure | Test |
+|---|---|
+| A random map runs again, and rows are doubled | `JobFaultsIT.aRandomMapsOutputIsDestroyedAfterHalfTheReducers` |
+| Two attempts commit | `JobFaultsIT.aMapperAReducerAndTheLeaderSleepAndChangeNothingWhenTheyWake` |
+| A finished job runs again after a failover | `RetriesTest.losingTheLeaderAroundTheCommitLeavesOneJobWithOneOutcome` |
+| Workers hash a key differently | `JobFaultsIT.pcsWithOtherLocalesAndHashSeedsStillReduceEachKeyOnce` |
+| A write is acknowledged after sealing | `WritingTest.whateverIsAcknowledgedReadsBackThoughWritesRaceWithCancels` |
+| A missing spill is taken as empty | `ShuffleTest.aSpillThatIsEmptiedOrCutShortFailsTheAttempt`, `aPieceThatIsGoneIsNotTakenAsEmpty` |
+| A record doubles at a chunk's edge | `ExactlyOnceTest.linesOfEveryEnding`, `rowsInOtherEncodingsAndGzip` |
+| A quoted line break is cut | `ExactlyOnceTest.rowsWithQuotedLineBreaks` |
+| A byte order mark joins the first record | The same, with and without a mark |
+| A script's truncated output succeeds | `BrokenScriptsTest.aMapperThatLeavesInputUnreadFailsUnlessItMeansTo`, `aMapperThatExitsHalfWayFailsWithItsLastWords` |
+| A script's pipes deadlock | `BrokenScriptsTest.floodsOnBothPipesBeforeAnyInputIsReadDoNotDeadlock` |
+| Old and new leaders both delete | `ReconcilingTest.anOldLeadersDeleteCannotAddToANewLeadersTrim` |
+| A copy is deleted before its successor is safe | `RepairTest.aDestinationThatDiesCostsNoCopy`, `ReconcilingTest.aTrimIsVoidIfAKeeperLostItsCopyFirst` |
+| Deleted data returns | `ReconcilingTest.deletedDataDoesNotReturnWithItsHolder` |
+| Corruption passes as healthy | `OrdersTest.aDamagedOnlySourceIsNotCopiedAndHealsWhenAGoodOneReturns` |
+| A power cut loses acknowledged data | `WritingTest.eachHolderSyncsFileThenNameBeforeItAcknowledges`, `ConsensusTest.anEntryCommitsOnlyOnceAMajorityHasSyncedIt` |
+| A paused leader starts a repair storm | `ClocksTest.aLeaderThatWasPausedBlamesNobody` |
+| A damaged log blocks a restart, or votes | `SeatFilesTest.aTailTornAtAnyByteIsCutOffAndTheLogGoesOn`, `DisksTest.aDamagedLogDoesNotVote` |
+| A clock jumps | `ClocksTest.wallClocksThatJumpByAMonthDisturbNoTaskAndExpireNothing` |
+| Two machines have one identity | `SeatFaultsIT.aClonedDiskNeverCountsAsAnotherCopy`, `DisksTest.aClonedDiskVotesOnce` |
+| An address is reused | `JobFaultsIT.twoPeersSwapAddressesInMidJob` |
+| Departures use up retries | `RetriesTest.tenEvictionsOfOneTaskDontFailItsJob`, `aMapThatAlwaysThrowsFailsItsJobAfterFourTries` |
+| Reducers starve a map | `RetriesTest.waitingReducersNeverStarveARerun` |
+| A disk fills in mid-write | `WritingTest.aDiskThatFillsMidWriteStopsAtTheReserveAndKeepsNothing` |
+| An open file can't be renamed | `WritingTest.filesInUseAreTriedAgain`, `SeatFilesTest.aRenameThatFailsForAWhileOnlyDelaysTheSync` |

@@ -46,3 +46,26 @@ answer changes nothing, and counts as eight looks of a tick's 5,000. The minute 
 and the rejoining 13%. The price is that the queue fills more slowly in a mass departure.
 
 `status` takes 1 to 21 ms for 4,000 peers, so its scan was left alone.
+
+## In detail
+
+### The store's cost to a leader
+
+The store's side of a leader, with 4,000 modelled peers and 2 million objects, on one core of a busy
+32-core server. Heartbeats, sockets and Raft are not in these figures.
+
+    mvn -pl lab -am test -Dtest=CoordinatorBenchmark -Dsurefire.failIfNoSpecifiedTests=false
+
+| What | Cost |
+|---|---|
+| The catalogue, with its manifests | up to 153 MB; 405 MB at 5.5 million objects |
+| A snapshot | 53 MB, and 0.13 to 0.23 s of the seat's thread; 146 MB and 0.2 to 0.4 s at 5.5 million |
+| Restoring one | 0.5 to 0.8 s; 2.1 s at 5.5 million |
+| A calm minute | 0.7% of a core |
+| The minute after 3,000 peers leave at once | 23% of a core; 180 ms for the longest tick |
+| The minute in which they rejoin | 13% of a core; 56 ms |
+| `status` | 1 to 15 ms |
+
+60 TB of claims in chunks of the default size make 5.5 million objects, parity included. Put so much
+with `--chunk-size 64MB`, which makes 1.9 million. `fsck` of a large folder takes time in proportion to
+its chunks. [The office model](../docs/office-model.md) has the store's traffic and disk use over 100 nights.

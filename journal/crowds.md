@@ -143,3 +143,17 @@ kill a peer that is stuck when its owner returns. Unmapping clean pages at rest 
 
 Of a peer's 0.3% of a core, 0.12 is its heartbeat on the I/O thread and 0.10 the deciding thread's six wakings a second. The compiler is
 most of the rest, in the first minutes. An `owner_command` costs a process at each look; looking less often would spend the owner's two seconds.
+
+## In detail
+
+### 4,000 peers on the first release
+
+`bench/coordinator office --one-core --trials 3`, on release 0.1.0: 2,016,000 objects, and 12 real peers with one core each. The other peers are stand-ins with real
+certificates and sessions, which move no data. The largest seat took 851 MB, and no session broke outside the failovers.
+
+| | Seconds | Share of the leader's core | Longest wait for a commit |
+|---|---|---|---|
+| Calm | 30 | 0.44 | 0.1 s |
+| A job of 9,000 maps and 400 reduces | 24 | 0.94 | 2.2 s |
+| 3,000 leave; rejoin | 60; 62 | 0.82; 0.92 | 0.5 s; 0.8 s |
+| Leader killed; frozen, until all are back | 14; 11 | 0.93; 0.65 | 0.7 s; 2.6 s |

@@ -59,3 +59,26 @@ The wrong guess was that ties cost mostly mispredicted branches, so that a sort 
 ## What is left
 
 Of a reduce, decoding is 25%, the sort 17%, formatting the output 10%, turning it into tables 13% and reading it back 8%. Of a map, encoding is about 22%, the way into and out of the buckets 15%, the job's getters and setters 15% and the sort 10%. The large steps left change an interface: output that goes straight to columns, and a map that takes a column at a time. Neither was built.
+
+## In detail
+
+### The engine alone
+
+One peer's share (a twelfth) of the 8 GB risk job with 24 reducers, on two threads: decrypting and decoding the input, the shuffle, and writing the output. No network and no syncing. Three runs on a shared 32-core AMD EPYC virtual machine with a load of 100 to 200.
+
+| CPU-seconds per GB | Map | Reduce |
+|---|---|---|
+| Fresh JVM | 5.1 to 6.6 | 3.4 to 3.8 |
+| Warm | 1.9 to 3.0 | 1.9 to 2.5 |
+
+The shuffle takes 15.8 bytes a row; its [format](../docs/formats/shuffle.md) says how. To repeat this, run `org.deskfarm.examples.EngineBenchmark` on the test class path of `examples`, with a worker's JVM options: first `prepare FOLDER RiskJob 8 24`, then `time FOLDER 12 5`.
+
+### Reading text
+
+One core of a busy, shared AMD EPYC (Zen 4) virtual machine, Temurin 25, on an 88 MB claims file in
+memory. This is the reader of text; rows that are stored as [tables](../docs/formats/tables.md) need no splitting.
+Splitting rows and reading four numbers, two dates and a text from each runs at 850 to 940
+MB/s warm, with no allocation per row; with every core busy it fell to about 550. The first pass in
+a fresh JVM takes about 0.2 s. FastCSV 4.4.0 does the same work at about 170 MB/s.
+
+To repeat it, run `org.deskfarm.engine.input.ReadBenchmark FILE` from the engine's test classes.

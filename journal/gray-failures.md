@@ -56,3 +56,14 @@ The office's size was published in hundreds, and a dozen rules changed at 100. W
 | The leader's machine runs no tasks from 64 peers on | | Whenever that costs at most one peer in 64 |
 
 One test of size stays: floors of up to 32 peers have no depots. Without it, the busiest of 24 peers was given 3.6 times its share of 720 runs, against 1.02. Parity's width follows the size too, as it must.
+
+## In detail
+
+### One ill PC
+
+A PC may send heartbeats and yet be hung, slow or firewalled. A read or a write that has another peer to go to leaves one that has kept it waiting
+for 0.75 s, at under 5 MB/s and four times as long for each byte as its other peers. It reports that, as it does a broken transfer.
+A long job fills every disk's queue, so a PC that has had tasks without a break waits for half of that time instead, or longer in a large office, up to 15 s.
+
+With five or more present, the leader suspects a peer that two others report within 15 s, or that alone reports two others, and says so in its log.
+That peer gets no tasks and is the last choice for data, for 10 s, and twice as long each time, up to 320 s. At most one peer in eight is suspected.

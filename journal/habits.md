@@ -86,3 +86,35 @@ The product's scheduler needs a 100 ms tick and reports from every attempt, whic
 for 100 nights and didn't try. The store alone took about 8 s a night at first. Before that, a repair
 pass after every finished transfer took 83% of the time and the first day didn't end within 70 s. That
 was a fault of the product, and is fixed there (33cab5c).
+
+## In detail
+
+### Placement
+
+A write is acknowledged when three peers have synced it. If three can't be had, it is refused with
+the number of peers that are present, full or unreachable. Peers are ranked by these rules, in order:
+
+1. A peer that has missed two heartbeats, or that [is suspected](../docs/store.md#one-ill-pc), comes last.
+2. Copies go to different machines.
+3. A file gets two floors. Map output goes to [its readers' floor](../docs/scheduling.md#floors), and there to [depots](../docs/scheduling.md#in-a-large-office) on a large one.
+4. Copies go to different switches. A large map output on a large floor gets two. A switch with few PCs is passed over while they have been given far more than the others.
+5. A file's copies and parity avoid peers that usually miss the jobs, and crowded disks.
+6. The peer that has been given least goes first. A peer with half the free space gets half as much.
+
+Targets are listed floor by floor, so a write crosses between floors once at most.
+
+### Habits and even disks
+
+The catalogue learns at which hours jobs run, and who is away then. Each moment counts by the bytes
+that jobs are reading, so the nightly job outweighs the small ones. Each day with a job makes up an
+eighth of the record, which survives a failover.
+
+| A peer | When | What happens |
+|---|---|---|
+| Usually misses the jobs | It has missed over 75% of their work: after six nights in a row, for a new peer | Its copies and parity move to other peers. It still runs tasks. |
+| Has a crowded disk | Its share in use is half again the cluster's, by at least 1 point; or 15 points above it | It gives up copies until it is no longer so. |
+| Has too much of one group's parity | That parity was built while few were present, and more have come | The excess moves to them. |
+
+The first rule is off unless at least half of the peers, and at least six, usually stay. The leader
+reviews the first two every two minutes. A copy is moved by making another and then trimming the first, so
+the count never falls. Moves wait while a job runs, or while most peers are away.

@@ -36,3 +36,15 @@ same flaw: it counted copies in the catalogue, and rot shows only when a copy is
 
 The first try asked by ordering a copy from no source. A holder that couldn't open its file then answered that it had it, so the check is now an order of its own.
 Parity is still dropped unchecked. That harms only a chunk whose every copy has already rotted.
+
+## In detail
+
+### Full disks
+
+Parity, extra copies and rescues that parity covers are optional. They are written only to a disk that keeps 15% of its
+room free. When a disk falls under 10%, it gives up extra copies and then parity, until it has 12.5% again. Repair builds
+them again when there is room, and until then `fsck` counts the chunks as unprotected. After a write is refused for room, disks
+also make room for one of its size. Parity stays while a chunk of its group has no holder present, or fewer than three copies.
+
+If that is not enough, a put is refused and its room is freed, and a job waits and says why. An interrupted put that has been
+silent for 30 s is then given up too, and can't be resumed.

@@ -69,3 +69,17 @@ the JVM's own figure was rejected: it says little between collections, and nothi
   of pending splits by holder, and later the winners' lists of splits and their hashes. It comes to 99 MB for the
   whole history, so the default 2 GB admits 11 such jobs and 4 GB about 33.
 - The aim was 20 in 1 GB. That came later, when [jobs could wait for memory](full-size-night.md#the-second-round).
+
+## In detail
+
+Every seat keeps the whole catalogue in its heap, which may grow to 2 GB. A put or a job that wouldn't fit on the
+smallest seat is refused at once, with the limit. The estimate is 150 MB, and:
+
+| For each | Bytes |
+|---|---|
+| Stored chunk, with its parity | 300 |
+| File, the trash's included | 450 |
+| File that a running job reads, and chunk of it | 20, and 36 |
+
+So 60 TB in 22 MB chunks takes 1 GB, and a job over all of it 100 MB more once it has begun. Jobs that don't fit beside it wait. To raise the limit, set
+`DESKFARM_PEER_MEMORY=4g` in the service's environment on the PCs that may hold a seat, and restart their peers.

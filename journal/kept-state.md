@@ -42,3 +42,16 @@ Bugs were planted one at a time, under seeds 3,000,000 to 3,000,059.
 
 [The next night's speed](next-night.md) has its own entry. A state has one key, so the runs that outlive a purge share it with those that went. A key for each map would have to reach every
 gatherer through the feed, and was not built.
+
+## In detail
+
+### The ledger's checks
+
+| Rule | Checked |
+|---|---|
+| A reduce read the band's runs and its range of the base: their digests, and at the commit their records' count and hashes | At each win, and at the commit |
+| No map has splits of two cohorts | At each win |
+| A new base was made of the old one and the maps of cohort 0, and the reduce read it and the other maps' runs | At each win, and at the commit |
+| A kept split that is mapped again has the hash that it had | At each win. If not, all kept runs are put out |
+| Some kept splits have been mapped again | The commit waits for that verdict, for a minute at most after the last reduce |
+| A file that lost its path while the job ran leaves no run in the new state | At the commit |

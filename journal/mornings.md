@@ -77,3 +77,20 @@ of the history were in reach. These had 24 local peers:
 | 4 of the 9 seats crash at once | A read took 1.3 s at most, in 3 trials |
 | All go dark, and a random 16 return | A read took 3.2 s at most, in 5 trials. Each happened to bring back a majority |
 | One floor of two crashes | **Nothing could be read** when it held 8 of the 9 seats, seconds after the cluster had formed. A read took 1.4 s when it held one |
+
+## In detail
+
+### When repair starts
+
+Their last copies are rescued once their group has a third of its width or less to spare, and absent chunks are rebuilt at an eighth. That adds about one
+more copy of them, within the limit of six for the whole store, and it is trimmed when the PCs return. The catalogue also learns, over two working days,
+which PCs stay when 60% are away. New parity and one copy go to those. A submit stores its code again if fewer than two holders are present.
+[`sim`](../docs/office-model.md) says how much can be read at noon, and [the journal](mornings.md) has the odds.
+
+### An earlier run
+
+`bench/morning` runs a job on 64 local peers, has a random 48 leave over 60 s, reads the output and runs a new job. With `--gb 1.2 --chunk-size 4MB`, on six cores of a loaded machine:
+
+| Morning | Output read | New job | Of the history's 308 chunks, out of reach | Copies on disk |
+|---|---|---|---|---|
+| 1, 2, 3 | 1.6, 1.5, 1.8 s | 4.3, 4.1, 4.9 s | 0, 0, 4 | 5.84 |

@@ -134,3 +134,31 @@ Twelve peers, 640 MB of random bytes in 161 chunks: `fsck` showed nothing unprot
 put, with 5.50 times the file on disk. Seven peers were then killed, 1.5 s apart. `cat` was
 byte-identical, and rescues had moved 197 MB (5.81 on disk). Within about 8 s of their return, trimming
 had brought that back to 5.50.
+
+## In detail
+
+### Groups and their parity
+
+A put's four copies lie two on each floor, unless one floor's disks are crowded. With 30% of the PCs away, a floor then has 91%
+of the chunks in reach. An output needs only one on each. A group of fewer than 24 chunks has one and a half parity objects for each chunk.
+Chunks of very different sizes get less parity, or in a wide group three copies. Small files of one put share [objects](../docs/formats/objects.md) and groups. A put
+of one chunk gets five copies, and job code six. A chunk whose copies are all on one floor gets one
+on another. Groups are planned at commit. What was committed on six peers or fewer gets parity when
+the seventh joins. When the cluster reaches a later row, its groups are widened, 64 at a time and not
+while a job reads them. Until its new parity is built, such a chunk has only its four copies.
+
+One peer on each floor reads a group, computes that floor's half of its parity, and sends each object
+to its holder. So a put's parity costs two readings of it and its own size, nearly all within a floor.
+A single parity object that is lost costs a reading of its group.
+
+Any `width` of a group's objects give all the others. A reader that finds no holder present rebuilds
+the chunk, from its own floor as far as it can. With 7 of 12 or 14 of 24 peers away, none of 1,000
+random draws left a chunk of 360 or 720 unreadable; with 9 of 12 or 18 of 24, most did, and a job then
+waits. [journal/parity.md](parity.md) has the method.
+
+The code is a Cauchy code over GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. Number a group's chunks
+from 0 and its parity objects after them. Parity object `b` is the sum, over the chunks `c`, of the
+chunk's stored bytes (padded with zeros) divided by `b XOR c`. It covers ciphertext and needs no key.
+
+When part of a group is deleted, the rest is regrouped within 10 s and gets new parity. Until that
+is built, those chunks have only their copies.

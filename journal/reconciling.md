@@ -57,3 +57,18 @@ Measured once, on a busy shared machine, with three copies each and stand-in ses
 
 At that size the snapshot held the loop for longer than a peer's patience.
 [catalogue-snapshots.md](catalogue-snapshots.md) has the cure.
+
+## In detail
+
+### Deleting
+
+Each heartbeat carries a digest of what the peer holds. If it differs from the catalogue's when the
+peer joins, or in the same way for 2 s, or in any way for 30 s, the leader asks for the list. A
+joining peer's copies count only after that.
+
+A copy is deleted on one of two logged facts: its lease is closed and the catalogue doesn't have the
+object, or this copy was trimmed while the named others were still held. Before any trim, three other holders, or all that are
+present, read their copies through and must find them sound. An order is void once its
+session ends, so an old leader's can't add to a new one's. Present peers free deleted data within
+seconds, and absent ones when they return. After `admin recover`, objects that the lost history may
+have committed are never deleted.

@@ -66,3 +66,49 @@ On two floors it would have doubled an output's crossings. Sums cost a reading o
 116 s was near the limit, and the next 160 seeds had one over it: 3,000,612, with 335 chunks. Its links' half share was booked for about 110 s of the 120, while the share for last copies
 lay idle once the copies were made. Parity that only the trunk holds back may now borrow that too, one sum at a time, so that a last copy never waits long. Its last order then came
 at 106 s. The three shares are all that repair has, so a seed with still more fresh output can miss the limit.
+
+## In detail
+
+### Repair
+
+A holder is present, away or lost. Away copies are remembered, and count again when they return. A
+peer that comes back with a new disk has lost its copies at once. Repair goes in this order. Within a row, what a running job reads
+comes first, then [what is read by day](../docs/store.md#reading-by-day), then the rest.
+
+| Need | What is done |
+|---|---|
+| A last present copy that parity can't rebuild; or only parity is left | copied on its own floor, or rebuilt |
+| A map output's last present copy | copied on its own floor |
+| What is read by day is nearly out of reach | copied on its own floor, or rebuilt |
+| Fewer than three copies that aren't lost | copied, to even out the floors |
+| A put's last present copy that parity can rebuild | copied on its own floor, when jobs are due and none is running |
+| Extra copies, and then parity | built. An output's start at once; a large put's wait up to 30 s for running jobs, unless a peer is away |
+| More present copies than it should have, and more than four | one is trimmed, unless it is map output |
+| A copy that should move | copied between jobs, and then trimmed |
+
+The trash keeps three copies and has its last ones rescued, but gets nothing more until it is restored. Jobs are due until one has run. After that
+they are due from the hour before one that has a quarter of their work, until half of that hour's usual work is done.
+
+So one peer's absence copies nothing. A damaged copy counts as lost. [`fsck`](../docs/commands.md#the-clusters-health) looks for them, and so does
+each peer's scrubber, at 8 MB/s once it has had no task, and nothing else has used its disk, for 30 s. A leader that is new, or was
+itself paused, repairs nothing for its first 2 s.
+
+| Share of each port, uplink and floor's link | While a job runs | Otherwise |
+|---|---|---|
+| The first three needs | 30% | 30% |
+| All others together | 20% | 50% |
+
+The shares are of `port_bits_per_second` and `trunk_bits_per_second` in each peer's configuration,
+or of what the trunk has been found to carry, if that is less.
+Between jobs, a chunk that is all on one floor may use both shares. A switch's uplink is taken to be ten times as fast as its ports. Two more limits apply to everything
+but restoring a third copy. No repair is started that would take the disks past six copies' worth of the
+data, away disks included; a last copy that parity covers is not rescued if that would take its own group
+past 5.8. And while more than half the peers are away, last copies that are not in demand are rescued only up
+to 1 GB for each peer present.
+
+A peer that fails to take data twice running, while its sources are present, rests for 4 s, and then
+twice as long after each failure, up to 30 s. While it rests it is the last choice for writes, reads and
+repair, and gets no parity. `fsck` doesn't wait for an extra copy that only such a peer could take.
+
+`repair_bytes` in `status` counts copies and rebuilds that made up for an absence or a loss. It
+leaves out parity, extra copies and moves.

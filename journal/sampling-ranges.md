@@ -21,3 +21,9 @@ The round is left out where it can't help: when groups are hashed to partitions 
 range on the Desks bed was 1.35 times the mean.
 
 A range is not split again later. The busiest key, which no boundary can help, sets the tail.
+
+## In detail
+
+### Boundaries
+
+These strings sort as the groups do, so any boundaries keep groups whole, and the coordinator can compare them without knowing the job's fields. Boundaries are fragments of keys, and lie in the coordinator's log. It takes them from samples: a sampling task maps 4 MB from the starts of its splits, and returns keys drawn in proportion to their records' sizes.

@@ -204,3 +204,27 @@ figure is the longest wait for a commit in its first minute.
 | Storm on 24 peers | 148 ms, 800 ms | 1.3 s, 3.1 s |
 
 To repeat it, run `org.deskfarm.lab.seats.SeatsBenchmark 400` on the `lab` module's test classpath.
+
+## In detail
+
+### Timings in a large office
+
+Timings grow with the number of peers, to spread out what they all do at once. Clients are not slowed.
+
+| | 25 peers | 4,000 peers |
+|---|---|---|
+| Heartbeat: working; idle | 0.25 s; 1 s | 1 s; 2 s |
+| Patience with a silent peer or transfer | The usual | Four times that |
+| Patience with a silent leader | 0.6 s | 2 s |
+| Peers call on a new leader within | 25 ms | 4 s |
+
+### Restarts and doubtful disks
+
+| What starts | What happens |
+|---|---|
+| A former seat | It votes again, or joins as a new member. A dark office comes back in any order |
+| An empty disk | It is a new peer. Only `cluster init`, or a local cluster's first start, begins a history |
+| A log with a torn tail | The unsynced tail is cut off |
+| A log whose synced part is damaged | It never votes, but `admin recover` can use what precedes the damage |
+| A disk restored from a backup | As a former seat. Nobody votes for a log that lacks a commit which a desktop that it asked has seen |
+| A clone of a running peer's disk | Only one of the two votes |

@@ -21,3 +21,17 @@ Each record is hashed within 256 records of its emit, and the hashes are summed 
 Hashing, the order check and the sums of decoded columns take about 2.5% of the engine's samples in the risk job.
 
 Beyond the manual's list, a flip can slip through in the 256 records on either side of the job's own code. A piece that is damaged between its encoding and its sealing is caught, but only by its reader.
+
+## In detail
+
+### What must agree
+
+| Between | What must agree |
+|---|---|
+| Decoding input, and the job's last read of it | A checksum of the text or the columns in memory |
+| The emit, and a piece's end | The sum of hashes for that range. A Java combiner's changes are added as it makes them |
+| The pieces, and a merge's output or the reduce's cursor | The count and the sum of hashes. At the cursor, keys must also rise and lie in the range |
+| The runs, and the reduces | The same, at the commit |
+| Two maps of one split, for different bands | The sum of the hashes of all that the split emitted |
+
+A reduce whose check fails reads each piece again by itself. It names the run if one was written wrong, and otherwise blames its own PC.

@@ -61,3 +61,12 @@ unused ones, so a process that finds no leader also broadcasts. With nine PCs mo
 after a restart, and 6.0 s when they moved while running. A broadcast goes only to a subnet in which a peer's numeric address is
 remembered, so a cluster on loopback or on DNS names sends none. A running peer that loses its address closes and opens
 again, since all its connections are dead anyway.
+
+## In detail
+
+### The broadcast
+
+A process that finds no leader broadcasts `1?` and the authority's name over UDP, to the peers' port, on each of its own IPv4
+subnets in which it remembers a peer's address. It does so after 3 s, and then at doubling gaps of up to a minute. A peer that
+listens on all addresses answers `1!` and the same name, five times a second at most. The asker learns who
+answered from the TLS handshake.

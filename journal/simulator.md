@@ -150,3 +150,55 @@ Each was planted alone at d26f0b3, under 20 seeds with kept state, 60 with bands
 | A file that was once old becomes recent again | It changes which maps are folded, and the ledger still tiles the input |
 | A kept run keeps its old digest | It takes a new map with the same split numbers and the same records |
 | A job commits when a part has two copies | It takes a copy lost just before the commit, and the seeds count copies that a fault destroyed. This one is a real gap in the tests |
+
+## In detail
+
+### One seed
+
+1. An office starts: 3 to 24 PCs with 1 to 3 slots each, on one or two floors. From seed 1,000,000 on it has 70 to 150,
+   so that [a large office's rules](../docs/scheduling.md#in-a-large-office) apply. From seed 2,000,000 on it has 6 to 24, on two or three
+   floors with a trunk of 40 to 100 Mb/s. Most jobs then claim to be [pure](../docs/scheduling.md#floors), half of them wrongly, and whole floors crash, sleep or are cut off.
+   From seed 3,000,000 on, jobs are [incremental](../docs/incremental.md), while days are added, corrected, moved and purged, and jobs change. Each output must have a full run's keys
+   and records, and no state may hold a purged record or a quarantined PC's run.
+2. For 45 s, three clients put, read, move, remove and restore eight shared names, and submit, chain, watch,
+   retry, prioritise and cancel up to four jobs at once, while an administrator grants priority and takes it back. A fourth keeps reading the name that changed last. Jobs have
+   steady, random, broken or memory-hungry maps, 0 to 12 reducers, key ranges or none, and input or none.
+3. Meanwhile faults strike every 0.4 to 3 s on average, the leader more often than others, and last up
+   to 30 s. Each seed uses about half of the kinds below. In a third of the seeds, PCs that restart install [the next release](feature-levels.md), or go back.
+4. The faults stop, and the office must converge.
+5. One last fault strikes, and is not mended. A minority of the seats falls asleep with every standby; or the leader
+   takes no new connections; or its clock is out by years. A change must then be made within 20 s, and be dated rightly.
+
+| Where | Faults |
+|---|---|
+| A process | Crash, power cut, leaving with notice, sleep with the clock running or stopped, a wall clock that is wrong by days or decades |
+| Many at once | A power cut of the whole office, a crash of 40% of it, every holder of one object or all but one |
+| The network | Cuts, also one-way or with PCs that reach both sides; up to 5% of messages lost, repeated, or held for up to 5 s; changed and swapped addresses; a PC that takes no new connections |
+| A disk | Unsynced log writes lost, unsynced deletes undone, slow syncs, no room, rot, every copy of a map's output destroyed, a damaged log; wiped, restored from a backup or cloned |
+| One PC, for good | Has no interpreter, crashes every task, computes 50 times slower, has bits flip and stick in its tasks, or passes messages but no data |
+
+### What is checked
+
+Records are numbered, and the simulator knows which ones each object holds and which disks really have
+it. A model of names, puts and jobs follows the log. The checks use those, and read the coordinator's
+state only to hold it against them.
+
+| Promise | Check | When |
+|---|---|---|
+| 1. A put reads back | Each chunk has three synced copies, counting those that a fault destroyed. A read gives what the name held at some moment during the read. A rebuild from parity, computed over GF(256), gives the right bytes | Each commit, read and rebuild |
+| | A delete of a needed object leaves three copies, takes none that the log counts, and was ordered in the session that is still open | Each delete |
+| 2. Each record once | The output holds exactly the records that the input held at submit, each key in its own part and in order. The job's figures and counters agree | Each job's commit |
+| 3. Atomic output | In the model, the name changes in the one record that commits. Every read must agree with the model | Each read |
+| 4. No needless rerun | No finished map is ordered again while a holder of its output has been awake, on a sound network, for 5 s | Each order |
+| 5. Never wrong | As 2. No late attempt puts out a winner, no sound job fails, and an ended job never changes | Each record |
+| One history | Every seat applies the same records with the same answers, a term has one leader, and a repeated request changes nothing | Each record |
+| | Seats' states are equal, also to that of a coordinator which is rebuilt from its own snapshot | Every 23rd record |
+
+Once the faults have stopped:
+
+| Within | This must be true |
+|---|---|
+| 120 s | Every client has its answer |
+| 300 s more | Every job has ended |
+| 120 s more | Every chunk has three intact copies, `fsck` is clean, and a new client has read every file |
+| 60 s after everything is removed | The disks hold nothing but job code, and no attempt runs |

@@ -65,3 +65,12 @@ On three real peers, with a cap of 512 MB and 7.5 GB of claims:
 ## Exact sums
 
 A combiner folds whatever records happen to share a map, so no order can make its rounding repeatable. A `SumField` holds a few doubles whose sum is exact (Shewchuk's expansions), usually one or two. An accumulator wide enough for every exponent would take over 260 bytes for each key.
+
+## In detail
+
+### Memory
+
+The engine has half of a task's cap.
+
+- **A map** deals its records into up to 256 buckets of ranges, bit-packed and unsorted. When those fill seven eighths of its memory (half, with a combiner), or at its end, it sorts each range and writes its runs. Under a 1 GB cap, that is about 18 million of the risk job's rows.
+- **A reduce** holds one frame and about 4 kB for each piece. It decodes the next narrow range of keys from all of them, radix sorts that batch, and hands it to the job. If the pieces need more, it first merges as few as it must into spills. Two pieces are always merged at once, so memory must hold a few copies of the largest record.

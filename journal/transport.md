@@ -49,3 +49,62 @@ connections, and tax every benchmark. So a local peer parks its network threads 
 This is why a stream's time-out is kept by the thread that waits, and not by the network thread: a
 peer that is cut off must still give up on the others. Looking for the file five times a second costs
 0.05% of a core.
+
+## In detail
+
+### Writes on a peer's disk
+
+A write is verified as it arrives, synced, renamed into `objects/`, and acknowledged after that folder is synced. Writers that finish together share the folder's sync. A task's output is hard-linked from its scratch folder instead of copied. A good copy is never overwritten.
+
+- **Room.** A write is refused if it would pass the allowance. It stops, leaving nothing, if free space falls to the owner's reserve. Fetches into scratch stop there too.
+- **Files in use.** A rename or delete that the system refuses is tried again for 2.5 s.
+- **Deletes** take effect at once, in order with inventories and later writes, and cancel a repair of the same object that is under way. The file is unlinked in the background.
+- **Repair** runs at most four orders at once on a peer, each at the rate that it was given.
+- **Scrubbing** reads every copy, in random order, at 8 MB/s. It then rests for 20 times as long, and at least 30 s: 15 GB is read twice a day. `fsck` has holders read their copies at once.
+
+A copy that fails a check is taken out of the inventory and reported to the coordinator, which repairs it.
+
+### Transfer protocol
+
+Each request has a [bulk stream](../net/src/main/java/org/deskfarm/net/BulkStream.java) of its own. The messages are in [transfer.proto](../format/src/main/protobuf/transfer.proto).
+
+| Request | What follows | Answer |
+|---|---|---|
+| `WriteObject` | the object | the copies that were synced, and where the chain broke |
+| `ReadObjects` | | each range of sections, after its length |
+| `SumTerms` | | a parity sum, in blocks of 256 KiB, each with its 1 KiB XOR fold |
+| `CheckObjects` | | the copies that were damaged |
+
+**Writing.** The writer sends each byte once, and each holder passes it on as it arrives. Holders before a break keep their copies, and the writer asks the coordinator for others to complete the set. If there are none, the refusal names each peer that failed and why.
+
+**Reading.** A reader uses its own copy if it has one. For the rest it picks few holders that cover them, on its own floor where it can, and asks each for up to 20,000 pieces at once. It reads from eight holders on its own floor at a time, and four on others. It verifies every piece. On damage it has the holder check its copy, and goes to another. When no holder is left it asks the coordinator again, and rebuilds from parity if it can. It returns what it got, and names what it didn't.
+
+**Rebuilding.** Each holder multiplies and adds the terms that it holds. One peer on each other floor adds up that floor's sums, so one object's worth of bytes crosses from it. If a term fails, the sum starts again without that copy. A peer keeps what it rebuilt. New parity is [built differently](../docs/store.md#parity-and-extra-copies), and delivered with `WriteObject`.
+
+| A peer that... | costs |
+|---|---|
+| has gone, or has another peer's address | one refused connection |
+| is silent, when another will do | 1.25 s, and longer after false alarms |
+| is silent otherwise | 4 s |
+| answers pings but [is hung or slow](../docs/store.md#one-ill-pc), when another will do | 0.75 s, or 0.2 s for each MB that it has moved |
+| is hung otherwise | up to 5 minutes |
+
+A process avoids a peer that failed for the next 5 s, unless there is no other. [A large office](../docs/coordinator.md#in-a-large-office) waits longer.
+A holder that waits for the next in a chain sends its writer an empty message every 0.1 s, which excuses it.
+
+### The two kinds of connection
+
+| | `deskfarm-control/1` | `deskfarm-bulk/1` |
+|---|---|---|
+| Carries | Messages, which may be lost | Up to 1,024 two-way streams of bytes |
+| Frame | A 4-byte length, and a `Message` | A kind (1 byte), a stream and a count (4 each), and for data a body |
+| Limit | 256 MB a message | 2 MiB unread in each direction of a stream |
+| A slow reader | Past 64 MB unsent, messages are dropped. None counts as more than 16 MB. | Only that stream's writer waits |
+| A silent peer | Closed after 20 to 25 s without a receipt | Streams fail after 4 s with nothing heard, or sooner if the caller asks. [A large office](../docs/coordinator.md#in-a-large-office) waits longer |
+| A busy loop | A seat sends an empty frame every 150 ms in place of its late beats | |
+| Idle | Closed after 10 minutes | Closed after 5 to 10 minutes |
+
+While a stream is open, both ends ping twice a second from their network threads, so a slow disk or a
+slow link isn't taken for silence. A stream that a live peer doesn't move for five minutes fails.
+Time-outs count ticks, not time, so a PC that wakes from sleep blames nobody. A malformed or oversized
+frame closes its connection and nothing else.

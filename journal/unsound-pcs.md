@@ -141,3 +141,46 @@ The real gap needs only one bit: a job's own table, which lives in the old gener
 Java can't allocate there, so the collector is made to move the test's blocks in. That takes 60 to 150 ms, too much for every job, so it has
 its own 0.5% of the time. A job shorter than the gap can still commit first. Live objects could be tested only by stopping the worker and
 writing to it from outside, which was not built.
+
+## In detail
+
+### What starts a quarantine
+
+Only two things put a PC in quarantine by themselves:
+
+- **A stuck bit.** A worker tests its memory before it releases a result: once for each job, after a failure, and
+  otherwise for 0.5% of its time. That covers the nursery. The rest of the heap's free space is tested after 10 s, after a failed
+  check, and for another 0.5% of the time. The same bit must go wrong four times running.
+- **Failed checks that single it out.** Within one job, the chance that so many of them fall on one PC by luck must be
+  under 1 in 10,000. Among 1,000 PCs that takes three.
+
+A job's exceptions, crashes and differing outputs are never evidence. A task that calls its input malformed is
+run on a second PC before the job fails. Once a third of the PCs are in quarantine no more are added, because a job with
+native code could forge its worker's report. A result that failed a check is never used in any case.
+
+### What is checked
+
+| Data | Check | If it fails |
+|---|---|---|
+| A put, and a job's output | CRC32C of the text as it arrives. Each sealed chunk is decoded and compared before it is sent | The put fails, and `--resume` carries on. The task runs again |
+| Rows of numbers in a job's output | Fletcher's checksum of each column as it arrives. Each sealed table is decoded and compared | The task runs again |
+| `get` and `cat` | Each chunk against the checksum of its text, which files stored by 0.1.0 lack; and the chunks must tile the file | Exit status 1. `get` leaves no file |
+| A map's input, where it is stored by column | Each table and its decoded numbers, after its last row | The task runs again |
+| Records, from a map's emit to the reduce | [Counts and sums of hashes](../docs/formats/shuffle.md) | The task runs again |
+| Parity | Each block's XOR fold, carried through the arithmetic | It is built again |
+| Manifests, log entries and snapshots in a seat's memory | CRC32C, at each use | The peer stops, and starts again from its disk. A command may fail once |
+| All else that a seat holds: names, objects, puts, jobs and users | The seats compare digests of their whole state: every 5 s to 2 minutes by its size, and after a snapshot. Before garbage is deleted, a second seat must agree on the totals of objects | A seat that most voters contradict gives up its log and joins again. Its peer's log says why |
+
+### Flipped and stuck bits
+
+| Bits flipped at random in resident memory | Flips | Wrong results with exit status 0 |
+|---|---|---|
+| In `put` of 100 MB of claims | 629 | 0 |
+| In busy workers of the risk job, of about 150 MB each | 8,340 | 0 |
+| In peers that store, repair and build parity | 738 | 0 |
+
+So fewer than 1 flip in 2,700 in a worker spoils the risk job, with 95% confidence. A job that keeps large tables of its own has more
+to lose. With 16 bits held at 1 in one PC's worker, that PC was in quarantine within its first job in four trials of four, and all 46
+answers were right. With two bits under a job's own 24 MB table, the PC was caught before the job committed in four trials of four.
+A few bits that lie where nothing is tested may stay unnoticed: two at random places did in two trials of eight risk jobs, whose answers were right. The bits were written through `/proc/PID/mem`, on
+three to eight local peers; no real faulty memory was tried.

@@ -74,3 +74,35 @@ From the call to the result of a one-line map, as the median of five, before the
 
 The last row includes the engine's own work of opening a chunk and sealing an output. A spare held
 100 MB, more than a whole idle peer should, so it is started on a hint and let go after two minutes.
+
+## In detail
+
+### Starting workers
+
+A peer runs no user code itself. It starts worker JVMs at low priority (`nice` 10, and on Linux 19 for the tasks), in its own process
+group, and gives them tasks and keys over a local socket. A worker ends, with all that it started, as soon as
+that socket closes, however the peer went. On an enrolled Linux PC, workers and their scripts are
+[confined](../docs/security.md#confined-jobs): they can't open the peer's key, settings or seat.
+
+### Workers and shipped files
+
+Scripts have processes of their own. A worker serves any jobs and parameters of one user with the same
+`--memory`, and stays for two idle minutes. A peer keeps at most one more idle worker than it has slots.
+
+A worker starts while its first task's input is fetched, or at once if its peer restarts within two minutes of
+running a task. Starting it and compiling the engine cost about three CPU seconds.
+
+Shipped files are unsealed into the worker's folder once for each set of digests, and go with it. They are
+checked before each task and again before its result counts: 16 MiB by checksum, the rest by size and times, and
+all by checksum every ten minutes. If a virus scanner or a task has changed one, they are unsealed again, and
+the tasks that were using them run again.
+
+### Failures
+
+| What happens | Result |
+|---|---|
+| The job throws | The attempt fails. The worker takes no new task, in case a flipped bit in it was the cause. |
+| It calls `System.exit`, crashes or fills its memory | The attempt fails. If the worker was shared, each of its tasks first runs again in a worker of its own, so only the culprit is blamed. |
+| It is silent for `--task-timeout` | The attempt fails. Time in which the PC was asleep or frozen doesn't count. A task that is still loading, or whose worker gets no processor, has a minute more. |
+| The attempt is cancelled | It is interrupted, and the worker stays. If it hasn't stopped in 2 s, the worker is killed once its other tasks are done. |
+| The JVM can't start, or the disk fails | The PC is blamed, and others are tried. |
