@@ -213,3 +213,21 @@ and the faults, but timing is real, so a run doesn't repeat exactly. Files are s
 | Reducers starve a map | `RetriesTest.waitingReducersNeverStarveARerun` |
 | A disk fills in mid-write | `WritingTest.aDiskThatFillsMidWriteStopsAtTheReserveAndKeepsNothing` |
 | An open file can't be renamed | `WritingTest.filesInUseAreTriedAgain`, `SeatFilesTest.aRenameThatFailsForAWhileOnlyDelaysTheSync` |
+
+### A local cluster's traces
+
+An event with nothing to do, such as the crash of a stopped peer, is no error. One peer's events never
+delay another's.
+
+A cut stops the peer's network threads, within 0.2 s. Its tasks, disk and timers run on, and it finds
+everyone silent, as they find it. Unlike with a pulled cable, the kernel still accepts connections for
+it, and what was sent meanwhile arrives straight after the heal unless the sender has given up.
+
+`examples/traces/` has four traces for 12 peers:
+
+| File | What it plays |
+|---|---|
+| `typical-hour.csv` | An ordinary hour in one minute: a nap, a departure and a crash |
+| `exodus.csv` | 5 pm: a third of the peers go within 10 s, half of them without notice, and return two minutes in |
+| `sleepers.csv` | Three peers sleep for 20 or 90 s, the first leader among them |
+| `storm.csv` | Every 20 s, 15% leave and 5% sleep; a third go home from 9 s on, and return at 200 s |

@@ -14,3 +14,18 @@ allowed, since machines that round differently would give one claim two policies
 
 Notes made only of words from a list compressed 2.84 to 1 with zstd level 1, which flatters the
 store. A reference number in each note brought that to 2.74.
+
+## In detail
+
+### What the claims are like
+
+`deskfarm gen claims` writes the risk job's input: at least four files, of up to 88 MB. The same seed
+and size give the same bytes on any machine.
+
+| Property | Value |
+|---|---|
+| Row | 117 bytes on average; one note in ten is quoted, some with line breaks |
+| Claims | 5 transactions on average, scattered over all files; losses from 2015 to 2024 |
+| Policies | 4 claims on average, Zipf-skewed; the busiest has 1% of the rows |
+| Amounts | Log-normal with σ = 1.8; 7% of payments are recoveries |
+| Compression | 4.21, as [tables](../docs/formats/tables.md) |

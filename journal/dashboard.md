@@ -33,3 +33,39 @@ for about a second, until a backup on PC 8 finishes that map.
 
 A job's time with no leader showed nowhere. A new leader can't say how long there was none, since every PC may have been off. But a leader logs the time
 every 10 s, so each seat counts a longer silence in the log against the running jobs. That misses outages under 12 s, and needs no record.
+
+## In detail
+
+### The page, its guards and its costs
+
+| Task timeline | Each attempt, on its PC's row, from its order until its result is logged. That includes fetching and storing, so attempts on one slot overlap. Pale ones are still running. |
+
+Busy means present with no slots, as a PC is that [serves data while its owner works](../docs/owners.md). One
+that has vanished for its owner shows as away.
+
+With no leader, the page greys out and names the missing seats. It does so too if the command has not answered for 12 s.
+Text that you have selected is not refreshed.
+
+### Who can see it
+
+The command reads the cluster with your credentials, and changes nothing. It listens on 127.0.0.1
+only. The link holds a random 256-bit secret, new at each start, which keeps out other accounts on the
+PC. A request whose `Host` is not `127.0.0.1` or `localhost` is refused, so a web site can't reach it
+through a name of its own. From another PC, use `--port` and an SSH tunnel.
+
+The page loads nothing from elsewhere. Names and failure messages only ever become text nodes, and the
+content security policy has the browser enforce both.
+
+### Cost and limits
+
+Peers open no port and run no thread for the dashboard. The leader keeps the last 20,000 attempts, of
+all jobs together, in its memory. A new leader starts with none; a page that is open keeps what it has
+seen of the job that it shows, and counts the attempts that were lost with the leader.
+
+The page refreshes every 1 to 5 s. The count of chunks is taken 5,000 objects at a time, so it is no
+snapshot. It and the check of the input are repeated after ten times as long as they took, and 30 s at
+most. Checking an `--input` occupies the leader in proportion to its size, as `fsck --quick` does.
+
+With a made-up office of 4,000 PCs and 20,000 attempts, headless Chromium on a busy 32-core server shows
+the map in 0.8 s, and never pauses for more than 130 ms. The leader's side has not been timed at that
+size.

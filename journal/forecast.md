@@ -44,3 +44,19 @@ All of these runs came before one last change: a test showed that the rest of a 
 - It expects no departures, and takes slots to be independent. Where ten share a core, the last tasks speed up, and it is far too gloomy.
 - The Night's runs count no records, so a first run there has no forecast for its reduces. The next night at full size, which took 125 s, was forecast at 30, 60 and 90 s to end at 167, 107 and 136.
 - Nothing was measured on real machines, or on a quiet one.
+
+## In detail
+
+### Errors of the forecast
+
+This is the error in the time left, in percent, after a quarter, half and three quarters of a job, from `bench/forecast` on ten local peers of a very busy machine. Each cell is one run.
+The aim is 25%, and **figures in bold miss it**. It can't foresee an exodus, so under `--storm` it is too hopeful early on. [The journal](forecast.md) has the model.
+
+| Job | First run | Second run | Second run, in a storm |
+|---|---|---|---|
+| 120 uneven tasks | -6, +2, **-29** | -5, -17, -15 | **-38**, -15, -25 |
+| One wave that reports its progress | -1, +2, -2 | 0, 0, +3 | **-39**, -3, +3 |
+| One silent wave | **none** | -8, -14, **-28** | **-34**, **-37**, +2 |
+| Word count in Python | -9, -14, **+57** | +8, +15, +11 | **-30**, **-62**, **-55** |
+| A slow reducer | 0, +16, **+34** | -8, -1, -5 | not run |
+| The risk job, all peers on one busy core | **+247**, **+45**, **+271** | **+148**, **+80**, **+89** | not run |

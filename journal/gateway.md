@@ -47,3 +47,18 @@ Now the heap is 640 MB, readers wait for room, and an idle gateway drops its chu
 Less would need smaller chunks: pyarrow reads eight files at once, a megabyte at a time, and each needs its 22 MB kept.
 
 At that load pyarrow's requests of 1 MB gave only 50 to 70 MB/s, before and after, since each asks the leader. rclone gave 115 to 290.
+
+## In detail
+
+### Speed
+
+Three runs with three local peers, over loopback, on a busy 32-core virtual machine. A 1 Gb/s port carries 118 MB/s.
+
+| Read | |
+|---|---|
+| 1 GB of claims with `rclone cat`, into `md5sum` | 206 to 223 MB/s |
+| The same with pyarrow, in requests of 1 MB | 164 to 190 MB/s |
+| 400 MB of random bytes with `rclone cat` | 485 to 548 MB/s |
+| A file of two lines with pandas | 12 to 16 ms |
+
+The gateway starts at 150 MB, and reached 890 MB with 32 readers. It gives back its cache of chunks after 20 idle seconds.

@@ -55,3 +55,26 @@ gatherer through the feed, and was not built.
 | A kept split that is mapped again has the hash that it had | At each win. If not, all kept runs are put out |
 | Some kept splits have been mapped again | The commit waits for that verdict, for a minute at most after the last reduce |
 | A file that lost its path while the job ran leaves no run in the new state | At the commit |
+
+### When runs are folded
+
+The reduces merge older files' runs into the base, which has a run or a few for each key range. They go to the PCs that hold it.
+
+| Job | When it merges | The base |
+|---|---|---|
+| Java, with a `Combiner` | In a full run; then when the older runs are of 16 puts, or of a sixteenth as much input as the base | Folded. The risk job's is about a third of its shuffle |
+| Any other | When the older runs are of 16 puts | Every record. A script's combiner may change keys, so it runs only in maps |
+
+A combiner that needs values of its own, such as a count, can declare them with `combinerField()`. They are zero in a record from a map. Such a
+job's maps never fold, and without `--incremental` its records have no room for them, so the combiner costs nothing. The
+[risk job](../examples/src/main/java/org/deskfarm/examples/RiskJob.java) does this, since a claim's rows seldom meet in one map.
+
+### Recent puts
+
+The **recent** puts are the last ten, as far as they come to a quarter of the input or 1 GB; and more of the last eight days', up to a sixteenth
+of it. A put of over half the input is never recent. So put each day by itself, and correcting last week is cheap.
+
+### The check of kept splits
+
+The state has a hash of what each split emitted. Each run maps a few kept splits again: 32 MB or 0.5% of the input, at least 2 splits, and at most
+16 or one for every four slots, up to 256. If one differs, the run becomes a full one. If that confirms the difference, or two floors' maps disagree, the job keeps no state.

@@ -27,3 +27,18 @@ Whole numbers, decimals, doubles and dates go straight through. Everything else 
 
 The risk job gives the same digest of its output from CSV, from DuckDB's file and from pyarrow's. [It is about three times slower](../docs/input-files.md#parquet)
 than from the store's own tables. DuckDB's file of many small row groups cost 9 s of task time, and pyarrow's of three large ones 4 s; we did not find out why.
+
+## In detail
+
+### Beside CSV
+
+The warm risk job on 1 GB of claims, with three local peers of two slots, in three runs on a shared 32-core machine:
+
+| Input | Maps | Seconds |
+|---|---|---|
+| CSV | 43 or 44 | 0.6 to 0.9 |
+| One file from DuckDB, of 407 MB | 24 | 1.9 to 2.2 |
+| One from pyarrow, in three row groups | 3 | 2.2 to 3.5 |
+| Its first 1,000 rows as Parquet | 1 | 0.07 to 0.08 |
+
+So keep what is read every night as CSV.

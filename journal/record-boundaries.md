@@ -42,3 +42,15 @@ The cutter, with a copy into its buffer, ran at 1.5 to 1.9 GB/s on claims, on on
   with their cause, and 2 have no rows.
 
 One case remains: a file with a single row and no header reads as a header alone.
+
+## In detail
+
+### How a file is split
+
+A put cuts at the last row end that fits in the chunk, else at the last line end, else at the chunk
+size. For each chunk, the manifest keeps its offset, its line number, and where its first line and
+first row start. Every chunk but the first also repeats the file's first rows, which hold the header.
+
+A record belongs to the chunk that holds its first byte, and that chunk's map reads on into the
+next chunks to finish it. When a job has more maps than chunks, the same rule divides a chunk into
+slices. A job's output is cut the same way, so it can be the next job's input.

@@ -16,3 +16,17 @@ Each of these exited 0 and lost data or gave a wrong total. None had a measurabl
 The fault simulator's model and the audit's had both allowed a job to replace its own input. They now require the
 refusal. The simulator accepts any refusal of a submit whose names changed after it was sent, since the leader
 decides before the record's turn in the log; it still checks every admitted job's records against the model.
+
+## In detail
+
+### Why the nightly recipe can be repeated
+
+`NightlyIT` runs the script on this page.
+
+| Step | Why a repeat is safe |
+|---|---|
+| `put --replace --resume` | A day is swapped whole or not at all, and left alone if its files are the same. An interrupted put carries on. |
+| `run --token --replace` | A repeat joins the job, if its code and input are the same and its output is in place. Otherwise the job runs again. |
+| `run --incremental` | It maps only the days that are new or corrected, and its [state](../docs/incremental.md) changes only when it commits. |
+| `job wait`, or else `job retry` | A job that fails gets one more try with more memory, and keeps the tasks that it finished. |
+| `get`, then `mv` | Each day has its own output, and the local file changes whole or not at all. |

@@ -27,3 +27,12 @@ A range is not split again later. The busiest key, which no boundary can help, s
 ### Boundaries
 
 These strings sort as the groups do, so any boundaries keep groups whole, and the coordinator can compare them without knowing the job's fields. Boundaries are fragments of keys, and lie in the coordinator's log. It takes them from samples: a sampling task maps 4 MB from the starts of its splits, and returns keys drawn in proportion to their records' sizes.
+
+### How many ranges
+
+- A job gets about three ranges for each slot, shared among its partitions by size: 2,000 at most, and none smaller than about 1 MB of shuffle or 4 MB of input. Past 128 ranges, there is at most one for each 64 kB of a map's input.
+- The ranges come from a sample of the keys, for which the map runs on a little of up to 4,096 splits from all over the input. There is no sample, and no partition is cut, if the job has no `partitionBy` and already as many reducers as ranges.
+- A group is never split, so one group with most of the data still takes one task. Nor are groups parted whose keys agree in their first 100 bytes.
+- A job that overrides `finishReduce` is not split.
+
+`job status` shows the ranges as they finish.

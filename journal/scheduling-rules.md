@@ -85,3 +85,33 @@ When round trips across it show a queue, the leader lowers that to what was deli
 senders want more. Stating the speed saves a first job from finding it out. A leader never paces below 60% of the best rate that it has seen.
 
 A large output gets its first three copies on its writers' floors. Its copy on another follows the commit.
+
+## In detail
+
+### When peers leave
+
+| Event | What happens |
+|---|---|
+| A peer gives notice, or its connection closes | Its tasks run elsewhere at once |
+| A working peer is silent for 0.75 s, or [hung or slow](../docs/store.md#one-ill-pc) | It gets no new work, and its attempts get backups |
+| It is silent for 1.75 s (2.5 s if idle) | It counts as away. The leader waits longer if others have been late, and [in a large office](../docs/coordinator.md#in-a-large-office) |
+| A home is away | Its ranges wait as long as gathering them again would take, if the maps will last that long |
+| It returns | Attempts and gathered ranges that are still useful are kept |
+| The leader changes | Peers keep working, and keep their results until they are logged |
+| No holder of a chunk is present | It is rebuilt from parity. Failing that, the job waits, and `job status` names the files and peers |
+| A run is down to one present copy | It is copied again |
+| A needed run is out of reach | Its map runs again, after as long as it first took. The wait is up to two minutes while other maps are running, or to spare the reduces of a map that isn't pure |
+
+If the second run's output differs, the reduces that read the first run again too. `--report` counts both.
+
+**Backups** (speculative execution) go to the attempts that a fresh start would gain most on: a fortieth of the tasks at a time, and 24 at least.
+The first to finish wins. A range of over twice the mean size and over 1.5 GB has two homes, or three from 4.5 GB, and all reduce it.
+
+### Floors
+
+- **Bands** are sized so that the floors' slots, their disks and the trunk finish soonest. A band moves if its floor empties.
+  Where the trunk is known to outrun the disks, one band serves all floors.
+- **Input that only one floor holds** is mapped first, to keep the trunk busy. Other output crosses only while the trunk has time to spare.
+- **A pure map** may run on both floors, each keeping its own keys. A job declares with [`PureMap`](../docs/java-jobs.md) or `stream --pure-map` that a record's output depends only on
+  the record, its file's name, the shipped files and the parameters. The two maps' hashes must agree. If they keep differing, the job avoids the PC at fault
+  or maps each split once, so a wrong declaration costs only time.

@@ -48,3 +48,25 @@ mark yet", and came back as a point. Run it with `-Dslow=true` after any change 
   file would solve both, for a second manifest and more disk. Neither was built.
 - **Scripts** with `--date-format` or `--decimal-mark` pay about 1.5 times in the engine, as every value
   is tested and respelled as text. Giving them columns straight from the table would avoid that.
+
+## In detail
+
+### What each spelling costs
+
+CPU time of warm maps over the same 66 MB of claims, as a multiple of plain whole numbers and YYYY-MM-DD.
+Plain takes about 380 ns a row in a Java job, and 1,150 ns to feed a script.
+
+| Spelling | Java: median of five (range) | Script: two runs |
+|---|---|---|
+| `1234.00` | 1.01 (0.85 to 1.12) | 1.01, 0.94 |
+| `12.5`, by `getScaled` | 1.08 (0.91 to 1.16) | 0.97, 0.91 |
+| Blanks for zeros | 1.15 (0.92 to 1.36) | 0.88, 0.91 |
+| `05/31/2024` | 1.09 (1.04 to 1.28) | 1.43, 1.43 |
+| `31May2024` | 1.19 (1.08 to 1.27) | 0.96, 0.94 |
+| `2024-05-31 13:45:00` | 1.05 (0.89 to 1.26) | 1.10, 1.19 |
+| `31.05.2024;12,50` | 1.12 (1.02 to 1.24) | 1.47, 1.51 |
+| Doubles of 17 digits | 1.49 (1.24 to 1.63) | |
+| gzip | 2.43 (1.91 to 2.75) | 0.82, 0.79 |
+
+All ran side by side on eight cores of a busy, shared AMD EPYC virtual machine, in the engine alone. To
+repeat it, run `org.deskfarm.examples.SpellingsBenchmark SPELLING [stream]` on the test class path of `examples`.

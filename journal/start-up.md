@@ -43,3 +43,13 @@ address. Such a peer used 0.6% of a core two minutes after its start, and 0.4% a
 
 A build from a fresh clone took 57 s on two cores, 21 s of it for the cache. Checking that the build is
 current takes 13 ms.
+
+## In detail
+
+### The launcher
+
+`./deskfarm` uses `JAVA_HOME` if that is a JDK 25 or later, and otherwise looks in the usual places.
+When a file under `src/main` or a POM has changed, it builds with Maven and then rehearses a small job
+to make the JVM's start-up cache; on two cores the two take about a minute. Commands started meanwhile
+wait. Each build is copied to a new folder under `target/apps/`, so running peers keep the code that
+they started with. Folders that no process uses are removed by a later build.

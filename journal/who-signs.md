@@ -44,3 +44,12 @@ A setting that says "found if your disk is empty" begins a second history when t
 The first revocation stopped the whole cluster, with nothing in any log. Connections were closed with Netty's `ChannelGroup.close(matcher)`, and a group made with `stayClosed` treats that as closing the group: every later connection was shut as it was made. We first blamed a flush during the TLS handshake, which was innocent.
 
 Draining the founder then locked the administrator out of a healthy cluster. Their profile named only the founder, and a client learned of other seats only when the leader that it remembered stopped leading. The local cluster had hidden this, since its profile lists every peer. Now each command asks for the seats as it connects.
+
+## In detail
+
+### One PC joining
+
+1. `peer join` makes a key on the PC, and connects with a token, which is good for nothing else.
+2. `Authorizer` has the leader log the admission in the `PrincipalRegistry`, and certify the key with the
+   [issuer's](../docs/security.md#keys).
+3. `peer run` opens a session. A desktop may later be invited to [a seat](../docs/coordinator.md).
