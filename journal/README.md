@@ -109,6 +109,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 - [Keeping jobs from the peer's key](confining-jobs.md)
 - [A job that is left alone](unattended.md): retries, chains, grants and history
 - [Forecasting a job's end](forecast.md)
+- [One policy for the office](office-policy.md), and joining, re-imaging and revoking many PCs
 - [Feature levels](feature-levels.md), for upgrades without a stop
 - [Rolling out](rollout.md) under systemd and Wine
 - [The Windows package](windows-package.md)

@@ -30,7 +30,7 @@ def token(options: Namespace) -> str:
             *("--floor", next(iter(layout.floors(options).values())), "--switch", FOUNDER, "--disk", "1MB"),
         )
         machine.launch(options, FOUNDER)
-    return layout.ask(options, "admin", "invite", "--uses", layout.peer_count(options))
+    return layout.ask(options, "admin", "invite", "--seats", "--uses", layout.peer_count(options))
 
 
 def status(options: Namespace) -> Any:

@@ -1,6 +1,7 @@
 package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.cli.Rollout.shell;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,14 +43,7 @@ class PackageIT {
 
   @BeforeAll
   static void install() throws Exception {
-    Path root = Deskfarm.LAUNCHER.getParent();
-    String version = System.getProperty("deskfarm.version");
-    if (Boolean.getBoolean("quick")) {
-      shell(folder, "'%s/packaging/assemble' %s".formatted(root, version));
-    }
-    Path opt = Files.createDirectories(folder.resolve("Program Files"));
-    shell(opt, "tar xzf '%s'/target/deskfarm-%s-*.tar.gz".formatted(root, version));
-    home = opt.resolve("deskfarm-" + version);
+    home = Rollout.install(folder).getParent().getParent();
     Files.createSymbolicLink(folder.resolve("deskfarm"), home.resolve("bin/deskfarm"));
   }
 
@@ -59,7 +53,7 @@ class PackageIT {
         new Rollout(folder.resolve("deskfarm"), Files.createDirectory(folder.resolve("office")))) {
       office.found("first");
       assertThat(home.resolve("cache/cache.aot")).exists();
-      String token = office.invite("--uses", 5);
+      String token = office.invite("--seats", "--uses", 5);
       for (String name : List.of("second", "third", "fourth")) {
         office.add(name, token, "--desktop");
       }
@@ -121,7 +115,7 @@ class PackageIT {
       assertThat(office.refused(office.withPlace("first", "cluster", "init", "admin")))
           .contains("has been founded");
       // The first token names only the founder.
-      token = office.invite();
+      token = office.invite("--seats");
       office.add("first", token, "--desktop");
       office.awaitPresent(5);
       assertThat(office.join("sixth", token, "--desktop").expect(1).err()).contains("used up");
@@ -143,9 +137,5 @@ class PackageIT {
         "%s/bin/javac -cp '%s/api/*' -d target/api-only src/main/java/example/Lengths.java"
             .formatted(jdk, home));
     return project.resolve("target/job.jar");
-  }
-
-  private static void shell(Path where, String command) throws Exception {
-    new Deskfarm(Path.of("/bin/sh"), where, Map.of(), "-c", command).await().expect(0);
   }
 }

@@ -34,6 +34,28 @@ final class Rollout implements AutoCloseable {
     this.folder = folder;
   }
 
+  /** Unpacks the release package in the folder, and returns its launcher. */
+  static Path install(Path folder) throws Exception {
+    Path root = Deskfarm.LAUNCHER.getParent();
+    String version = System.getProperty("deskfarm.version");
+    if (Boolean.getBoolean("quick")) {
+      shell(folder, "'%s/packaging/assemble' %s".formatted(root, version));
+    }
+    Path opt = Files.createDirectories(folder.resolve("Program Files"));
+    shell(opt, "tar xzf '%s'/target/deskfarm-%s-*.tar.gz".formatted(root, version));
+    return opt.resolve("deskfarm-" + version).resolve("bin/deskfarm");
+  }
+
+  static void shell(Path where, String command) throws Exception {
+    new Deskfarm(Path.of("/bin/sh"), where, Map.of(), "-c", command).await().expect(0);
+  }
+
+  static int freePort(String host) throws IOException {
+    try (var probe = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+      return probe.getLocalPort();
+    }
+  }
+
   void found(String name) throws Exception {
     ok(withPlace(name, "cluster", "init", "admin"));
     start(name);
@@ -94,9 +116,10 @@ final class Rollout implements AutoCloseable {
   }
 
   /** One column of {@code peer list}, by peer. */
-  Map<String, String> listed(String column) throws Exception {
+  Map<String, String> listed(String column, Object... filter) throws Exception {
     Map<String, String> values = new TreeMap<>();
-    for (JsonElement peer : ok("peer", "list", "--json").json().getAsJsonArray()) {
+    Object[] list = Stream.concat(Stream.of("peer", "list", "--json"), Stream.of(filter)).toArray();
+    for (JsonElement peer : ok(list).json().getAsJsonArray()) {
       JsonObject fields = peer.getAsJsonObject();
       values.put(fields.get("name").getAsString(), fields.get(column).getAsString());
     }
@@ -127,10 +150,7 @@ final class Rollout implements AutoCloseable {
 
   Object[] withPlace(String name, Object... command) throws IOException {
     String host = "127.0.0." + (2 + addresses++);
-    int port;
-    try (var probe = new ServerSocket(0, 1, InetAddress.getByName(host))) {
-      port = probe.getLocalPort();
-    }
+    int port = freePort(host);
     String place =
         "--folder %s --name %s --host %s --listen %s --port %d --floor %d --switch %s --disk 2GB --slots 1 --no-owner"
             .formatted(name, name, host, host, port, addresses % 2, name);

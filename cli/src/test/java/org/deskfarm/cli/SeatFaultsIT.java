@@ -203,7 +203,7 @@ final class SeatFaultsIT {
                   .contains("Recovered"));
 
       assertThat(office.ok("cat", "/file").outFile()).hasSameBinaryContentAs(file);
-      office.add("d", office.invite(), "--desktop");
+      office.add("d", office.invite("--seats"), "--desktop");
       office.awaitPresent(5);
     }
   }

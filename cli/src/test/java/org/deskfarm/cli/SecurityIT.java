@@ -72,7 +72,7 @@ class SecurityIT {
   static void rollOut() throws Exception {
     office = new Rollout(Deskfarm.LAUNCHER, folder);
     office.found("first");
-    String token = office.invite("--uses", 3);
+    String token = office.invite("--seats", "--uses", 3);
     office.add("second", token, "--desktop");
     office.add("third", token, "--desktop");
     office.add("laptop", token, "--laptop");

@@ -16,12 +16,15 @@ import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.PriorityGrant;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.RecordedChange;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.format.wire.RevokePeers;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Keys;
@@ -48,7 +51,7 @@ public final class Access {
   }
 
   /** A guest's profile, for {@link Tokens}. */
-  public Profile invite(Duration lifetime, int uses, boolean mayHoldSeat)
+  public Profile invite(Duration lifetime, int uses, boolean mayHoldSeat, boolean mayRejoin)
       throws IOException, InterruptedException {
     KeyPair keys = Keys.generate();
     var invite =
@@ -56,7 +59,8 @@ public final class Access {
             .setPublicKey(Keys.publicPart(keys))
             .setLifetimeMillis(lifetime.toMillis())
             .setUses(uses)
-            .setMayHoldSeat(mayHoldSeat);
+            .setMayHoldSeat(mayHoldSeat)
+            .setMayRejoin(mayRejoin);
     AccessReply grant = ask(AccessRequest.newBuilder().setInvite(invite));
     return new Profile(own.granted(keys.getPrivate(), grant), peers(PEERS_IN_A_TOKEN));
   }
@@ -88,8 +92,22 @@ public final class Access {
   }
 
   public void revokePeer(String name, boolean force) throws IOException, InterruptedException {
-    var revoke = Revoke.newBuilder().setPeer(true).setName(name).setForce(force);
-    ask(AccessRequest.newBuilder().setRevoke(revoke));
+    revokePeers(List.of(name), force);
+  }
+
+  /** All or none. Each call makes every PC hear a new list of revocations, and so takes many. */
+  public void revokePeers(List<String> names, boolean force)
+      throws IOException, InterruptedException {
+    var revoke = RevokePeers.newBuilder().addAllNames(names).setForce(force);
+    ask(AccessRequest.newBuilder().setRevokePeers(revoke));
+  }
+
+  public Policy policy() throws IOException, InterruptedException {
+    return ask(AccessRequest.newBuilder().setShowPolicy(true)).getPolicy();
+  }
+
+  public void changePolicy(PolicyChange change) throws IOException, InterruptedException {
+    ask(AccessRequest.newBuilder().setChangePolicy(change));
   }
 
   /** Starts to copy the peer's data elsewhere. */

@@ -9,34 +9,56 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Enrol;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Keys;
 import org.deskfarm.net.Profile;
 
 /** What a new PC does with a token. */
-public final class Enrolment {
+public final class Enrolment implements AutoCloseable {
   /** A new peer's credentials, and whether the cluster will let it hold a seat. */
   public record Admitted(Credentials credentials, boolean mayHoldSeat) {}
 
-  private Enrolment() {}
+  private final Profile guest;
+  private final Connection connection;
+  private final Requests requests;
 
-  /** Makes a key, and has its public half certified. The private half never leaves this PC. */
-  public static Admitted enrol(Profile guest, String name, boolean wantsSeat, Duration patience)
+  public Enrolment(Profile guest, Duration patience) throws IOException {
+    this.guest = guest;
+    connection = new Connection(guest, null);
+    requests = connection.requests(patience);
+  }
+
+  public Policy policy() throws IOException, InterruptedException {
+    return ask(AccessRequest.newBuilder().setShowPolicy(true)).getPolicy();
+  }
+
+  /**
+   * Has the public key certified. The private one never leaves this PC. Asking again with the same
+   * name and keys uses up nothing more of the token.
+   */
+  public Admitted enrol(String name, KeyPair keys, boolean wantsSeat)
       throws IOException, InterruptedException {
-    KeyPair keys = Keys.generate();
     var enrol =
         Enrol.newBuilder()
             .setName(name)
             .setPublicKey(Keys.publicPart(keys))
             .setMayHoldSeat(wantsSeat)
             .setRelease(Releases.own());
-    var request = Request.newBuilder().setAccess(AccessRequest.newBuilder().setEnrol(enrol));
-    try (var connection = new Connection(guest, null)) {
-      AccessReply grant = connection.requests(patience).ask(request).getAccess();
-      return new Admitted(
-          guest.credentials().granted(keys.getPrivate(), grant),
-          grant.getHolder().getMayHoldSeat());
+    AccessReply grant = ask(AccessRequest.newBuilder().setEnrol(enrol));
+    return new Admitted(
+        guest.credentials().granted(keys.getPrivate(), grant), grant.getHolder().getMayHoldSeat());
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  private AccessReply ask(AccessRequest.Builder request) throws IOException, InterruptedException {
+    try {
+      return requests.ask(Request.newBuilder().setAccess(request)).getAccess();
     } catch (Requests.Unreachable _) {
       throw new Requests.Unreachable(
           ("no leader was found through the token's peers (%s). One must be running and reachable"

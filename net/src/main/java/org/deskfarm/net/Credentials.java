@@ -77,6 +77,10 @@ public final class Credentials {
     return certificate.getPublicKey().equals(other.certificate.getPublicKey());
   }
 
+  public boolean sharesClusterWith(Credentials other) {
+    return authority.equals(other.authority);
+  }
+
   public Instant expires() {
     return certificate.getNotAfter().toInstant();
   }

@@ -1,6 +1,9 @@
 package org.deskfarm.net;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -24,6 +27,20 @@ public final class Keys {
       return generator.generateKeyPair();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK can't make P-256 keys", e);
+    }
+  }
+
+  /** The keys in that file, which is made if there is none. */
+  public static KeyPair keptIn(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      KeyPair keys = generate();
+      PrivateFiles.write(file, Pem.of(keys.getPrivate()) + Pem.of(keys.getPublic()));
+    }
+    String text = Files.readString(file);
+    try {
+      return new KeyPair(Pem.publicKey(text), Pem.key(text));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " is damaged; delete it", e);
     }
   }
 

@@ -2,11 +2,17 @@ package org.deskfarm.net;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import org.deskfarm.format.policy.Subnets;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.Subnet;
 
 /**
  * A peer's settings, kept in its folder.
@@ -69,18 +75,20 @@ public record PeerConfig(
     return contact.getName();
   }
 
+  /** The office's table of subnets comes before the floor and the switch in the file. */
   public static PeerConfig read(Path folder) throws IOException {
     Settings settings = Settings.read(folder.resolve(FILE)).allowOnly(KEYS);
-    String host = settings.string("host");
+    String host = hostOf(settings.string("host"), settings.contacts("peers"));
+    Optional<Subnet> subnet = subnetOf(host, PolicyFile.read(folder).policy());
     return new PeerConfig(
         Contact.newBuilder()
             .setName(settings.string("name"))
-            .setHost(host.isEmpty() ? addressTowards(settings.contacts("peers")) : host)
+            .setHost(host)
             .setPort((int) settings.number("port", 1, 0xFFFF))
-            .setFloor(settings.string("floor"))
+            .setFloor(subnet.map(Subnet::getFloor).orElse(settings.string("floor")))
             .build(),
         settings.string("listen_host"),
-        settings.string("switch"),
+        subnet.map(Subnet::getSwitchName).orElse(settings.string("switch")),
         settings.string("machine"),
         (int) settings.number("slots", 0, 1024),
         settings.flag("may_hold_seat"),
@@ -112,6 +120,27 @@ public record PeerConfig(
             .addContacts("peers", peers)
             .add("founder", founder)
             .toString());
+  }
+
+  /** The host that was named, or else this PC's address on the way to these peers. */
+  public static String hostOf(String named, List<Contact> peers) throws IOException {
+    return named.isEmpty() ? addressTowards(peers) : named;
+  }
+
+  /** The row of the office's table for this PC, which others reach as {@code host}. */
+  public static Optional<Subnet> subnetOf(String host, Policy policy) throws IOException {
+    return policy.getSubnetsCount() == 0
+        ? Optional.empty()
+        : Subnets.find(policy.getSubnetsList(), addressesOf(host));
+  }
+
+  /** A name isn't looked up, since a PC's own often resolves to a loopback address there. */
+  private static List<InetAddress> addressesOf(String host) throws SocketException {
+    try {
+      return List.of(InetAddress.ofLiteral(host));
+    } catch (IllegalArgumentException _) {
+      return NetworkInterface.networkInterfaces().flatMap(NetworkInterface::inetAddresses).toList();
+    }
   }
 
   /** Connecting a datagram socket sends nothing, but makes the system choose a route. */

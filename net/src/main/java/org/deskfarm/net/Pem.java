@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -12,12 +13,17 @@ import java.util.Base64;
 /** Keys and certificates as PEM text (RFC 7468). Text around the blocks is ignored. */
 final class Pem {
   private static final String KEY = "PRIVATE KEY";
+  private static final String PUBLIC_KEY = "PUBLIC KEY";
   private static final String CERTIFICATE = "CERTIFICATE";
 
   private Pem() {}
 
   static String of(PrivateKey key) {
     return encode(KEY, key.getEncoded());
+  }
+
+  static String of(PublicKey key) {
+    return encode(PUBLIC_KEY, key.getEncoded());
   }
 
   static String of(X509Certificate certificate) {
@@ -38,6 +44,10 @@ final class Pem {
 
   static PrivateKey key(String text) throws GeneralSecurityException {
     return Keys.decodePrivate(decode(text, KEY, 0));
+  }
+
+  static PublicKey publicKey(String text) throws GeneralSecurityException {
+    return Keys.decodePublic(decode(text, PUBLIC_KEY, 0));
   }
 
   /** The certificate at a position, counting from 0. */

@@ -34,16 +34,16 @@ public final class Main {
     // For the few buffers that Netty takes by itself, since its pools never shrink.
     System.getProperties().putIfAbsent("io.netty.allocator.type", "unpooled");
     var running = new AtomicReference<Peer>();
-    String host = open(folder, limits, atWork, running);
+    PeerConfig config = open(folder, limits, atWork, running);
     HeapSweeper.start();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> giveNotice(Objects.requireNonNull(running.get())), "notice"));
-    Thread.startVirtualThread(() -> followAddress(folder, limits, atWork, running, host));
+    Thread.startVirtualThread(() -> followAddress(folder, limits, atWork, running, config));
   }
 
-  /** Starts the peer in place of any that runs, and returns its address. */
-  private static String open(
+  /** Starts the peer in place of any that runs, and returns its settings. */
+  private static PeerConfig open(
       Path folder, Peer.Limits limits, Runnable atWork, AtomicReference<Peer> running)
       throws InterruptedException {
     try {
@@ -51,12 +51,12 @@ public final class Main {
       if (old != null) {
         old.close();
       }
-      String host = PeerConfig.read(folder).contact().getHost();
+      PeerConfig config = PeerConfig.read(folder);
       var peer = new Peer(folder, limits);
       running.set(peer);
       peer.whileWorking(atWork);
       peer.whenRevoked(() -> Thread.ofPlatform().start(Main::stopAsRevoked));
-      return host;
+      return config;
     } catch (IOException e) {
       System.err.println("The peer can't start: " + e);
       System.exit(1);
@@ -70,10 +70,10 @@ public final class Main {
       Peer.Limits limits,
       Runnable atWork,
       AtomicReference<Peer> running,
-      String first) {
+      PeerConfig first) {
     try {
-      for (String host = first; ; host = open(folder, limits, atWork, running)) {
-        AddressWatch.awaitMove(folder, host);
+      for (PeerConfig config = first; ; config = open(folder, limits, atWork, running)) {
+        AddressWatch.awaitMove(folder, config);
       }
     } catch (InterruptedException _) {
       // The process is ending.

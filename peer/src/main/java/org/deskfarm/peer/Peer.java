@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.access.Releases;
@@ -22,6 +23,7 @@ import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Renewal;
 import org.deskfarm.net.Transport;
+import org.deskfarm.peer.PolicyFollower.Allowances;
 import org.deskfarm.peer.disk.PeerStorage;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
@@ -34,9 +36,12 @@ import org.slf4j.LoggerFactory;
 
 /** A running peer: a deciding {@link Node}, wired to real disks, sockets and processes. */
 public final class Peer implements Closeable {
-  /** What the PC's owner leaves to tasks. The settings may allow fewer slots. */
-  public record Limits(int slots, long memoryBytes) {
-    public static final Limits NONE = new Limits(Integer.MAX_VALUE, Long.MAX_VALUE);
+  /**
+   * What the PC's owner leaves to tasks. The settings may allow fewer slots. A PC that isn't {@code
+   * owned} has no working hours.
+   */
+  public record Limits(int slots, long memoryBytes, boolean owned) {
+    public static final Limits NONE = new Limits(Integer.MAX_VALUE, Long.MAX_VALUE, false);
   }
 
   private static final Logger log = LoggerFactory.getLogger(Peer.class);
@@ -50,6 +55,7 @@ public final class Peer implements Closeable {
   private final SeatFiles seatFiles;
   private final Workers workers;
   private final Thread renewal;
+  private final Thread policyFollower;
   private volatile @Nullable Node node;
 
   /** Starts the peer whose settings, keys and data are in this folder. */
@@ -69,9 +75,16 @@ public final class Peer implements Closeable {
       log.warn(Confinement.UNAVAILABLE);
     }
     int slots = launcher.isEmpty() ? 0 : Math.min(config.slots(), limits.slots());
+    var own = new Allowances(slots, limits.memoryBytes(), config.diskAllowanceBytes());
+    var policy = new PolicyFollower(folder, own, limits.owned());
+    Allowances allowed = policy.allowed();
+    storage.allow(allowed.diskBytes());
     workers =
         new Workers(
-            launcher.orElse(Launcher.NONE), folder.resolve("workers"), slots, limits.memoryBytes());
+            launcher.orElse(Launcher.NONE),
+            folder.resolve("workers"),
+            slots,
+            allowed.memoryBytes());
 
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);
@@ -84,11 +97,13 @@ public final class Peer implements Closeable {
             storage.transfers(requests),
             storage,
             workers,
-            PieceMemory.ofThisPc(limits.memoryBytes()),
+            PieceMemory.ofThisPc(allowed.memoryBytes()),
             folder.resolve("scratch"));
     var copy = new CopyFile(folder.resolve("seat"), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
-    var started = new Node(describe(config, slots, storage.diskId()), directory, caller, ports);
+    var started =
+        new Node(describe(config, allowed.slots(), storage.diskId()), directory, caller, ports);
+    started.followPolicy(policy.version(), policy::hear);
     transport.listen(config.listenHost(), config.contact().getPort());
     loop.execute(
         () -> {
@@ -96,6 +111,10 @@ public final class Peer implements Closeable {
           transport.receiveWith(started);
           started.start();
         });
+    policyFollower =
+        Thread.startVirtualThread(
+            () ->
+                policy.keepUp(() -> officeSize(directory), (was, now) -> obey(started, was, now)));
     renewal =
         Thread.startVirtualThread(
             new Renewal(credentials, transport, requests, renewed -> renewed.write(folder))
@@ -140,12 +159,30 @@ public final class Peer implements Closeable {
   @Override
   public void close() throws IOException {
     renewal.interrupt();
+    policyFollower.interrupt();
     loop.close();
     transport.close();
     workers.close();
     seatFiles.close();
     memory.close();
     storage.close();
+  }
+
+  private int officeSize(Directory directory) throws InterruptedException {
+    var size = new ArrayBlockingQueue<Integer>(1);
+    loop.execute(() -> size.add(directory.size()));
+    return size.take();
+  }
+
+  private void obey(Node running, Allowances was, Allowances now) {
+    storage.allow(now.diskBytes());
+    if (now.slots() != was.slots() || now.memoryBytes() != was.memoryBytes()) {
+      loop.execute(
+          () -> {
+            workers.allowMemory(now.memoryBytes());
+            running.resetSlots(now.slots());
+          });
+    }
   }
 
   private void tell(StoreEvent event) {

@@ -20,8 +20,8 @@ import picocli.CommandLine.Parameters;
 /** {@code deskfarm admin}. */
 @Command(
     name = "admin",
-    description = "Invite PCs, see who changed what, or recover the cluster.",
-    subcommands = RecoverCommand.class)
+    description = "Invite PCs, set their policy, see who changed what, or recover the cluster.",
+    subcommands = {PolicyCommand.class, RecoverCommand.class})
 public final class AdminCommand extends AccessCommand {
   @Command(name = "invite", description = "Print a token with which PCs can join. Keep it secret.")
   void invite(
@@ -38,22 +38,28 @@ public final class AdminCommand extends AccessCommand {
               description = "How many PCs may join with it. Default: 1.")
           int uses,
       @Option(
-              names = "--no-seats",
-              description = "None of them may hold a seat, whatever it asks for.")
-          boolean noSeats)
+              names = "--seats",
+              negatable = true,
+              description = "Its desktops may hold seats, and so every file's key. Default: no.")
+          boolean seats,
+      @Option(
+              names = "--rejoin",
+              description = "A re-imaged PC may take its old name, whose old key is revoked.")
+          boolean rejoin)
       throws IOException, InterruptedException {
     require(uses > 0, "--uses must be at least 1");
     withAccess(
         access -> {
-          Profile guest = access.invite(lifetime, uses, !noSeats);
+          Profile guest = access.invite(lifetime, uses, seats, rejoin);
           terminal().result(Tokens.encode(guest));
           terminal()
               .message(
-                  "This is %s, for %s until %s."
+                  "This is %s, for %s until %s. It gives %s."
                       .formatted(
                           guest.credentials().identity().name(),
                           Units.count(uses, "PC"),
-                          Units.date(guest.credentials().expires().toEpochMilli())));
+                          Units.date(guest.credentials().expires().toEpochMilli()),
+                          seats ? "desktops seats" : "no seats; --seats does"));
         });
   }
 

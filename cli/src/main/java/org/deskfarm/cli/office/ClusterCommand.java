@@ -46,7 +46,7 @@ public final class ClusterCommand extends Subcommand {
         throw new IOException(file + " exists, so a cluster has been founded; use `peer join`");
       }
     }
-    options.check(this);
+    options.checkWithPlace(this);
 
     Authority authority = Authority.create();
     authority.write(authorityFile);
@@ -70,7 +70,7 @@ public final class ClusterCommand extends Subcommand {
         .message(
             """
             Founded. Start this peer with `deskfarm peer run` or its service, then invite others:
-              deskfarm --profile %s admin invite
+              deskfarm --profile %s admin invite --seats
             Move %s off this PC, and keep it safe: recovery and new administrators need it.\
             """
                 .formatted(profile, authorityFile));
@@ -94,7 +94,7 @@ public final class ClusterCommand extends Subcommand {
     require(
         peers.stream().noneMatch(peer -> peer.getName().equals(name)),
         "there has been a peer named " + name + "; choose another --name");
-    options.check(this);
+    options.checkWithPlace(this);
     options.write(peers, true, true, false);
     authority.issue(new Identity(Role.PEER, name)).write(options.folder.path());
     terminal()

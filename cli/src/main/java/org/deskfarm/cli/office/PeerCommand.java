@@ -1,16 +1,22 @@
 package org.deskfarm.cli.office;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.Access;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Enrolment;
+import org.deskfarm.core.access.PrincipalRegistry;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Holder;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.net.Credentials;
+import org.deskfarm.net.Keys;
+import org.deskfarm.net.PolicyFile;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Tokens;
 import org.deskfarm.peer.owner.Caretaker;
@@ -49,17 +55,43 @@ public final class PeerCommand extends AccessCommand {
     require(desktop != (laptop || unconfined), "say --desktop, or else --laptop or --unconfined");
     Profile guest =
         Tokens.decode(
-            token.equals("-") ? new String(System.in.readNBytes(LONGEST_TOKEN), UTF_8) : token);
+            token.equals("-") ? WindowsText.decode(System.in.readNBytes(LONGEST_TOKEN)) : token);
+    Path folder = options.folder.path();
+    if (options.folder.isEnrolled()) {
+      acknowledge(folder, guest);
+      return;
+    }
     options.check(this);
-    Enrolment.Admitted admitted =
-        Enrolment.enrol(guest, options.name(), desktop, timeoutOr(Duration.ofSeconds(30)));
-    options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
-    admitted.credentials().write(options.folder.path());
+    Enrolment.Admitted admitted;
+    try (var enrolment = new Enrolment(guest, timeoutOr(Duration.ofSeconds(30)))) {
+      Policy policy = enrolment.policy();
+      options.place(this, policy, guest.peers());
+      admitted = enrolment.enrol(options.name(), Keys.keptIn(options.folder.joiningKey()), desktop);
+      options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
+      PolicyFile.write(folder, policy);
+    }
+    admitted.credentials().write(folder);
+    Files.delete(options.folder.joiningKey());
     terminal()
         .message(
             "Joined as %s, which %s a seat. Start it with `deskfarm peer run` or its service."
                 .formatted(options.name(), admitted.mayHoldSeat() ? "may hold" : "never holds"));
+    if (desktop && !admitted.mayHoldSeat()) {
+      terminal().message("A seat takes a token from `admin invite --seats`.");
+    }
     terminal().message(options.warning());
+  }
+
+  /** An installer may run again, even after its token has expired. */
+  private void acknowledge(Path folder, Profile guest) throws IOException {
+    Credentials own = Credentials.read(folder);
+    if (!own.sharesClusterWith(guest.credentials())) {
+      throw new IOException(folder + " already holds a peer of another cluster");
+    }
+    terminal()
+        .message(
+            "This PC has already joined as %s, so nothing was changed. If it has been revoked, delete %s and join again."
+                .formatted(own.identity().name(), folder.resolve(Credentials.FILE)));
   }
 
   @Command(name = "run", description = "Run this PC's peer until it is stopped or revoked.")
@@ -67,10 +99,14 @@ public final class PeerCommand extends AccessCommand {
     return Caretaker.run(folder.path());
   }
 
-  @Command(name = "list", description = "List the peers, with their places and releases.")
-  void list(@Mixin JsonOption format) throws IOException, InterruptedException {
+  @Command(
+      name = "list",
+      sortOptions = false,
+      description = "List PCs, with their places, their releases and when they were last seen.")
+  void list(@Mixin PeerFilter filter, @Mixin JsonOption format)
+      throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      var peers = new PeerListing(cluster.status(), admitted(cluster));
+      var peers = PeerListing.of(cluster.status(), admitted(cluster), filter);
       format.print(terminal(), peers::json, peers::table);
     }
   }
@@ -126,12 +162,34 @@ public final class PeerCommand extends AccessCommand {
     withAccess(access -> access.clearQuarantine(name));
   }
 
-  @Command(name = "revoke", description = "Shut a peer out at once. Its copies count as lost.")
+  @Command(
+      name = "revoke",
+      sortOptions = false,
+      description = "Shut PCs out at once. Their copies count as lost.")
   void revoke(
-      @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--force", description = "Even if it has the only copy of something.")
+      @Mixin PeerFilter filter,
+      @Option(names = "--yes", description = "Needed unless each PC is named.") boolean yes,
+      @Option(names = "--force", description = "Even if they have every copy of something.")
           boolean force)
       throws IOException, InterruptedException {
-    withAccess(access -> access.revokePeer(name, force));
+    require(!filter.picksAll(), "name the PCs, or pick them with an option such as --floor");
+    try (Cluster cluster = connect()) {
+      Access access = access(cluster);
+      List<String> names = filter.plainNames();
+      if (names.isEmpty()) {
+        var picked = PeerListing.of(cluster.status(), access.holders(), filter).unrevoked();
+        names = picked.rows().stream().map(PeerListing.Row::name).toList();
+        if (names.isEmpty()) {
+          throw new IOException("no PC matches that isn't revoked already");
+        }
+        terminal().result(picked.table());
+        require(yes, "add --yes to revoke " + Units.count(names.size(), "PC"));
+      }
+      for (int from = 0; from < names.size(); from += PrincipalRegistry.REVOKED_AT_ONCE) {
+        int to = Math.min(names.size(), from + PrincipalRegistry.REVOKED_AT_ONCE);
+        access.revokePeers(names.subList(from, to), force);
+        terminal().message("Revoked " + String.join(", ", names.subList(from, to)));
+      }
+    }
   }
 }

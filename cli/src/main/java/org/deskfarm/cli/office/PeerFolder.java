@@ -27,6 +27,11 @@ final class PeerFolder {
         : Path.of(programData != null ? programData : "/var/lib", "deskfarm");
   }
 
+  /** Has the key from before the leader is asked until its certificate is kept. */
+  Path joiningKey() {
+    return path().resolve("joining-key.pem");
+  }
+
   boolean isEnrolled() {
     return Files.exists(path().resolve(Credentials.FILE));
   }
@@ -39,7 +44,8 @@ final class PeerFolder {
     // With its settings but no key, it is a former peer's, whose copies may be wanted again.
     if (Files.isDirectory(path()) && !Files.exists(path().resolve(PeerConfig.FILE))) {
       try (Stream<Path> entries = Files.list(path())) {
-        if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+        if (entries.anyMatch(
+            entry -> !entry.endsWith("lost+found") && !entry.equals(joiningKey()))) {
           throw new IOException(path() + " is not empty; give the peer a folder of its own");
         }
       }

@@ -2,13 +2,17 @@ package org.deskfarm.cli.office;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
@@ -17,55 +21,108 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.PeerStatus;
 
 /** The answer to {@code peer list}. */
-record PeerListing(ClusterStatus status, List<Holder> admitted) {
+record PeerListing(ClusterStatus status, List<Row> rows) {
+  enum State {
+    PRESENT,
+    AWAY,
+    LOST,
+    DRAINING,
+    QUARANTINED,
+    JOINED;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** One PC. Only administrators are told of its invitation. */
+  record Row(PeerStatus peer, State state, String invitation) {
+    PeerInfo info() {
+      return peer.getInfo();
+    }
+
+    String name() {
+      return info().getContact().getName();
+    }
+
+    Optional<Instant> lastSeen() {
+      long millis = peer.getSeenMillis();
+      return millis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
+    }
+  }
+
+  static PeerListing of(ClusterStatus status, List<Holder> admitted, PeerFilter filter) {
+    Map<String, Row> rows = new TreeMap<>();
+    for (PeerStatus peer : status.getPeersList()) {
+      rows.put(peer.getInfo().getContact().getName(), new Row(peer, state(status, peer), ""));
+    }
+    for (Holder holder : admitted) {
+      if (holder.getRole().equals(Role.PEER.name())) {
+        Row row = rows.getOrDefault(holder.getName(), unreported(holder));
+        rows.put(holder.getName(), new Row(row.peer, row.state, holder.getInvitation()));
+      }
+    }
+    return new PeerListing(
+        status, rows.values().stream().filter(filter.at(Instant.now())).toList());
+  }
+
+  PeerListing unrevoked() {
+    return new PeerListing(status, rows.stream().filter(row -> !row.peer.getRemoved()).toList());
+  }
+
   JsonElement json() {
     return JsonOption.array(
-        peers(),
-        peer -> {
+        rows,
+        row -> {
           var json = new JsonObject();
-          fields(peer).forEach(json::addProperty);
+          fields(row, Instant::toString).forEach(json::addProperty);
           return json;
         });
   }
 
   Table table() {
-    List<String> names = List.copyOf(fields(PeerStatus.getDefaultInstance()).keySet());
+    Function<Instant, String> date = time -> Units.date(time.toEpochMilli());
+    var names = fields(unreported(Holder.getDefaultInstance()), date).keySet();
     var table = new Table("l".repeat(names.size()));
     table.row(names.stream().map(name -> name.toUpperCase(Locale.ROOT)).toArray());
-    peers().forEach(peer -> table.row(fields(peer).values().toArray()));
+    rows.forEach(row -> table.row(fields(row, date).values().toArray()));
     return table;
   }
 
-  /** A PC that joined while its owner was at it has yet to report, and only its name is known. */
-  private List<PeerStatus> peers() {
-    Map<String, PeerStatus> peers = new TreeMap<>();
-    status.getPeersList().forEach(peer -> peers.put(peer.getInfo().getContact().getName(), peer));
-    for (Holder holder : admitted) {
-      if (holder.getRole().equals(Role.PEER.name())) {
-        var info =
-            PeerInfo.newBuilder()
-                .setContact(Contact.newBuilder().setName(holder.getName()))
-                .setMayHoldSeat(holder.getMayHoldSeat());
-        peers.putIfAbsent(holder.getName(), PeerStatus.newBuilder().setInfo(info).build());
-      }
-    }
-    return List.copyOf(peers.values());
+  /** A PC that joined while its owner was at it has yet to report, and little of it is known. */
+  private static Row unreported(Holder holder) {
+    var info =
+        PeerInfo.newBuilder()
+            .setContact(Contact.newBuilder().setName(holder.getName()))
+            .setMayHoldSeat(holder.getMayHoldSeat());
+    var peer = PeerStatus.newBuilder().setInfo(info).setSeenMillis(holder.getGeneration());
+    return new Row(peer.build(), State.JOINED, "");
   }
 
-  private Map<String, String> fields(PeerStatus peer) {
-    PeerInfo info = peer.getInfo();
+  private static State state(ClusterStatus status, PeerStatus peer) {
+    if (peer.getInfo().getDraining()) {
+      return State.DRAINING;
+    }
+    return StatusText.quarantined(status, peer)
+        ? State.QUARANTINED
+        : State.valueOf(peer.getPresence().name());
+  }
+
+  private Map<String, String> fields(Row row, Function<Instant, String> date) {
+    PeerInfo info = row.info();
     Contact contact = info.getContact();
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("name", contact.getName());
-    boolean reported = contact.getPort() != 0;
-    String state = StatusText.quarantined(status, peer) ? "quarantined" : StatusText.state(peer);
-    state = info.getDraining() ? "draining" : state;
-    fields.put("state", reported ? state : "joined");
+    fields.put("state", row.state.toString());
     fields.put("floor", contact.getFloor());
     fields.put("switch", info.getSwitchName());
-    fields.put("address", reported ? contact.getHost() + ":" + contact.getPort() : "");
+    fields.put(
+        "address", row.state == State.JOINED ? "" : contact.getHost() + ":" + contact.getPort());
     fields.put("seat", seat(info));
     fields.put("version", info.getRelease().getVersion());
+    fields.put("last_seen", row.lastSeen().map(date).orElse(""));
+    fields.put("invitation", row.invitation);
     return fields;
   }
 

@@ -12,6 +12,8 @@ import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.Subnet;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.PrivateFiles;
 import org.deskfarm.peer.Confinement;
@@ -29,14 +31,16 @@ final class PeerOptions {
 
   @Mixin final PeerFolder folder = new PeerFolder();
 
-  @Option(names = "--floor", required = true, paramLabel = "NAME", description = "Its floor.")
+  @Option(
+      names = "--floor",
+      paramLabel = "NAME",
+      description = "Its floor, unless the office's table of subnets has it.")
   private String floor = "";
 
   @Option(
       names = "--switch",
-      required = true,
       paramLabel = "NAME",
-      description = "The network switch that it is plugged into.")
+      description = "The network switch that it is plugged into, likewise.")
   private String switchName = "";
 
   @Option(
@@ -74,12 +78,27 @@ final class PeerOptions {
   @Option(names = "--no-owner", description = "Nobody works at it, so it never stands aside.")
   private boolean noOwner;
 
+  /** Takes the floor and the switch that weren't given from the office's table. */
+  void place(Subcommand command, Policy policy, List<Contact> peers) throws IOException {
+    String address = PeerConfig.hostOf(host, peers);
+    Subnet subnet = PeerConfig.subnetOf(address, policy).orElse(Subnet.getDefaultInstance());
+    floor = floor.isBlank() ? subnet.getFloor() : floor;
+    switchName = switchName.isBlank() ? subnet.getSwitchName() : switchName;
+    command.require(
+        !floor.isBlank() && !switchName.isBlank(),
+        "give --floor and --switch: the office has no table of subnets with " + address);
+  }
+
+  /** As {@link #check}, where there is no leader to ask for the office's table. */
+  void checkWithPlace(Subcommand command) throws IOException {
+    command.require(!floor.isBlank() && !switchName.isBlank(), "give --floor and --switch");
+    check(command);
+  }
+
   /** Finds what would stop the peer from starting, while nothing has yet been changed. */
   void check(Subcommand command) throws IOException {
     command.require(
         Identity.NAME.matcher(name()).matches(), "--name is 1 to 64 letters, digits and . _ @ -");
-    command.require(
-        !floor.isBlank() && !switchName.isBlank(), "--floor and --switch can't be empty");
     command.require(host.matches("[^@,\\s]*"), "--host is not a host name or an address");
     command.require(port >= 1 && port <= 0xFFFF, "--port goes from 1 to 65535");
     command.require(slots >= 0 && slots <= 1024, "--slots goes from 0 to 1024");

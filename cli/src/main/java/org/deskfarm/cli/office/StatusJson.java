@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import java.time.Instant;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
@@ -28,6 +29,7 @@ public final class StatusJson {
     json.addProperty("repair_backlog", status.getRepairBacklog());
     json.addProperty("objects", status.getObjects());
     json.addProperty("feature_level", status.getFeatureLevel());
+    json.addProperty("paused", new OfficePolicy(status.getPolicy()).paused());
     json.addProperty("running_jobs", status.getRunningJobs());
     json.add("quarantined", JsonOption.array(status.getQuarantinedList(), StatusJson::of));
     json.add("peers", JsonOption.array(status.getPeersList(), StatusJson::of));

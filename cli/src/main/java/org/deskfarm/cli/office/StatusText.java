@@ -2,6 +2,8 @@ package org.deskfarm.cli.office;
 
 import static org.deskfarm.cli.text.Units.bytes;
 
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,6 +13,8 @@ import java.util.stream.Collectors;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
@@ -42,6 +46,13 @@ final class StatusText {
         status.getRunningJobs()
             + " running, on "
             + Units.count(sum(status, peer -> peer.getInfo().getSlots()), "slot"));
+    var policy = new OfficePolicy(status.getPolicy());
+    if (policy.paused()) {
+      table.row("paused", "no PC runs tasks until `admin policy paused=false`");
+    } else if (policy.inWorkingHours(LocalDateTime.now(ZoneId.systemDefault()))) {
+      table.row(
+          "working hours", "only servers run tasks, " + policy.value(PolicyKey.WORKING_HOURS));
+    }
     table.row(
         "store",
         Units.count(status.getObjects(), "object")

@@ -31,7 +31,21 @@ public final class Units {
           Map.entry("gib", 1L << 30),
           Map.entry("tib", 1L << 40));
   private static final Map<String, Long> MILLIS =
-      Map.of("", 1_000L, "ms", 1L, "s", 1_000L, "m", 60_000L, "min", 60_000L, "h", 3_600_000L);
+      Map.of(
+          "",
+          1_000L,
+          "ms",
+          1L,
+          "s",
+          1_000L,
+          "m",
+          60_000L,
+          "min",
+          60_000L,
+          "h",
+          3_600_000L,
+          "d",
+          86_400_000L);
 
   private Units() {}
 

@@ -1,5 +1,6 @@
 package org.deskfarm.core.access;
 
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
@@ -21,15 +22,18 @@ import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.Departures;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revocation;
@@ -43,7 +47,11 @@ public final class Authorizer {
 
   /** The replicated state that a porter consults. */
   public record Books(
-      PrincipalRegistry register, Changes changes, Catalogue catalogue, FeatureLevel level) {}
+      PrincipalRegistry register,
+      Changes changes,
+      Catalogue catalogue,
+      FeatureLevel level,
+      LoggedPolicy policy) {}
 
   private final Loop loop;
   private final Replica.Log log;
@@ -53,6 +61,7 @@ public final class Authorizer {
   private final Changes changes;
   private final Departures departures;
   private final FeatureLevel level;
+  private final LoggedPolicy policy;
   private long levelReviewAt;
   private boolean raising;
 
@@ -65,6 +74,8 @@ public final class Authorizer {
     register = books.register();
     changes = books.changes();
     level = books.level();
+    policy = books.policy();
+    sessionManager.announce(policy.current());
     levelReviewAt = loop.now();
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
@@ -77,7 +88,7 @@ public final class Authorizer {
     level.checkRequest(request.getFeatureLevel());
     boolean allowed =
         switch (caller.role()) {
-          case GUEST -> request.getAccess().hasEnrol();
+          case GUEST -> request.getAccess().hasEnrol() || request.getAccess().hasShowPolicy();
           case PEER, USER -> !request.hasAccess() || request.getAccess().hasRenew();
           case ADMIN -> !request.getAccess().hasEnrol();
         };
@@ -113,20 +124,18 @@ public final class Authorizer {
     switch (request.getKindCase()) {
       case APPOINT, INVITE, ADD_USER -> logged.accept(reply -> certify(reply, call));
       case GRANT_PRIORITY -> logged.accept(reply -> call.answer(reply.toBuilder()));
-      case ENROL -> {
-        level.checkPeer(request.getEnrol().getRelease());
-        logged.accept(reply -> certify(reply, call));
+      case ENROL -> enrol(request.getEnrol(), call, logged);
+      case CHANGE_POLICY -> {
+        check(request.getChangePolicy());
+        logged.accept(reply -> call.answer(reply.toBuilder()));
       }
-      case DRAIN -> {
-        requireQuorumWithout(request.getDrain());
-        logged.accept(reply -> expel(request.getDrain(), reply, call));
-      }
+      case SHOW_POLICY -> read(call, reply -> reply.setPolicy(policy.current()));
+      case DRAIN -> remove(List.of(request.getDrain()), call, logged);
       case REVOKE -> {
         Revoke revoke = request.getRevoke();
-        String peer = revoke.getPeer() ? revoke.getName() : "";
-        requireQuorumWithout(peer);
-        logged.accept(reply -> expel(peer, reply, call));
+        remove(revoke.getPeer() ? List.of(revoke.getName()) : List.of(), call, logged);
       }
+      case REVOKE_PEERS -> remove(request.getRevokePeers().getNamesList(), call, logged);
       case RENEW -> log.read(() -> renew(call));
       case RELIANCE_ON ->
           read(call, reply -> reply.setReliance(departures.reliance(request.getRelianceOn())));
@@ -137,8 +146,13 @@ public final class Authorizer {
     }
   }
 
-  /** Raises the feature level once every PC that is present or expected back knows a higher one. */
   public void tick() {
+    sessionManager.announce(policy.current());
+    reviewLevel();
+  }
+
+  /** Raises the feature level once every PC that is present or expected back knows a higher one. */
+  private void reviewLevel() {
     if (raising || loop.now() < levelReviewAt || !sessionManager.settled()) {
       return;
     }
@@ -156,11 +170,51 @@ public final class Authorizer {
   }
 
   public void describe(ClusterStatus.Builder status) {
-    status.setFeatureLevel(level.current());
+    status.setFeatureLevel(level.current()).setPolicy(policy.current());
     for (var peer : status.getPeersBuilderList()) {
       String name = peer.getInfo().getContact().getName();
       peer.setRemoved(register.isRevoked(new Identity(Identity.Role.PEER, name)));
     }
+  }
+
+  private static void check(PolicyChange change) {
+    try {
+      OfficePolicy.checked(change);
+    } catch (IllegalArgumentException mistake) {
+      throw new Refused(INVALID, String.valueOf(mistake.getMessage()));
+    }
+  }
+
+  private void enrol(Enrol enrol, Call call, Consumer<Consumer<Reply>> logged) {
+    level.checkPeer(enrol.getRelease());
+    boolean replacing = register.wouldReplace(call.caller(), enrol);
+    List<String> replaced = replacing ? List.of(enrol.getName()) : List.of();
+    if (replacing && !sessionManager.settled()) {
+      throw new Refused(UNAVAILABLE, "a new leader is still learning who is present; try again");
+    } else if (replacing && sessionManager.session(enrol.getName()) != null) {
+      throw new Refused(
+          EXISTS, "a peer named " + enrol.getName() + " is running now; choose another --name");
+    }
+    requireQuorumWithout(replaced);
+    logged.accept(
+        reply -> {
+          if (replacing) {
+            expel(replaced, reply);
+          }
+          certify(reply, call);
+        });
+  }
+
+  private void remove(List<String> peers, Call call, Consumer<Consumer<Reply>> logged) {
+    if (peers.size() > PrincipalRegistry.REVOKED_AT_ONCE) {
+      throw new Refused(INVALID, "too many peers for one request");
+    }
+    requireQuorumWithout(peers);
+    logged.accept(
+        reply -> {
+          call.answer(reply.toBuilder());
+          expel(peers, reply);
+        });
   }
 
   private void renew(Call call) {
@@ -202,13 +256,14 @@ public final class Authorizer {
         });
   }
 
-  /** Ends the peer's session, so that its next one is screened afresh. */
-  private void expel(String peer, Reply reply, Call call) {
-    call.answer(reply.toBuilder());
+  /** Ends the peers' sessions, so that their next ones are screened afresh. */
+  private void expel(List<String> peers, Reply reply) {
     if (!reply.hasRefusal() && !reply.getAccess().getNoIssuer()) {
-      Session session = sessionManager.session(peer);
-      if (session != null) {
-        sessionManager.evict(session, "an administrator drained or revoked it");
+      for (String peer : peers) {
+        Session session = sessionManager.session(peer);
+        if (session != null) {
+          sessionManager.evict(session, "an administrator drained or revoked it");
+        }
       }
       publish();
     }
@@ -228,16 +283,19 @@ public final class Authorizer {
   }
 
   /** A revoked seat never votes again, so revoking one too many would stop the cluster for good. */
-  private void requireQuorumWithout(String peer) {
+  private void requireQuorumWithout(List<String> peers) {
     List<String> seats = log.seating().getSeatsList().stream().map(Contact::getName).toList();
     long others =
         seats.stream()
-            .filter(seat -> !seat.equals(peer) && sessionManager.session(seat) != null)
+            .filter(seat -> !peers.contains(seat) && sessionManager.session(seat) != null)
             .count();
-    if (seats.contains(peer) && others <= seats.size() / 2) {
+    List<String> seated = seats.stream().filter(peers::contains).toList();
+    if (!seated.isEmpty() && others <= seats.size() / 2) {
       throw new Refused(
           UNAVAILABLE,
-          "the coordinator needs " + peer + "'s seat; first start or join more desktops");
+          "the coordinator needs "
+              + String.join(" or ", seated)
+              + "'s seat; first start or join more desktops");
     }
   }
 

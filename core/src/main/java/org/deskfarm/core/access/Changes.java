@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.RecordedChange;
 import org.deskfarm.format.wire.ReplyOrBuilder;
 import org.deskfarm.format.wire.StoreRecord;
@@ -80,6 +81,12 @@ public final class Changes {
     };
   }
 
+  private static String describe(PolicyChange change) {
+    var text = new StringBuilder("set policy");
+    change.getSettingsList().forEach(to -> text.append(" " + to.getKey() + "=" + to.getValue()));
+    return text + (change.getReplaceSubnets() ? " subnets=" + change.getSubnetsCount() : "");
+  }
+
   private static String describe(JobRecord change) {
     SubmitJob job = change.getSubmit().getJob();
     return switch (change.getKindCase()) {
@@ -114,6 +121,9 @@ public final class Changes {
           "grant %s priority %d"
               .formatted(
                   change.getGrantPriority().getUser(), change.getGrantPriority().getPriority());
+      case REVOKE_PEERS ->
+          "revoke peer " + String.join(", ", change.getRevokePeers().getNamesList());
+      case CHANGE_POLICY -> describe(change.getChangePolicy());
       case DRAIN -> "drain peer " + change.getDrain();
       default -> "";
     };

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * Who has been admitted and who revoked, as the log says. {@link Authorizer} checks who may ask.
  */
 public final class PrincipalRegistry {
+  /** Revoking a peer visits each of its objects, which holds up every seat meanwhile. */
+  public static final int REVOKED_AT_ONCE = 25;
+
   /** A P-256 public key, in the X.509 encoding. */
   private static final int KEY_BYTES = 91;
 
@@ -71,11 +74,20 @@ public final class PrincipalRegistry {
       case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now));
       case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now));
       case REVOKE -> revoke(change.getRevoke(), caller, now);
+      case REVOKE_PEERS ->
+          revokePeers(
+              change.getRevokePeers().getNamesList(), change.getRevokePeers().getForce(), now);
       case GRANT_PRIORITY -> grant(change.getGrantPriority());
       case DRAIN -> catalogue.departures().drain(change.getDrain());
       default -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
+  }
+
+  /** Whether enrolling with this invitation would put out a peer of the same name. */
+  boolean wouldReplace(Identity guest, Enrol enrol) {
+    Holder invitation = holders.get(guest);
+    return invitation != null && invitation.getMayRejoin() && isPeer(enrol.getName());
   }
 
   Issuer issuer() {
@@ -132,21 +144,31 @@ public final class PrincipalRegistry {
             .setExpiresMillis(now + invite.getLifetimeMillis())
             .setUsesLeft(invite.getUses())
             .setMayHoldSeat(invite.getMayHoldSeat())
+            .setMayRejoin(invite.getMayRejoin())
             .build());
   }
 
   private Holder enrol(Enrol enrol, String guest, long now) {
     Holder invitation = holders.get(new Identity(Role.GUEST, guest));
+    Holder known = holders.get(new Identity(Role.PEER, enrol.getName()));
     if (invitation == null || now > invitation.getExpiresMillis()) {
       throw new Refused(FORBIDDEN, "the token has expired or been revoked; ask for a new one");
+    } else if (known != null && known.getPublicKey().equals(enrol.getPublicKey())) {
+      return known;
     } else if (invitation.getUsesLeft() == 0) {
       throw new Refused(FORBIDDEN, "the token has been used up; ask for a new one");
-    } else if (isPeer(enrol.getName())) {
+    } else if (isPeer(enrol.getName()) && !invitation.getMayRejoin()) {
       throw new Refused(
           EXISTS,
-          "there already is a peer named " + enrol.getName() + "; revoke it, or choose a --name");
+          "there already is a peer named %s; choose a --name, or if that was this PC, use a token from `admin invite --rejoin`"
+              .formatted(enrol.getName()));
+    } else if (isPeer(enrol.getName())) {
+      requireAdmissible(enrol.getName(), enrol.getPublicKey());
+      revokePeers(List.of(enrol.getName()), false, now);
     }
     Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), now);
+    // 0.1.0 had no feature level, and its records must replay to what its snapshots hold.
+    peer.setInvitation(enrol.getRelease().getHighestFeatureLevel() > 0 ? guest : "");
     put(invitation.toBuilder().setUsesLeft(invitation.getUsesLeft() - 1).build());
     return put(peer.setMayHoldSeat(enrol.getMayHoldSeat() && invitation.getMayHoldSeat()).build());
   }
@@ -174,19 +196,33 @@ public final class PrincipalRegistry {
 
   private void revoke(Revoke revoke, String admin, long now) {
     String name = revoke.getName();
-    Identity target = revoke.getPeer() ? new Identity(Role.PEER, name) : person(name);
-    if (target == null || (revoke.getPeer() && !isPeer(name))) {
-      throw new Refused(
-          NOT_FOUND, "there is no " + (revoke.getPeer() ? "peer" : "user") + " named " + name);
+    if (revoke.getPeer()) {
+      revokePeers(List.of(name), revoke.getForce(), now);
+      return;
+    }
+    Identity target = person(name);
+    if (target == null) {
+      throw new Refused(NOT_FOUND, "there is no user named " + name);
     } else if (target.equals(new Identity(Role.ADMIN, admin))) {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
     }
-    if (revoke.getPeer()) {
-      catalogue.departures().dismiss(name, revoke.getForce());
+    bar(target, now);
+  }
+
+  private void revokePeers(List<String> names, boolean force, long now) {
+    for (String name : names) {
+      if (!isPeer(name)) {
+        throw new Refused(NOT_FOUND, "there is no peer named " + name);
+      }
     }
+    catalogue.departures().dismiss(names.stream().distinct().toList(), force);
+    names.forEach(name -> bar(new Identity(Role.PEER, name), now));
+  }
+
+  private void bar(Identity target, long now) {
     holders.remove(target);
     generation = nextGeneration(now);
-    var barred = Revocation.newBuilder().setRole(target.role().name()).setName(name);
+    var barred = Revocation.newBuilder().setRole(target.role().name()).setName(target.name());
     revocations.put(target, barred.setGeneration(generation).build());
   }
 
@@ -203,12 +239,16 @@ public final class PrincipalRegistry {
         .orElse(null);
   }
 
-  private Holder.Builder admit(Role role, String name, ByteString key, long now) {
+  private static void requireAdmissible(String name, ByteString key) {
     if (!Identity.NAME.matcher(name).matches()) {
       throw new Refused(INVALID, "a name is 1 to 64 letters, digits and . _ @ -");
     } else if (key.size() != KEY_BYTES) {
       throw new Refused(INVALID, "the key is not a P-256 public key");
     }
+  }
+
+  private Holder.Builder admit(Role role, String name, ByteString key, long now) {
+    requireAdmissible(name, key);
     generation = nextGeneration(now);
     return Holder.newBuilder()
         .setRole(role.name())

@@ -7,6 +7,7 @@ import java.util.List;
 import org.deskfarm.core.access.Authorizer;
 import org.deskfarm.core.access.Changes;
 import org.deskfarm.core.access.FeatureLevel;
+import org.deskfarm.core.access.LoggedPolicy;
 import org.deskfarm.core.access.PrincipalRegistry;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Identity;
@@ -49,6 +50,7 @@ public final class Coordinator implements Replica {
       new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
+  private LoggedPolicy policy = new LoggedPolicy(AccessImage.getDefaultInstance());
   private FeatureLevel level;
   private long time;
 
@@ -85,6 +87,7 @@ public final class Coordinator implements Replica {
     jobs.save(image);
     register.save(image.getAccessBuilder());
     level.save(image.getAccessBuilder());
+    policy.save(image.getAccessBuilder());
     changes.save(image.getAccessBuilder());
     quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
 
@@ -120,6 +123,7 @@ public final class Coordinator implements Replica {
       answers = new Answers(image.getCallersList());
       register = new PrincipalRegistry(catalogue, image.getAccess());
       changes = new Changes(image.getAccess());
+      policy = new LoggedPolicy(image.getAccess());
       quarantine = new Quarantine(image.getAccess().getQuarantine());
       time = image.getTimeMillis();
     } catch (InvalidProtocolBufferException e) {
@@ -140,7 +144,7 @@ public final class Coordinator implements Replica {
         new AgreedTimeLoop(loop, log),
         log,
         notary,
-        new Authorizer.Books(register, changes, catalogue, level),
+        new Authorizer.Books(register, changes, catalogue, level, policy),
         jobs,
         quarantine);
   }
@@ -168,6 +172,9 @@ public final class Coordinator implements Replica {
     AccessRequest change = record.getAccess();
     if (change.hasRaiseFeatureLevel()) {
       level.raise(change.getRaiseFeatureLevel());
+      return Reply.newBuilder();
+    } else if (change.hasChangePolicy()) {
+      policy.apply(change.getChangePolicy(), record.getTimeMillis());
       return Reply.newBuilder();
     }
     return change.hasQuarantine()

@@ -1,6 +1,7 @@
 package org.deskfarm.core.node;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.coordinator.Coordinator;
@@ -16,6 +17,7 @@ import org.deskfarm.core.seats.Seats;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.StoreEvent;
 
@@ -69,6 +71,16 @@ public final class Node implements Network.Receiver {
   /** Whether it takes part in a job or holds a seat. */
   public boolean working() {
     return sessionClient.busy() || seats.seated();
+  }
+
+  /** The listener hears the office's policy whenever that isn't the version last heard. */
+  public void followPolicy(long version, Consumer<Policy> listener) {
+    sessionClient.followPolicy(version, listener);
+  }
+
+  /** Stops its attempts, which run again elsewhere, and offers this many slots from now on. */
+  public void resetSlots(int slots) {
+    sessionClient.resetSlots(slots);
   }
 
   public void tell(StoreEvent event) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.node;
 
+import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
@@ -11,6 +12,7 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Orders;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +33,13 @@ public final class SessionClient implements Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Directory directory;
-  private final PeerInfo self;
   private final Storage storage;
   private final TaskSlots taskSlots;
   private final long boot;
 
+  private PeerInfo self;
+  private long policyVersion;
+  private Consumer<Policy> policyListener = _ -> {};
   private @Nullable Link link;
   private Report.Builder report = Report.newBuilder();
   private long session;
@@ -66,6 +70,18 @@ public final class SessionClient implements Network.Receiver {
   public void start() {
     directory.onLeader(this::leaderIs);
     tick();
+  }
+
+  void followPolicy(long version, Consumer<Policy> listener) {
+    policyVersion = version;
+    policyListener = listener;
+  }
+
+  /** The next session starts from the whole truth, so the leader needs no other word of it. */
+  void resetSlots(int slots) {
+    self = self.toBuilder().setSlots(slots).build();
+    taskSlots.reset(slots);
+    open();
   }
 
   /** Without a session the event is dropped: the next one reconciles the disk anyway. */
@@ -119,6 +135,10 @@ public final class SessionClient implements Network.Receiver {
     } else if (orders.getNumber() == nextOrders) {
       nextOrders++;
       heardAt = loop.now();
+      if (orders.hasPolicy()) {
+        policyVersion = orders.getPolicy().getVersion();
+        policyListener.accept(orders.getPolicy());
+      }
       boolean wasBusy = taskSlots.busy();
       storage.limitTrunk(orders.getTrunkAllowance());
       orders.getSilentList().forEach(storage::avoid);
@@ -210,6 +230,7 @@ public final class SessionClient implements Network.Receiver {
             .setBoot(boot)
             .setSession(session)
             .setInfo(self)
+            .setPolicyVersion(policyVersion)
             .setSeen(directory.seen())
             .setReport(takeReport());
     link = network.to(leader);

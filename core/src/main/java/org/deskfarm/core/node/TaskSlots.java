@@ -33,13 +33,26 @@ public final class TaskSlots {
   /** By job. The leader sends them with the first map only. */
   private final Map<Long, List<Boundary>> boundaries = new HashMap<>();
 
+  private int slots;
   private int freeSlots;
 
   /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
   TaskSlots(int slots, Work work, Runnable news) {
     this.work = work;
     this.news = news;
+    this.slots = slots;
     freeSlots = slots;
+  }
+
+  /** Stops every attempt, and has this many slots from now on. */
+  void reset(int count) {
+    List.copyOf(tickets.keySet()).forEach(this::retire);
+    // The leader sends a peer without slots no orders about jobs, not even to forget them.
+    if (count == 0) {
+      List.copyOf(jobs.keySet()).forEach(this::forget);
+    }
+    freeSlots += count - slots;
+    slots = count;
   }
 
   boolean busy() {
@@ -54,13 +67,7 @@ public final class TaskSlots {
         jobs.put(order.getGather().getJob(), order.getGather());
         work.gather(order.getGather());
       }
-      case FORGET -> {
-        boundaries.remove(order.getForget());
-        if (jobs.remove(order.getForget()) != null) {
-          work.forget(order.getForget());
-        }
-      }
-
+      case FORGET -> forget(order.getForget());
       case KIND_NOT_SET -> {}
     }
   }
@@ -104,6 +111,13 @@ public final class TaskSlots {
     if (ticket != null) {
       unreported.remove(ticket);
       work.stop(attempt);
+    }
+  }
+
+  private void forget(long job) {
+    boundaries.remove(job);
+    if (jobs.remove(job) != null) {
+      work.forget(job);
     }
   }
 

@@ -44,6 +44,7 @@ public final class Session {
   private final List<StoreOrder> storeOrders = new ArrayList<>();
   private final List<JobOrder> jobOrders = new ArrayList<>();
   private long nextOrders;
+  private long policyVersion;
   private @Nullable Seating toldSeating;
 
   Session(SessionManager sessionManager, Link link, Hello hello) {
@@ -54,6 +55,7 @@ public final class Session {
     info = hello.getInfo();
     name = info.getContact().getName();
     floor = info.getContact().getFloor().intern();
+    policyVersion = hello.getPolicyVersion();
     disk = hello.getReport().getDisk();
   }
 
@@ -118,6 +120,10 @@ public final class Session {
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);
       toldSeating = seating;
+    }
+    if (policyVersion != sessionManager.policy.getVersion()) {
+      orders.setPolicy(sessionManager.policy);
+      policyVersion = sessionManager.policy.getVersion();
     }
     storeOrders.clear();
     jobOrders.clear();

@@ -14,6 +14,7 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Dismissal;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,7 @@ public final class SessionManager {
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
   double leniency = 1;
+  Policy policy = Policy.getDefaultInstance();
   final Map<String, Long> trunkAllowances = new HashMap<>();
 
   public SessionManager(Loop loop, Replica.Log log, Listener listener) {
@@ -211,6 +213,11 @@ public final class SessionManager {
   /** The floor's peers hear with their next orders how much each may send to other floors. */
   public void allowTrunk(String floor, long bytesPerSecond) {
     trunkAllowances.put(floor, bytesPerSecond);
+  }
+
+  /** Each peer that has another is sent it once, with its next orders or heartbeat. */
+  public void announce(Policy current) {
+    policy = current;
   }
 
   /** Tells every peer to look for another leader. */

@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.PeerInfo;
@@ -56,27 +57,43 @@ public final class Departures {
         if (holders.stream().filter(Peer::stays).count() < COPIES) {
           reliance.setShortOfCopies(reliance.getShortOfCopies() + 1);
         }
-        if (holders.size() == 1) {
-          reliance.setOnlyCopies(reliance.getOnlyCopies() + 1);
-        }
       }
     }
     return reliance.build();
   }
 
-  /** Counts the peer's copies as lost, so that repair begins at once. */
-  public void dismiss(String name, boolean force) {
-    long only = reliance(name).getOnlyCopies();
-    if (only > 0 && !force) {
+  /** Counts the peers' copies as lost, so that repair begins at once. */
+  public void dismiss(List<String> names, boolean force) {
+    List<Peer> leaving =
+        names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
+    long only = force ? 0 : heldOnlyBy(leaving);
+    if (only > 0) {
       throw new Refused(
           UNAVAILABLE,
-          name + " has the only copy of " + only + " objects; drain it, or lose them with --force");
+          (names.size() == 1
+                  ? "%s has the only copy of %d objects; drain it, or lose them with `peer revoke"
+                      + " --force`"
+                  : "%s have every copy of %d objects; drain some, or lose them with --force")
+              .formatted(String.join(", ", names), only));
     }
-    Peer peer = catalogue.peers.named(name);
-    if (peer != null) {
+    for (Peer peer : leaving) {
       peer.info = peer.info.toBuilder().clearDraining().build();
       catalogue.peers.lose(peer);
       catalogue.holdings.lose(peer);
     }
+  }
+
+  private long heldOnlyBy(List<Peer> peers) {
+    ObjectTable table = catalogue.objects;
+    long count = 0;
+    for (Peer peer : peers) {
+      for (long id : table.objectsOf(peer)) {
+        if (table.kind(id) != Kind.PARITY && table.holds(id) > 0) {
+          List<Peer> holders = table.holders(id);
+          count += holders.getFirst().equals(peer) && peers.containsAll(holders) ? 1 : 0;
+        }
+      }
+    }
+    return count;
   }
 }

@@ -13,6 +13,9 @@ final class Peer {
   /** Away for so long that its copies were forgotten. They are found again if it returns. */
   boolean lost;
 
+  /** The date at which the log last had it as present. */
+  long seenMillis;
+
   long awaySince;
   long knownSince;
   long awayMillis;

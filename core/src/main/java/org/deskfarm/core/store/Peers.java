@@ -75,6 +75,7 @@ final class Peers {
     peer.info = info;
     peer.away = false;
     peer.lost = false;
+    see(peer);
     count(peer, 1);
   }
 
@@ -97,6 +98,7 @@ final class Peers {
         peer.awaySince = clock.elapsed;
       }
     }
+    byNumber.forEach(this::see);
     return lost;
   }
 
@@ -113,6 +115,7 @@ final class Peers {
               .setAway(peer.away)
               .setLost(peer.lost)
               .setAwaySince(peer.awaySince)
+              .setSeenMillis(peer.seenMillis)
               .setKnownSince(peer.knownSince)
               .setAwayMillis(peer.awayMillis)
               .setMissedUsually(peer.missedUsually)
@@ -129,12 +132,20 @@ final class Peers {
       peer.away = fact.getAway();
       peer.lost = fact.getLost();
       peer.awaySince = fact.getAwaySince();
+      peer.seenMillis = fact.getSeenMillis();
       peer.knownSince = fact.getKnownSince();
       peer.awayMillis = fact.getAwayMillis();
       peer.missedUsually = fact.getMissedUsually();
       peer.missedToday = fact.getMissedToday();
       peer.presentByDay = fact.getPresentByDay();
       count(peer, 1);
+    }
+  }
+
+  /** 0.1.0 had no feature level, and its records must replay to what its snapshots hold. */
+  private void see(Peer peer) {
+    if (!peer.away && peer.info.getRelease().getHighestFeatureLevel() > 0) {
+      peer.seenMillis = clock.date;
     }
   }
 

@@ -149,7 +149,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   /** Fills in the peers, and the figures on objects and repair. */
   public void describe(ClusterStatus.Builder status) {
     for (Peer peer : catalogue.peers.all()) {
-      var described = status.addPeersBuilder().setInfo(peer.info);
+      var described = status.addPeersBuilder().setInfo(peer.info).setSeenMillis(peer.seenMillis);
       Member member = members.reconciled(peer);
       if (member != null) {
         described.setPresence(Presence.PRESENT).setDisk(member.session.disk());

@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.Invite;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.format.wire.RevokePeers;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,7 @@ class PrincipalRegistryTest {
   private final Catalogue catalogue = new Catalogue();
   private PrincipalRegistry register =
       new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
+  private int keysMade;
 
   @BeforeEach
   void appoint() {
@@ -66,6 +68,40 @@ class PrincipalRegistryTest {
   }
 
   @Test
+  void askingAgainWithTheSameKeyUsesUpNothing() {
+    String guest = invite(1, true);
+    var enrol =
+        AccessRequest.newBuilder().setEnrol(Enrol.newBuilder().setName("pc").setPublicKey(KEY));
+    assertThat(apply(enrol, guest, NOW)).isEqualTo(apply(enrol, guest, NOW + 1));
+  }
+
+  @Test
+  void onlyAnInvitationToRejoinGivesANameAgainAndBarsItsOldKey() {
+    Holder old = enrol("pc", invite(1, true), NOW);
+    assertThatThrownBy(() -> enrol("pc", invite(1, true), NOW)).hasMessageContaining("--rejoin");
+    var invite =
+        Invite.newBuilder().setPublicKey(KEY).setLifetimeMillis(100).setUses(1).setMayRejoin(true);
+    String guest = apply(AccessRequest.newBuilder().setInvite(invite), "admin", NOW).getName();
+    var keyless = AccessRequest.newBuilder().setEnrol(Enrol.newBuilder().setName("pc"));
+    assertThatThrownBy(() -> apply(keyless, guest, NOW)).hasMessageContaining("key");
+    assertThat(register.revocations()).isEmpty();
+
+    Holder again = enrol("pc", guest, NOW);
+    assertThat(again.getMayHoldSeat()).isFalse();
+    assertThat(register.revocations().getFirst().getGeneration())
+        .isStrictlyBetween(old.getGeneration(), again.getGeneration());
+  }
+
+  @Test
+  void peersAreRevokedAllOrNone() {
+    enrol("pc", invite(1, true), NOW);
+    var both = RevokePeers.newBuilder().addNames("pc").addNames("typo");
+    assertThatThrownBy(() -> apply(AccessRequest.newBuilder().setRevokePeers(both), "admin", NOW))
+        .hasMessageContaining("no peer named typo");
+    assertThat(register.revocations()).isEmpty();
+  }
+
+  @Test
   void aReleaseWithAnotherProtocolIsRefusedByName() {
     Releases.check(Releases.own().toBuilder().setVersion("9.9").build());
     Release other = Release.newBuilder().setVersion("9.9").setProtocol(9).build();
@@ -83,7 +119,8 @@ class PrincipalRegistryTest {
   }
 
   private Holder enrol(String name, String guest, long now) {
-    var enrol = Enrol.newBuilder().setName(name).setPublicKey(KEY).setMayHoldSeat(true);
+    var key = ByteString.copyFromUtf8("%91d".formatted(keysMade++));
+    var enrol = Enrol.newBuilder().setName(name).setPublicKey(key).setMayHoldSeat(true);
     return apply(AccessRequest.newBuilder().setEnrol(enrol), guest, now);
   }
 

@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
@@ -37,6 +38,7 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
   private final class Pc implements Link {
     final String name = "pc" + pcs.size();
     final List<Long> warnedAt = new ArrayList<>();
+    final List<Policy> policies = new ArrayList<>();
     final boolean busy;
     boolean asleep;
     long reports;
@@ -74,6 +76,9 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
 
     @Override
     public void send(Message message) {
+      if (message.getOrders().hasPolicy()) {
+        policies.add(message.getOrders().getPolicy());
+      }
       if (message.getOrders().getSilentCount() > 0) {
         warnedAt.add(loop.now());
       }
@@ -92,6 +97,15 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
     for (int i = 0; i < 5; i++) {
       var _ = new Pc(true);
     }
+  }
+
+  @Test
+  void eachPeerHearsAPolicyOnceWithItsHeartbeat() {
+    Policy policy = Policy.newBuilder().setVersion(7).build();
+    sessionManager.announce(policy);
+    var _ = new Pc(false);
+    loop.run(5_000);
+    assertThat(pcs).allSatisfy(pc -> assertThat(pc.policies).containsExactly(policy));
   }
 
   @Test

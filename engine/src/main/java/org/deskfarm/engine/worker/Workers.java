@@ -46,7 +46,7 @@ public final class Workers implements AutoCloseable {
   private static final long STOP_MILLIS = 2000;
 
   private final WorkerPool pool;
-  private final MemoryAllowance memory;
+  private volatile MemoryAllowance allowance;
 
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
   private volatile long suspectJob = -1;
@@ -58,9 +58,14 @@ public final class Workers implements AutoCloseable {
 
   Workers(
       Launcher launcher, Path folder, int slots, long memoryAllowanceBytes, Duration idleLimit) {
-    memory = new MemoryAllowance(memoryAllowanceBytes);
+    allowance = new MemoryAllowance(memoryAllowanceBytes);
     Folders.delete(folder);
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
+  }
+
+  /** For the tasks that start from now on. Those that run don't count against it: stop them. */
+  public void allowMemory(long bytes) {
+    allowance = new MemoryAllowance(bytes);
   }
 
   /**
@@ -71,6 +76,7 @@ public final class Workers implements AutoCloseable {
    */
   public TaskResult run(Workload workload, Listener listener) throws InterruptedException {
     Task task = workload.getTask();
+    MemoryAllowance memory = allowance;
     if (!memory.everFits(task.getProgram())) {
       return failure(Blame.HOST, memory.objection(task.getProgram()), "");
     }

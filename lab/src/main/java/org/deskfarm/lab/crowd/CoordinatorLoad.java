@@ -75,6 +75,8 @@ public final class CoordinatorLoad {
     System.out.println(operator.status().getObjects() + " objects");
     measure("the half minute after", () -> Thread.sleep(MINUTE.dividedBy(2)));
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(2)));
+    measure("pause", () -> pause(true));
+    measure("resume", () -> pause(false));
     measure(Operator.CHUNKS_PER_PUT + " maps", () -> operator.runJob("/claims/0", REDUCERS));
     measure(most + " leave", () -> spread(most, MINUTE, crowd::crash));
     IntStream.range(0, most).forEach(peer -> crowd.tell(new Note(Note.Kind.LOSE_AN_OBJECT, peer)));
@@ -86,6 +88,14 @@ public final class CoordinatorLoad {
     for (long put = 0; put * 2 * Operator.CHUNKS_PER_PUT < objects; put++) {
       operator.put("/claims/" + put, crowd, random);
     }
+  }
+
+  private void pause(boolean paused) throws IOException, InterruptedException {
+    operator.setPolicy(paused);
+    await(
+        status ->
+            status.getPeersList().stream().filter(peer -> peer.getInfo().getSlots() > 0).count()
+                == (paused ? 0 : crowd.size));
   }
 
   private void arrive(int peers, Duration span) throws IOException, InterruptedException {

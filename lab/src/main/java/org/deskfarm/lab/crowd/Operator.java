@@ -14,6 +14,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -26,6 +27,7 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
+import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
@@ -43,6 +45,7 @@ import org.deskfarm.net.Transport;
 final class Operator {
   static final int CHUNKS_PER_PUT = 9_000;
 
+  private static final int SUBNETS = 100;
   private static final long CHUNK_BYTES = 8_000_000;
   private static final int CHUNKS_PER_REQUEST = 1_500;
   private static final Duration RENAME_PAUSE = Duration.ofMillis(20);
@@ -65,6 +68,20 @@ final class Operator {
     return requests
         .ask(Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
         .getStatus();
+  }
+
+  void setPolicy(boolean paused) throws IOException, InterruptedException {
+    var change = PolicyChange.newBuilder().setReplaceSubnets(true);
+    change.addSettingsBuilder().setKey("paused").setValue(Boolean.toString(paused));
+    for (int number = 0; number < SUBNETS; number++) {
+      change
+          .addSubnetsBuilder()
+          .setAddresses("10.0." + number + ".0/24")
+          .setFloor("floor-" + number % 8)
+          .setSwitchName("switch-" + number);
+    }
+    requests.ask(
+        Request.newBuilder().setAccess(AccessRequest.newBuilder().setChangePolicy(change)));
   }
 
   /** Parity is then dealt out as if it had been built, and the leader finds it by reconciling. */

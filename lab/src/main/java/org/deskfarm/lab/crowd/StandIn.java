@@ -9,6 +9,7 @@ import org.deskfarm.core.node.Node;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.DiskState;
@@ -101,8 +102,14 @@ final class StandIn implements Directory.Memory {
       node =
           new Node(
               info, directory, caller, new Node.Ports(this, transport, none, none, this, work));
+      node.followPolicy(0, policy -> follow(new OfficePolicy(policy), directory.size()));
       transport.receiveWith(node);
       execute(node::start);
+    }
+
+    private void follow(OfficePolicy policy, int peers) {
+      int slots = policy.paused() ? 0 : info.getSlots();
+      after(OfficePolicy.turnMillis(peers, random()), () -> node.resetSlots(slots));
     }
 
     @Override

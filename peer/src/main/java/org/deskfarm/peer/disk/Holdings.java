@@ -25,9 +25,9 @@ final class Holdings {
 
   private final Map<Long, Long> sizes = new HashMap<>();
   private final Volume volume;
-  private final long allowance;
   private final long ownersReserve;
   private final Consumer<StoreEvent> events;
+  private long allowance;
   private long digest;
   private long used;
   private long estimatedFree;
@@ -44,6 +44,10 @@ final class Holdings {
     this.allowance = allowance;
     this.ownersReserve = ownersReserve;
     this.events = events;
+  }
+
+  synchronized void allow(long bytes) {
+    allowance = bytes;
   }
 
   synchronized boolean contains(long id) {

@@ -73,6 +73,11 @@ public final class PeerStorage implements Storage, Closeable {
     background.execute(new Scrubber(store, shortestRest));
   }
 
+  /** The most that it may store from now on. A lower allowance deletes nothing by itself. */
+  public void allow(long bytes) {
+    holdings.allow(bytes);
+  }
+
   /** Random, drawn when the folder was first used. */
   public long diskId() {
     return folder.diskId();

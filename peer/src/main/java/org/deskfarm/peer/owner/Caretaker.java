@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.OptionalInt;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
+import org.deskfarm.net.PolicyFile;
 import org.deskfarm.peer.Main;
 import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.owner.Lookout.Duty;
@@ -30,8 +31,9 @@ public final class Caretaker {
   private static final Duration LONGEST_STAY = Duration.ofMillis(1_300);
 
   private final Path folder;
-  private final OwnerPolicy policy;
   private final Lookout lookout;
+  private OwnerPolicy policy;
+  private long policyChangedAt;
   private Verdict verdict = new Verdict(Duty.NONE, "");
 
   private Caretaker(Path folder, OwnerPolicy policy) {
@@ -54,7 +56,7 @@ public final class Caretaker {
     if (!policy.owned()) {
       Main.start(
           folder,
-          new Peer.Limits(config.slots(), policy.memoryAllowanceBytes()),
+          new Peer.Limits(config.slots(), policy.memoryAllowanceBytes(), false),
           Wakefulness.ofThisPc());
       Thread.currentThread().join();
     }
@@ -92,7 +94,22 @@ public final class Caretaker {
     }
   }
 
+  /** The peer keeps the office's policy in a file, whenever it runs. */
+  private void followOffice() {
+    long changedAt = folder.resolve(PolicyFile.FILE).toFile().lastModified();
+    if (changedAt != policyChangedAt) {
+      policyChangedAt = changedAt;
+      try {
+        policy = OwnerPolicy.read(folder);
+        lookout.follow(policy);
+      } catch (IOException e) {
+        log.warn("Keeping to the old settings: {}", e.getMessage());
+      }
+    }
+  }
+
   private Duty look() throws InterruptedException {
+    followOffice();
     Verdict last = verdict;
     verdict = lookout.look(now());
     if (!verdict.equals(last)) {

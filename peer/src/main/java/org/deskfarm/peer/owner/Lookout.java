@@ -15,14 +15,18 @@ final class Lookout {
   /** The reason is for the log. */
   record Verdict(Duty duty, String reason) {}
 
-  private final OwnerPolicy policy;
   private final Desk desk;
+  private OwnerPolicy policy;
   private Duration busyAt;
 
   Lookout(OwnerPolicy policy, Desk desk, Duration now) {
     this.policy = policy;
     this.desk = desk;
     busyAt = now;
+  }
+
+  void follow(OwnerPolicy changed) {
+    policy = changed;
   }
 
   Verdict look(Duration now) throws InterruptedException {

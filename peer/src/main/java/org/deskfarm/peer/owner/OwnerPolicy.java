@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.deskfarm.engine.stream.CommandWords;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.net.PeerConfig;
+import org.deskfarm.net.PolicyFile;
 import org.deskfarm.net.Settings;
 
 /**
- * What a PC's owner is promised. Each is an optional line of the peer's settings.
+ * What a PC's owner is promised. Each is an optional line of the peer's settings, which comes
+ * before the office's policy.
  *
  * @param owned false on a server, which is never given back
  * @param idle how long the PC must have been free before the peer starts
@@ -26,11 +29,11 @@ record OwnerPolicy(
     boolean serveWhileBusy,
     long memoryAllowanceBytes) {
 
-  private static final long IDLE_SECONDS = 60;
-
   static OwnerPolicy read(Path folder) throws IOException {
     Path file = folder.resolve(PeerConfig.FILE);
     Settings settings = Settings.read(file);
+    OfficePolicy office = PolicyFile.read(folder);
+    boolean mayHoldSeat = settings.has("may_hold_seat") && settings.flag("may_hold_seat");
     String owner = settings.has("owner") ? settings.string("owner") : "desktop";
     if (!owner.equals("desktop") && !owner.equals("none")) {
       throw new IOException(file + ": owner must be desktop or none, not \"" + owner + "\"");
@@ -40,12 +43,14 @@ record OwnerPolicy(
           owner.equals("desktop"),
           Duration.ofSeconds(
               settings.has("owner_idle_seconds")
-                  ? settings.number("owner_idle_seconds", 0, Duration.ofDays(1).toSeconds())
-                  : IDLE_SECONDS),
+                  ? settings.number("owner_idle_seconds", 0, OfficePolicy.LONGEST_IDLE_SECONDS)
+                  : office.idleSeconds()),
           settings.has("owner_command")
               ? CommandWords.split(settings.string("owner_command"))
               : List.of(),
-          settings.has("serve_while_busy") && settings.flag("serve_while_busy"),
+          settings.has("serve_while_busy")
+              ? settings.flag("serve_while_busy")
+              : office.servesWhileBusy(mayHoldSeat),
           settings.has("memory_allowance_bytes")
               ? settings.number("memory_allowance_bytes", 0, Long.MAX_VALUE)
               : installedMemory() / 2);

@@ -27,7 +27,8 @@ public final class Shift {
 
   /** Takes the peer's folder, its slots at most, and its memory allowance. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    var limits = new Peer.Limits(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));
+    var limits =
+        new Peer.Limits(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]), true);
     // An owner who is at the PC decides when it sleeps.
     Main.start(
         Path.of(arguments[0]), limits, limits.slots() > 0 ? Wakefulness.ofThisPc() : () -> {});

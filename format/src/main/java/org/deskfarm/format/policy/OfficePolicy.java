@@ -1,0 +1,130 @@
+package org.deskfarm.format.policy;
+
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.PolicyChange;
+import org.deskfarm.format.wire.PolicySetting;
+
+/** The meaning of a policy's settings, which the leader checked before it logged them. */
+public record OfficePolicy(Policy policy) {
+  public static final OfficePolicy NONE = new OfficePolicy(Policy.getDefaultInstance());
+  public static final long LONGEST_IDLE_SECONDS = 86_400;
+
+  private static final int LONGEST_VALUE = 200;
+
+  /** What can be set. A check throws {@link IllegalArgumentException} with what it expects. */
+  public enum PolicyKey {
+    PAUSED("false", oneOf("true", "false")),
+    WORKING_HOURS("", WorkingHours::new),
+    SERVE_WHILE_BUSY("false", oneOf("true", "false", "seats")),
+    OWNER_IDLE_SECONDS("60", upTo(LONGEST_IDLE_SECONDS)),
+    SLOTS("", upTo(1024)),
+    MEMORY_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
+    DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE));
+
+    private final String unset;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The checks have no state.
+    private final Consumer<String> check;
+
+    PolicyKey(String unset, Consumer<String> check) {
+      this.unset = unset;
+      this.check = check;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Returns the change, or throws {@link IllegalArgumentException} with its first mistake. */
+  public static PolicyChange checked(PolicyChange change) {
+    change.getSettingsList().forEach(OfficePolicy::check);
+    Subnets.check(change.getSubnetsList());
+    return change;
+  }
+
+  /** When one peer follows a change. That may take a new session, and 200 a second are few. */
+  public static long turnMillis(int peers, RandomGenerator random) {
+    return random.nextLong(1 + 5L * peers);
+  }
+
+  /** Empty if it is not set, and has no default. */
+  public String value(PolicyKey key) {
+    return policy.getSettingsList().stream()
+        .filter(setting -> setting.getKey().equals(key.toString()))
+        .map(PolicySetting::getValue)
+        .findAny()
+        .orElse(key.unset);
+  }
+
+  public boolean paused() {
+    return value(PolicyKey.PAUSED).equals("true");
+  }
+
+  public boolean inWorkingHours(LocalDateTime time) {
+    String hours = value(PolicyKey.WORKING_HOURS);
+    return !hours.isEmpty() && new WorkingHours(hours).include(time);
+  }
+
+  public boolean servesWhileBusy(boolean mayHoldSeat) {
+    String who = value(PolicyKey.SERVE_WHILE_BUSY);
+    return who.equals("true") || (who.equals("seats") && mayHoldSeat);
+  }
+
+  public long idleSeconds() {
+    return Long.parseLong(value(PolicyKey.OWNER_IDLE_SECONDS));
+  }
+
+  /** The lower of the office's allowance and a PC's own. */
+  public long limit(PolicyKey allowance, long own) {
+    String value = value(allowance);
+    return value.isEmpty() ? own : Math.min(own, Long.parseLong(value));
+  }
+
+  private static void check(PolicySetting setting) {
+    Optional<PolicyKey> key =
+        Arrays.stream(PolicyKey.values())
+            .filter(known -> known.toString().equals(setting.getKey()))
+            .findAny();
+    String value = setting.getValue();
+    if (key.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the policy has no key '%s'; its keys are %s"
+              .formatted(setting.getKey(), Arrays.toString(PolicyKey.values())));
+    } else if (value.length() > LONGEST_VALUE) {
+      throw new IllegalArgumentException(
+          key.get() + " may have " + LONGEST_VALUE + " characters at most");
+    } else if (!value.isEmpty()) {
+      try {
+        key.get().check.accept(value);
+      } catch (IllegalArgumentException expected) {
+        throw new IllegalArgumentException(
+            "%s must be %s, not '%s'".formatted(key.get(), expected.getMessage(), value), expected);
+      }
+    }
+  }
+
+  private static Consumer<String> oneOf(String... words) {
+    return value -> {
+      if (!List.of(words).contains(value)) {
+        throw new IllegalArgumentException(String.join(" or ", words));
+      }
+    };
+  }
+
+  private static Consumer<String> upTo(long most) {
+    return value -> {
+      if (!value.matches("\\d{1,18}") || Long.parseLong(value) > most) {
+        throw new IllegalArgumentException("a whole number from 0 to " + most);
+      }
+    };
+  }
+}
