@@ -36,3 +36,12 @@ At first such a peer logged a warning and ran jobs anyway, seat or not. Under Wi
 | On Windows, a worker at low integrity, and a label on the key that forbids reading up | The right design, but we had no Windows on which to see it hold. Not built. |
 | No tasks, ever | Most office PCs would only store. |
 | **No tasks by default; `--unconfined` allows them, and bars the PC from a seat** | Chosen. A hostile job then gains a laptop's key, which [can't lead](who-signs.md#who-may-lead). |
+
+## In detail
+
+### Older kernels, and the test at each start
+
+Older kernels don't count: their Landlock lets a job truncate any file.
+
+At each start, a peer has a confined child try to read, write, truncate and delete a decoy beside its
+key, and to open its memory. It offers slots only if all of that is refused.

@@ -19,3 +19,12 @@ No second level exists, so the next release is a stand-in: today's code with one
 - In a third of the simulator's seeds, PCs install it as they restart, or go back, under all other faults. The level may not rise early, and must rise in the end.
 - Once, by hand, four real peers were restarted in turn on such a jar while two jobs ran. The level stayed at 1 until the last, and was 2 within 12 s
   of it. Neither job failed. A peer that then went back was refused, and told to upgrade.
+
+## In detail
+
+### When the level rises
+
+The cluster logs a **feature level**, and uses nothing newer. The leader raises it once every PC that is present or away has a release that knows
+the next; `status` counts the PCs of each release meanwhile. Until then any PC can go back to the old release. A PC that is lost or revoked
+isn't waited for. One whose release doesn't know the cluster's level is refused, with a message that says what to install, and so is a newer
+client's request that needs a higher one. No release has a second level yet, so only [a stand-in](feature-levels.md) for the next one has been tried.

@@ -52,3 +52,13 @@ HTCondor and BOINC need a helper in each Windows session to see the keyboard, an
 trouble with Wayland. We ask only what a service can learn from outside the session: logind's idle hint,
 and whether Windows sessions are locked. That gives up the hours of an unlocked, idle Windows PC, and
 errs only towards the owner. Neither has been tried on a real desktop.
+
+## In detail
+
+### When the owner returns
+
+When the owner returns, the peer gives notice, kills its tasks, hands over any seat and exits. It is
+killed if it is still there 1.3 s after the owner was last seen away. Its tasks run again elsewhere,
+and don't count as failures. Only a small caretaker process stays, which
+starts the peer again when the PC is free. If the peer stops by itself, `peer run` exits 1, for the
+service manager to restart it, or 4 if it has been revoked.

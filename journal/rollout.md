@@ -31,3 +31,13 @@ Wine is no witness for NTFS, so we also read the code against Windows's rules.
 | A script's children can be found | An orphan keeps its dead parent's id | A job object ends them with the worker |
 | Arguments arrive as given | By default Java doesn't escape quotes in them | Its strict mode |
 | A folder can be renamed before it is deleted | Not while a file in it is open | Delete it in place |
+
+## In detail
+
+### What has been run
+
+| | |
+|---|---|
+| The package, founding, joining, the risk job, a job compiled against the API jar, and draining | Run by `PackageIT`, with five peers on different loopback addresses of one Linux machine |
+| This page's Linux steps, with the unit and its account; the risk job while owners came and went; a reboot; an upgrade; an outside Maven project | Run once, outside the tests, on six Debian 12 containers on one machine, each with its own systemd, address and root folder. [The journal](rollout.md) has the figures. |
+| Separate physical machines | Not run. Virtual ones ran [the Fleet](../docs/fleet.md). Seven ran this page's steps without systemd, [with owners, power cuts and an upgrade](outside-audit.md#runs-on-seven-machines). Nine ran up to 108 peers [through power cuts, partitions and replaced machines](outside-audit.md#its-runs-on-ten-machines) |

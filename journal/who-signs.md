@@ -53,3 +53,30 @@ Draining the founder then locked the administrator out of a healthy cluster. The
 2. `Authorizer` has the leader log the admission in the `PrincipalRegistry`, and certify the key with the
    [issuer's](../docs/security.md#keys).
 3. `peer run` opens a session. A desktop may later be invited to [a seat](../docs/coordinator.md).
+
+### How each claim of security is tested
+
+Each claim is tested on a cluster of real processes by `SecurityIT`, unless another test is named.
+
+| Claim | How it is tested |
+|---|---|
+| No credentials, or another cluster's, get nothing | A stranger's profile; plain text on the port (`ControlTest`); forged and expired certificates (`CallersTest`) |
+| Revoked credentials get nothing | An analyst's open data connections close, and every peer refuses new ones, even a peer that was off at the time. A revoked peer exits. |
+| A token only enrols | It can't ask for status, files or objects, or take a peer's name. Expired and cancelled tokens are refused, and used-up ones (`PackageIT`). |
+| A peer's credentials can't list, read, delete, submit or administer | The commands, with a profile made from a peer's key |
+| An analyst can't change another's files or jobs, or administer | 13 commands, each refused |
+| A laptop holds no seat | It gets none after editing its own settings |
+| A laptop's key can't [pose as the leader](../docs/security.md#who-is-believed) | It claims a new epoch to every peer and to a client, and gets no session and no request |
+| A disk with no seat reveals no records | A laptop's folder is searched for 200,000 incompressible records and a logged word: while a map is held with a sorted run on that disk, and until the job has ended. `job logs` must show that the laptop logged the word. |
+| A confined job can't open its peer's key, settings, seat or memory, or truncate a copy | A script tries each (`LandlockTest` too) |
+| A PC that can't confine jobs, or only claims to, runs none | `ConfinementTest`; and once, outside the tests, under Wine and with Landlock's calls refused |
+| The issuer can't make an administrator, and nobody else can revoke | `IssuerTest` |
+| Malformed input harms nobody | 5,000 seeded mutations each of tokens, profiles, revocation lists, control frames and bulk frames (`FuzzTest`); 9,000 well-formed messages of nonsense from an analyst to live peers, and 3,300 from a peer; every flipped bit of an object (`ObjectCodecTest`), and every flipped byte of a seat's log (`SeatFilesTest`) |
+| Changes are recorded | `admin changes` shows who asked, and whether it was done |
+
+### How a revocation travels
+
+The leader logs a revocation and signs the whole list. Any two processes that connect compare lists,
+and each keeps the newest on disk. So a present peer has it within moments, and an absent one from its
+first contact with a peer that does. Each then closes its connections to whoever is barred. All that a
+revoked process can still get is the list, which tells it why it is refused.
