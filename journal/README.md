@@ -2,6 +2,7 @@
 
 Each entry is one decision: the problem, the options, their measured figures and the wrong guesses.
 Figures are those of their time, often from a loaded machine. [The manual](../README.md#manual) has today's.
+An entry's last section, "In detail", holds the finer rules and runs that the manual leaves out.
 
 ## Where we began
 

@@ -69,3 +69,9 @@ The store's side of a leader, with 4,000 modelled peers and 2 million objects, o
 60 TB of claims in chunks of the default size make 5.5 million objects, parity included. Put so much
 with `--chunk-size 64MB`, which makes 1.9 million. `fsck` of a large folder takes time in proportion to
 its chunks. [The office model](../docs/office-model.md) has the store's traffic and disk use over 100 nights.
+
+### Saving a seat's log
+
+A snapshot is saved by writing a whole new log, syncing it and renaming it over the old one. For a
+member's own snapshots that happens on a second thread, while entries still go to the old log. A write
+that fails is tried again twice a second, and nothing is acknowledged meanwhile.
