@@ -115,3 +115,17 @@ The first to finish wins. A range of over twice the mean size and over 1.5 GB ha
 - **A pure map** may run on both floors, each keeping its own keys. A job declares with [`PureMap`](../docs/java-jobs.md) or `stream --pure-map` that a record's output depends only on
   the record, its file's name, the shipped files and the parameters. The two maps' hashes must agree. If they keep differing, the job avoids the PC at fault
   or maps each split once, so a wrong declaration costs only time.
+
+### One map attempt, class by class
+
+1. `Scheduler` gives a free slot to a job. Its `MapPlanner` picks splits, if it can some that the peer
+   holds, and the [bands](../docs/scheduling.md#floors) to map them for. `JobExecution` orders the attempt.
+2. On the peer, `AttemptRun` makes the input local and waits for a slot from the `TaskSlots`.
+3. `Workers` hands the files to a child JVM. There `Isolator` gives the task [its own state](../docs/workers.md#isolation), and `MapRun` feeds the records to the job.
+   `ShuffleWriter` sorts what it emits, and writes a run for each band, with a section for each reduce: a
+   partition, or a [key range](../docs/formats/shuffle.md#key-ranges) of one.
+4. The slot is free again. The peer stores three copies of each run on its band's floor, and reports.
+5. The leader logs the result, and `Winners` decides whether it counts. Peers that are `Gathering` hear
+   of it from the band's `MapOutputFeed`, and fetch their sections as their `FetchPlanner` decides.
+
+[Scheduling](../docs/scheduling.md) goes on to the reduces and the commit.

@@ -202,3 +202,14 @@ Once the faults have stopped:
 | 300 s more | Every job has ended |
 | 120 s more | Every chunk has three intact copies, `fsck` is clean, and a new client has read every file |
 | 60 s after everything is removed | The disks hold nothing but job code, and no attempt runs |
+
+### What the simulator leaves out
+
+- The code that moves bytes and runs tasks is not under test here. `ModelStorage`, `ModelAttempt`,
+  `ModelGathering`, `Reader` and `Writer` follow its rules, and must be kept in step with it.
+- Faults stay inside the promises. None destroys the last readable copy of a file's chunk. One seat's log is
+  lost at a time, after 6 s of calm, and a restored or cloned log is followed by 6 s more. One PC keeps
+  its configured address.
+- A run is too short for a peer to become lost or the trash to expire. The store's own tests cover
+  those, nested folders and resumed puts; the seats' tests cover `admin recover`.
+- Times in a run say nothing of real speed.
