@@ -75,11 +75,15 @@ class Bed:
 
     office: Office
     gb: float
-    maps: int
+    maps: int | None
     warm_runs: int
     cold_runs: int
     parquet: bool
     keep: Path | None
+
+    @property
+    def risk_options(self) -> list[str]:
+        return [f"--maps={self.maps}"] if self.maps else []
 
     @functools.cached_property
     def claims(self) -> Path:

@@ -75,7 +75,7 @@ class Beside:
         return self._risk("/small", self.small_answer)
 
     def _big(self) -> float:
-        return self._risk("/claims", self.bed.expected, f"--maps={self.bed.maps}")
+        return self._risk("/claims", self.bed.expected, *self.bed.risk_options)
 
     def _long(self) -> float:
         maps = LONG_WAVES * len(self.bed.office.cores)

@@ -22,7 +22,7 @@ def parse(description: str | None, peers: int, gb: float, systems: str) -> argpa
     parser.add_argument("--peers", type=int, default=peers, help="PCs; there are storms for 12 and 24")
     parser.add_argument("--cores", type=int, default=24, help="shared out among the PCs, as slots")
     parser.add_argument("--gb", type=float, default=gb, help="of claims")
-    parser.add_argument("--maps", type=int, help=f"and HDFS's blocks; otherwise {MAPS_PER_GB} a GB")
+    parser.add_argument("--maps", type=int, help=f"and HDFS's blocks; otherwise deskfarm's own, and {MAPS_PER_GB} a GB")
     parser.add_argument("--systems", default=systems, help="of duckdb, deskfarm, hadoop, spark, spark-floor")
     parser.add_argument("--cold-runs", type=int, default=1, help="each further one restarts peers or the application")
     parser.add_argument("--warm-runs", type=int, default=3, help="calm jobs after the first")
@@ -52,8 +52,7 @@ def main(description: str | None, capped: bool, peers: int, gb: float, systems: 
     sparks = [name for name in options.systems if name in SPARKS]
     needed = {"hadoop", "spark"} if sparks else {"hadoop"} & set(options.systems)
     office = Office(isolate(lambda: install(needed)), options.peers, max(1, options.cores // options.peers), capped)
-    maps = options.maps or round(MAPS_PER_GB * options.gb)
-    bed = Bed(office, options.gb, maps, options.warm_runs, options.cold_runs, options.parquet, options.keep)
+    bed = Bed(office, options.gb, options.maps, options.warm_runs, options.cold_runs, options.parquet, options.keep)
     jobs, span = options.jobs, options.span
 
     print("Times are from submit to commit, with the whole command's in brackets.")

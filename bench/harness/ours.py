@@ -91,7 +91,7 @@ class Ours:
         return statistics.median(cost.command_seconds for cost in self.warm)
 
     def _risk(self, patience: float = 900) -> float:
-        job = ("run", "risk", "--input=/claims", f"--output=/out/{next(self.numbers)}", f"--maps={self.bed.maps}")
+        job = ("run", "risk", "--input=/claims", f"--output=/out/{next(self.numbers)}", *self.bed.risk_options)
         done = subprocess.run(self.farm.command(*job, "--json"), capture_output=True, text=True, timeout=patience)
         if done.returncode != 0:
             raise ChildProcessError(done.stderr[-300:])

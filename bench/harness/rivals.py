@@ -44,7 +44,7 @@ def _duckdb(bed: Bed, name: str, sql: str) -> None:
 def loaded_hdfs(bed: Bed) -> Iterator[Hdfs]:
     with contextlib.closing(Hdfs(bed.office)) as hdfs:
         claims, cpu, start = bed.claims, cpu_seconds(), time.monotonic()
-        hdfs.put(claims, "/claims", MAPS_PER_GB * bed.gb / bed.maps)
+        hdfs.put(claims, "/claims", MAPS_PER_GB * bed.gb / bed.maps if bed.maps else 1)
         print(f"hdfs put {time.monotonic() - start:.1f} s, {(cpu_seconds() - cpu) / bed.gb:.1f} CPU s/GB")
         yield hdfs
 
