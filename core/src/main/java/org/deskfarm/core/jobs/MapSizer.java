@@ -28,6 +28,9 @@ final class MapSizer {
   private static final int COLD_SLOWDOWN = 3;
   private static final double LONGEST_SECONDS = 45;
 
+  /** A shorter map costs the peers and the reduces more than its slot could have stood idle. */
+  private static final double SHORTEST_SECONDS = 0.3;
+
   /** The part of a task's memory that one run can fill. */
   private static final double RUN_SHARE = 0.35;
 
@@ -127,6 +130,7 @@ final class MapSizer {
         Tasks.bands(job.shuffle.allBands()).mapToLong(backlog::pendingWeight).average().orElse(0);
     // Maps shrink as the backlog does, so that every slot has work until the end.
     double last = Math.max(usual / TAPER, pending / (3.0 * slots));
+    last = millis > 0 ? Math.max(last, SHORTEST_SECONDS * 1000 * inputBytes / millis) : last;
     least = Math.min(least, pending / LAST_MAPS);
     // First maps of one size would all end together, and leave the links idle between their waves.
     least *= warm(peer) ? 1 : context.loop.random().nextDouble(1.0 / TAPER, 1);

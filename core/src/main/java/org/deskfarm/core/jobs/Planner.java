@@ -26,7 +26,7 @@ final class Planner {
     LOCAL,
     /** For a slot that found none: anything that would bring the end nearer. */
     ANYWHERE,
-    /** For a busy peer: a short map to queue, so that its slots don't wait for the leader. */
+    /** For a busy peer: a short task to queue, so that its slots don't wait for the leader. */
     AHEAD
   }
 
@@ -512,7 +512,7 @@ final class Planner {
           case LOCAL -> homes.own(worker);
           case ANYWHERE ->
               homes.spare(worker, slow, !costs.warmerIdle(worker, true), this::worthImporting);
-          case AHEAD -> null;
+          case AHEAD -> speculator.reducesAreShort() ? homes.own(worker) : null;
         };
     return range == null ? null : Tasks.reduce(range);
   }

@@ -49,17 +49,30 @@ final class Speculator {
     pace(attempt.task).finished(bytes.applyAsLong(attempt), times);
   }
 
-  /** Until an attempt has computed, going by its progress or else by the job's other tasks. */
+  /**
+   * Until an attempt has computed, going by its progress or else by the job's other tasks. One that
+   * stands still, such as a script that has read all its input, may do so for as long again.
+   */
   double millisLeft(Attempt attempt, long now) {
     long spent = now - attempt.stageSince;
     long usual = pace(attempt.task).meanMillis();
     return attempt.fraction > 0
-        ? spent * (1.0 - attempt.fraction) / attempt.fraction
+        ? Math.max(
+            spent * (1.0 - attempt.fraction) / attempt.fraction,
+            (double) (now - attempt.advancedAt))
         : spent < 2 * usual ? usual - spent : Double.POSITIVE_INFINITY;
   }
 
   boolean mapsAreShort() {
-    return maps.count() > 0 && maps.meanMillis() < SHORT_TASK_MILLIS;
+    return areShort(maps);
+  }
+
+  boolean reducesAreShort() {
+    return areShort(reduces);
+  }
+
+  private static boolean areShort(TaskDurations tasks) {
+    return tasks.count() > 0 && tasks.meanMillis() < SHORT_TASK_MILLIS;
   }
 
   void peerLeft() {
