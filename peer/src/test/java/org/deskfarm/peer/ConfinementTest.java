@@ -7,8 +7,6 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import javax.xml.xpath.XPath;
-import javax.xml.xpath.XPathFactory;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
@@ -16,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConfinementTest {
-  private static final XPath XPATH = XPathFactory.newInstance().newXPath();
 
   @Test
   void aSystemThatCantConfineJobsRunsThemOnlyIfToldTo(@TempDir Path folder) throws IOException {

@@ -33,8 +33,6 @@ final class ObjectFolder implements Closeable {
   private static final Pattern LABEL_PATTERN = Pattern.compile(LABEL + "([0-9a-f]{16})\n");
   private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
 
-  /** Pauses that double from 10 ms: about 2.5 s in all. */
-
   /** Damaged copies are kept for a person to look at, each in one of this many places. */
   private static final int QUARANTINE_PLACES = 4;
 
