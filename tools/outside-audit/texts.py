@@ -83,7 +83,7 @@ def run(office: Office, draw: random.Random) -> None:
         stored = dump(office, f"/{size}/s", "--maps", maps)
         office.check("a job reads a table as it reads text", stored == plain,
                      [pair for pair in zip(stored, plain) if pair[0] != pair[1]][:2])
-        office.must("stream", "--mapper", "od -An -v -tx1 -w1000000", "--reducers", 0,
+        office.must("stream", "--mapper", "od -An -v -tx1 -w1000000", "--reducers", 0, "--encoding", "bytes",
                     "--input", f"/{size}/b/b[0-3].csv", "--output", f"/hex{size}", "--maps", maps)
         seen = bytes.fromhex(joined(fetch(office, f"/hex{size}")[1]).decode())
         office.check("a script gets each line once", lines({"": seen}) == lines(dict(list(broken.items())[:4])), size)
