@@ -9,6 +9,7 @@ ran. It is [fixed](#a-dead-standby-was-promoted). A second model later [repeated
 with the promises that had been added since, and on over 100 peers. It found no violation, up to 7e769f2. Nor did
 [a shorter third audit](#the-third-audit-with-owners) of e2e8c26, which timed owners' returns. [A fourth](#the-fourth-audit-of-bands-and-keepers)
 read the source of the rebuilt shuffle. It found no wrong answer, but a job that hung and four other faults.
+[A fifth](#the-fifth-audit-of-kept-state-retries-and-the-gateway) found three faults in what 0.1.0 lacked, and no loss or wrong answer from a job.
 
 ## How it checks
 
@@ -356,3 +357,86 @@ reproduced, and remain at 9730342:
 - A leader whose whole process stalls for 2 s is deposed. A test used to forbid that in a large office.
 
 **Not checked:** real clusters of over 14 peers, or of three floors; a link that is really slow, and so the pacing itself; separate machines; whatever takes days; Windows.
+
+## The fifth audit, of kept state, retries and the gateway
+
+A fifth model, which had written none of the product, read what was new since e9a2ba6. The driver predated nearly all of it, so it gained
+four parts. `tools/outside-audit/all FOLDER SEED` runs them, some older parts and `deskfarm audit` on seven clusters at once.
+
+- `nights`: four users run incremental jobs (the risk job, a Java job with a combiner, a script) over days that are CSV, tiny files, gzip, zip,
+  zstd or Parquet. Before and during jobs they replace, move, remove, purge and restore days and the state, swap in an older state, and change a shipped
+  file. Jobs are cancelled, failed and retried, or chained on one state. The answer depends on each row's file name, the shipped file and a parameter of the
+  reduce, so a stale run shows. A fifth user's slow, random maps fill the slots, and a sixth reads through the gateway. The leader is hit within
+  0.6 s of a held reduce's release, for times on both sides of its timers. The other faults are quarantine, full disks, churn, cuts, blackouts, and empty or old disks.
+- `limits`: a state at a path of 4,096 bytes and 64 names, 20,000 files, 10,000 reducers, odd names in the gateway, and a job that can only run by pre-empting.
+- `full`: puts fill the disks under churn, beside an incremental job. Then the power is cut, and two disks are lost.
+- `tables`: a job copies text by writing each run of digits as a number. Jobs, scripts, `get` and the gateway must all see the same lines.
+
+| Promise | Checked by | Result |
+|---|---|---|
+| **1.** A put reads back after eviction and two lost disks; a refused one leaves no name; protection returns | `full` | Kept |
+| **2, 5.** An incremental job gives a full run's lines, of its input at the start, whatever is changed or purged meanwhile | `nights`, `limits`, `full` | Kept |
+| A retry gives the frozen input's answer or is refused; a follower reads what its job wrote | `nights` | Kept |
+| A failed job's work is kept while there is room | `nights` | **Broken**; fixed |
+| Pre-emption costs no record, and is no failure | `limits`, `nights` | Kept |
+| Compressed files and Parquet give their rows once, beside CSV | `nights`, `limits` | Kept |
+| Numbers that are stored unspelled come back as written, with the text's digest | `tables` | Kept |
+| **3.** A failed or cancelled incremental job leaves the output as it was | `nights` | Kept |
+| A bucket shows one version of an output, whole and never stale; ranges are exact | `nights`, `tables` | Kept |
+| The same for folders that are moved into place | `limits` | **Broken**; fixed |
+| **4**, and the older promises | `spells`, `deskfarm audit` and others | Kept |
+| The report's figures agree with each other | `nights` | **Broken**; fixed |
+
+### What it found
+
+| Fault | How it was known | Outcome |
+|---|---|---|
+| `job retry` was refused on empty disks: "its work was given up to make room". Any refused write was taken for full disks, also one for which a new leader had too few peers | `nights`, in both of its first runs. The seeds accept any refusal of a retry | Only a refusal for room counts. `UnattendedTest` |
+| A bucket mixed two folders of one put that were moved to one name in turn. It tells versions by date, and they shared one | Read, then `limits` | A folder is dated anew when it is moved. `NamespaceTest` |
+| "168% of the input reused". A job's size was its files' packed size, and its maps' that of their stored text. Forecasts and plans use the same figure | Reading a history | The text counts. `JobsIT` |
+| A script over 21 tiny files of 6 s each ran as one map of 128 s, with 13 slots idle. Maps are sized by bytes until one has finished | The driver's own job, which now gives `--maps` | Open at 034e091; no promise is broken |
+
+For the folders, a gateway that compared files' dates would have protected only readers that list first. A separate version number would have left `ls`
+as it was, for a new field in the snapshot and in listings. The date already served as the version, so it was made to.
+
+Read, and not reproduced: `put --replace` of an unchanged compressed file checks that the file's chunks can be read, but not its stored text's, so it would not mend those.
+
+The driver was wrong four times. It gave the risk job a parameter; restored a state while a job had reserved its name; mixed encodings in `texts`,
+which a job rightly refuses; and forbade any failed attempt under faults. Two attempts had failed on one PC because an object's file had gone
+from it, probably by a trim, and were run again.
+
+### The changed fault tests
+
+| Change | As strict as before? |
+|---|---|
+| `JobLedger`, out of `Ledger`, and 540efef | Yes. Every old rule is there. The new excuses apply only to chains, priorities and states |
+| `Fences` lets a purity check map a finished split | Yes: such a task can't win |
+| `Convergence` removes states, gives up failed jobs' work and finishes an upgrade before it looks for garbage | Nearly. The upgrade restarts PCs in a third of the seeds, which could hide garbage that only a restart clears |
+| `Scene`'s user is an administrator; `Clerk` asks for the current input | Yes. Both keep the old behaviour past a new refusal |
+| `SeatFaultsIT`, `SecurityIT` and `PackageIT` invite with `--seats` | Yes: that was the default |
+| `SchedulingTest` in 14f51f1 | Only additions |
+| `RecoveryTest`, `SeatsTest`, `WorkersTest`, `ParityTest`, `PlacementTest`, `StateChecks`, the banded seeds' trunks | Yes, or stricter |
+| `RepairTest` allowed a rescue 30 s, for 10, in ad64e75 | No. It now waits for an hour that is logged every 10 s, and passes in 20, which is the limit again |
+| `OfficeModelTest` in b30f62b | Its lower limit is a quarter looser. It gained an upper one and a test of scaling |
+| `OfficeModelTest.theStoreCopiesOneFloorsOutputToTheOther`, in 18ecd4c | Removed, with the model's jobs on one floor. The driver's `floor` has that promise |
+| `KeptRunsTest` gives the next night more memory, in dbb2009 | An easier workload, in a test of the same day |
+| `ProgressRateTest` for a forecast across a failover, in dbb2009 | **No.** With tasks of 120 s, 2 seeds of 5 still forecast 28 and 38 s, 5 s after the failover, with 93 and 101 s left |
+
+### Its runs
+
+The machine had 32 cores, at a load of 35 to 135. A call is a command, or a request to the gateway.
+
+| Commit | What ran | Peers | Seed | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 034e091 | `nights`, with 68 jobs committed and 9 retried | 7 | 11 | 1,287 | 16 | 0 |
+| 034e091 | `nights`, with a slow trunk: 63 and 8 | 12 | 11 | 1,220 | 20 | 0 |
+| 034e091 | `limits` | 3 | 11 | 204 | 3 | 0 |
+| 034e091 | `full`, `tables` | 8 | 11 | 423 | 14 | 0 |
+| 034e091 | `texts`, `tiny`, `failures`, `resume`, `damage` | 5 | 11 | 82 | 40 | 4, all from the driver's mixed encodings |
+| 034e091 | `texts` again, with the corrected driver | 3 | 11 | 30 | 0 | 0 |
+| 034e091 | `spells` | 5 | 11 | 507 | 15 | 0 |
+| 034e091 | `deskfarm audit`, 2 minutes | 7 | 11 | 3,587 | 89 | 0 |
+
+**Not checked:** separate machines; over 12 peers; permissions; mixed versions; `admin recover`; flipped bits in memory; a full `/dev/shm`, though
+pieces were gathered there; Parquet from any writer but pyarrow; the largest record and put; that a purge removes kept runs from the disks, which only the seeds check; whatever takes hours.
+The new parts' oracles were not tried on doctored answers.
