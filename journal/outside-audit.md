@@ -436,6 +436,7 @@ The machine had 32 cores, at a load of 35 to 135. A call is a command, or a requ
 | 034e091 | `texts` again, with the corrected driver | 3 | 11 | 30 | 0 | 0 |
 | 034e091 | `spells` | 5 | 11 | 507 | 15 | 0 |
 | 034e091 | `deskfarm audit`, 2 minutes | 7 | 11 | 3,587 | 89 | 0 |
+| b64703e | All of those, by `all`, in 8 min 10 s with the build | 3 to 12 | 12 | 5,803 | 206 | 0 |
 
 **Not checked:** separate machines; over 12 peers; permissions; mixed versions; `admin recover`; flipped bits in memory; a full `/dev/shm`, though
 pieces were gathered there; Parquet from any writer but pyarrow; the largest record and put; that a purge removes kept runs from the disks, which only the seeds check; whatever takes hours.
