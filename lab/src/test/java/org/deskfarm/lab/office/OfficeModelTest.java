@@ -68,13 +68,15 @@ class OfficeModelTest {
     assertThat(noon.output()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"HDFS", "CARBONITE"})
-  void copyingAloneMakesAMorningStorm(Policy policy) {
-    Day copying = run(policy, Routine.BUSY, 2, DATA, TRUNK).days().getLast();
-    Day product = run(Routine.BUSY, 2, DATA, TRUNK).days().getLast();
+  @Test
+  void copyingAloneMakesAMorningStormOrFillsTheDisks() {
+    Forecast product = run(Routine.BUSY, 2, DATA, TRUNK);
+    Forecast trimming = run(Policy.HDFS, Routine.BUSY, 2, DATA, TRUNK);
+    Forecast keeping = run(Policy.CARBONITE, Routine.BUSY, 2, DATA, TRUNK);
 
-    assertThat(copying.morningBytes()).isGreaterThan(product.morningBytes());
+    assertThat(trimming.days().getLast().morningBytes())
+        .isGreaterThan(3 * product.days().getLast().morningBytes());
+    assertThat(keeping.copies()).isGreaterThan(1.25 * product.copies());
   }
 
   private static Forecast run(Routine routine, int nights, long reads, long trunk) {
