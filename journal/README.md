@@ -88,6 +88,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Benchmarks of the first release](earlier-benchmarks.md)
 - [Winning back the engine's cycles](engine-cycles.md): nine small gains, and what the checks still cost
 - [The reduce's cycles](reduce-cycles.md): output without text, ties, and the checks' share
+- [The Open target](open-target.md): a flat profile, fewer tiny maps, and a slowdown after a put
 - [Checking records](shuffle-checks.md) while they are in the clear
 - [Emitting in batches](emitting.md), and small things that didn't pay
 
