@@ -421,6 +421,7 @@ from it, probably by a trim, and were run again.
 | `OfficeModelTest.theStoreCopiesOneFloorsOutputToTheOther`, in 18ecd4c | Removed, with the model's jobs on one floor. The driver's `floor` has that promise |
 | `KeptRunsTest` gives the next night more memory, in dbb2009 | An easier workload, in a test of the same day |
 | `ProgressRateTest` for a forecast across a failover, in dbb2009 | **No.** With tasks of 120 s, 2 seeds of 5 still forecast 28 and 38 s, 5 s after the failover, with 93 and 101 s left |
+| `OfficeModelTest` no longer wants a quieter morning than `carbonite`'s, in 83744dc | **No**, but the old claim was wrong for its new office of 100 PCs: deskfarm moves 129 to 174 GB, and `carbonite` 65 to 143. The test now wants `carbonite` to keep a quarter more copies, and `hdfs` to move three times as much, where any excess did. So deskfarm's morning may reach about 250 to 300 GB, and its lead over `carbonite` in 100 nights of the full office has no test. Read, not run |
 
 ### Its runs
 
@@ -437,6 +438,7 @@ The machine had 32 cores, at a load of 35 to 135. A call is a command, or a requ
 | 034e091 | `spells` | 5 | 11 | 507 | 15 | 0 |
 | 034e091 | `deskfarm audit`, 2 minutes | 7 | 11 | 3,587 | 89 | 0 |
 | b64703e | All of those, by `all`, in 8 min 10 s with the build | 3 to 12 | 12 | 5,803 | 206 | 0 |
+| 83744dc | The same, in 7 min 6 s with the build | 3 to 12 | 21 | 7,402 | 237 | 0 |
 
 **Not checked:** separate machines; over 12 peers; permissions; mixed versions; `admin recover`; flipped bits in memory; a full `/dev/shm`, though
 pieces were gathered there; Parquet from any writer but pyarrow; the largest record and put; that a purge removes kept runs from the disks, which only the seeds check; whatever takes hours.
