@@ -64,16 +64,17 @@ record BandShares(
   }
 
   /**
-   * Whether the floors could gather from each other, at this many bytes a second, in the time that
-   * the maps take anyway. One band then serves them all, and each map stores one run, on its own
-   * floor.
+   * Whether the floors could gather from each other in the time that the maps take anyway. One band
+   * then serves them all, and each map stores one run, on its own floor. A trunk of unknown speed
+   * may be narrow.
    */
-  boolean oneBandWillDo(double provenTrunk) {
+  boolean oneBandWillDo() {
     double[] shares = bySlots();
     double crossing = Arrays.stream(shares).map(share -> share * (1 - share)).max().orElse(0);
     var unlimited =
         new BandShares(floors, inputBytes, shuffleBytes, orphans, Double.POSITIVE_INFINITY, pure);
-    return crossing * shuffleBytes < provenTrunk * unlimited.mapSeconds(shares, false);
+    return Double.isFinite(trunk)
+        && crossing * shuffleBytes < trunk * unlimited.mapSeconds(shares, false);
   }
 
   private double[] bySlots() {

@@ -44,8 +44,7 @@ final class LayoutPlanner {
             floors, job.history.inputBytes(), shuffleBytes, orphans, trunk, job.spec.getPureMap());
     if (byFloor.size() < 2
         || floors.isEmpty()
-        || (floors.size() == byFloor.size()
-            && model.oneBandWillDo(context.trunk.provenBytesPerSecond()))) {
+        || (floors.size() == byFloor.size() && model.oneBandWillDo())) {
       return layout.addBandRanges(ranges).build();
     }
     double[] shares = model.best();

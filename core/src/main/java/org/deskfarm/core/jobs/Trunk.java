@@ -83,11 +83,6 @@ final class Trunk {
     return Math.min(statedRate, measuredRate);
   }
 
-  /** The same, but where that is unknown, the most that the link has delivered. */
-  double provenBytesPerSecond() {
-    return Double.isFinite(bytesPerSecond()) ? bytesPerSecond() : peakRate;
-  }
-
   Set<String> floors() {
     return uses.keySet();
   }

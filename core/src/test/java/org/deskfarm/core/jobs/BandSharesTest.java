@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.function.DoublePredicate;
 import org.junit.jupiter.api.Test;
 
 class BandSharesTest {
@@ -41,11 +42,13 @@ class BandSharesTest {
 
   @Test
   void oneBandWillDoOnlyWhereTheTrunkOutrunsTheDisks() {
-    var model = new BandShares(List.of(floor(64, 1), floor(64, 1)), 400e9, 50e9, 0, 37e6, true);
+    List<BandShares.Floor> floors = List.of(floor(64, 1), floor(64, 1));
+    DoublePredicate willDo =
+        trunk -> new BandShares(floors, 400e9, 50e9, 0, trunk, true).oneBandWillDo();
 
-    assertThat(model.oneBandWillDo(0)).isFalse();
-    assertThat(model.oneBandWillDo(37e6)).isFalse();
-    assertThat(model.oneBandWillDo(370e6)).isTrue();
+    assertThat(willDo.test(Double.POSITIVE_INFINITY)).isFalse();
+    assertThat(willDo.test(37e6)).isFalse();
+    assertThat(willDo.test(370e6)).isTrue();
   }
 
   private static double[] shares(double trunk, boolean pure, BandShares.Floor... floors) {
