@@ -16,3 +16,20 @@ took about a minute to reach the other's readers. With readers on its own floor,
 
 Eight PCs are too few to show the evening's trouble: with two of them away, no floor lacked a chunk. `ebe29b8` took 136 s there
 against a roofline of 84, with one floor idle. Its exodus in the night's shape was stopped at 70% after five minutes.
+
+## The first rebuild on the full bed
+
+384 GB, in seconds from submit to commit. All runs were on one cluster of virtual machines, of which one was replaced between `fae5716` and `d0213ab`.
+The release's two Evenings came between the others. Every job that ended had the right answer. Only 0.1.0's second run changed its leader, and no run in the table
+took a running PC for gone or ran a finished map again.
+
+| State and shape | Build | Seconds | Roofline | Written for each byte of shuffle | CPU s/GB: workers, peers |
+|---|---|---|---|---|---|
+| Evening | 0.1.0 | 412; a second run had not finished its maps at 560 | 135 | 5.09 | 7.9, 9.5 |
+| Evening | `d0213ab` | 110, 108, 116 | 86 | 4.1 | 7.2, 3.7 |
+| Evening, `night` | `d0213ab` | 134 | 85 | 4.47 | 7.8, 3.7 |
+| Exodus | `fae5716` | 97 | 67 | 4.34 | 8.5, 4.6 |
+| All in | `fae5716` | 83 | 61 | 4.08 | 8.3, 4.2 |
+
+The Evening, by its median, is 3.7 times as fast as the release's better run, where the target is 2. The release's roofline is higher because it keeps three copies, not four,
+so its floors lack more. Its Exodus and All in were not timed here. The `night` shape and the Exodus miss the target of 4.3 bytes written.

@@ -135,3 +135,88 @@ warm-up here, but double the reduce phase on PCs that have cores of their own.
 
 **A cut between the sites** leaves about half of the outputs out of reach, since each has all its copies on one floor. The grace
 is a second, so in a cut of 15 s 1,169 and 2,846 maps ran again, where waiting would have been cheaper. The leader can't know how long a cut will last.
+
+## Earlier runs
+
+### The first rebuild against release 0.1.0
+
+640 peers on 64 two-core machines, 128 GB, and 3.2 Gb/s each way between the sites. The builds ran one after the other on the same
+machines, with no churn. Only the counts of records in and out were compared, and they were equal.
+
+| Build | Cold, s | Warm, s | Maps done when warm, s |
+|---|---|---|---|
+| 0.1.0 | 67.0 | 45.7, 42.4 | 29.3, 28.9 |
+| `72f9376` | 77.5 | 48.2 | |
+
+So here the present code is about a tenth slower. The cores are the limit, not the trunk, and [bands](bands.md#where-bands-lose) cost them more.
+
+### Release 0.1.0 on 1,000 peers
+
+| Measure | Target | Aim | Result |
+|---|---|---|---|
+| Calm | 120 s | 60 s | **Met:** 39 s warm, 61.4 s cold |
+| Storm over calm, median of early, mid and late | 1.75 | 1.5 | **Missed:** 2.16, or 1.81 with the second run of the mid exodus |
+| Stalls, wrong answers | 0 | 0 | **Met** |
+
+The machines were virtual, with two AMD EPYC cores and 8 GB each, in two sites capped at 5 Gb/s each way. Their traffic
+went through tunnels on their own cores. Their speed varied by a factor of two from hour to hour, and these runs fell in a slow one.
+All are of `fb986b8`, on 1,000 peers, with a storm's span of 39 s. The leader is the last one of each run.
+
+| Run | Seconds | Over calm | Maps done | Mean share present | CPU s/GB: workers, peers, machines | GB: across, repair | Maps re-run | Leader changes | Leader: peak cores, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| Cold | 61.4 | | 41.4 | 1 | 19.0, 12.6, 41.6 | 19.4, 0 | 0 | 0 | 0.61, 231 |
+| Warm | 40.4 | | 22.6 | 1 | 8.0, 9.7, 25.6 | 19.5, 0 | 0 | 0 | 0.58, 247 |
+| Warm again | 37.5 | | 22.4 | 1 | 7.2, 9.3, 24.3 | 19.6, 0 | 0 | 0 | 0.70, 270 |
+| Late exodus | 70.4 | 1.81 | 24.0 | 0.73 | 10.2, 18.6, 44.0 | 24.4, 64 | 297 | 0 | 0.70, 284 |
+| Mid exodus | 84.3 | 2.16 | 25.0 | 0.65 | 11.3, 23.1, 51.6 | 28.4, 63 | 484 | 1 | 0.65, 294 |
+| Early exodus | 118.8 | 3.05 | 87.5 | 0.58 | 14.0, 38.4, 78.5 | 31.5, 78 | 254 | 1 | 0.75, 311 |
+| Mid exodus again | 67.7 | 1.74 | 25.5 | 0.68 | 10.4, 20.0, 45.2 | 26.7, 48 | 294 | 0 | 0.91, 316 |
+| Power loss and a cut | 86.3 | 2.21 | 29.2 | | 9.8, 23.9, 48.5 | 27.7, 15 | 1,169 | 2 | 0.67, 326 |
+
+- The shuffle is 29.3 GB. The rows are in the order of the runs, so the later ones had the input copies that the earlier ones' repair had made.
+  A calm job followed each storm, with half of its peers just back, and took 41.7 to 46.1 s.
+- The first mid exodus's answer was deleted by mistake before it had all been read, which is why that run was repeated. Every other answer was right.
+- In the last run, five machines lost power and their unsynced writes 8 to 14 s in, the leader's among them. The sites were cut apart from 30 to 45 s.
+  Afterwards `fsck` found every copy sound.
+- Answers were read once the peers were back. A new output has no parity yet, so with half of the peers away, part of it has no holder present.
+
+**Why the storm misses.** It costs the machines 1.8 to 3.1 times the CPU of a calm job, and they have little to spare. About 45% of the
+ranges lose their home and are gathered again, over new connections and for cold workers. Repair moves twice the shuffle's bytes.
+And each new gatherer waits for the slowest map that has to run again. [The journal](#the-storm) has the profile and the designs tried.
+
+### What bends the curve
+
+The same machines and build, with 200 MB for each peer. The two smaller clusters ran at the same time, and shared the link between the sites.
+Figures after the times are means of the warm runs.
+
+| Peers | Cold, s | Warm, s | GB a second | Maps done, s | CPU s/GB: workers, peers | GB across | Leader: peak cores |
+|---|---|---|---|---|---|---|---|
+| 100 | 53.4 | 32.0, 29.4 | 0.65 | 20.6 | 7.3, 12.1 | 2.1 | 0.35 |
+| 300 | 64.8 | 38.2, 33.6 | 1.7 | 26.3 | 7.5, 12.0 | 6.3 | 0.66 |
+| 1,000 | 61.4 | 40.4, 37.5 | 5.1 | 22.5 | 7.6, 9.5 | 19.6 | 0.64 |
+
+Ten times the peers do 7.9 times the work, and a GB costs no more CPU. The time grows after the maps, from 10 s to 16.
+
+- **The link between the sites.** A quarter of the shuffle crosses it each way, which at 1,000 peers takes 12 s. It is nearly full for most of that time, so gathering ends after the maps do.
+- **Ranges don't grow with the peers.** There are about 300 at 100 peers and 400 at 1,000, [so that pieces aren't tiny](../docs/scheduling.md#defaults). In the large cluster
+  each is seven times the size, and 600 slots have none.
+
+### On one computer
+
+`bench/fleet here` ran 8 GB on 208 peers at `6c57487`, with a storm's span of 20 s. Other work kept the 32 cores overloaded
+throughout, and peers that leave give their share of them to the rest. So the storms' times flatter it.
+
+| Cold | Warm | Early, mid and late exodus | Two of 16 machines killed | A cut of 15 s |
+|---|---|---|---|---|
+| 45.6 s | 17.3, 18.4 s | 23.8, 23.8, 19.7 s | 20.1 s | 39.6 s |
+
+The bed was stopped for lack of memory before it had read the last answer. The others were right.
+
+## A storm that took the seats
+
+At `77e8e0d`, on 320 peers, the same storm took 151.9 and 95.3 s against 34 calm. In the slower run the leader removed one departed seat 24 s in, promoted no standby in the next 16 s, and then lost its
+majority for 25 s. Why no standby was promoted was not found. Afterwards the peers took four times the workers' CPU, and made about 370 new connections a second.
+
+The calm job before it, with 96 peers just started, changed its leader three times. A new leader's machine is still running tasks, and its cores are full. Neither has been cured.
+
+**Not tried:** larger pieces. 2,912 maps and 385 ranges make 1.1 million pieces of 7 kB, and fetching them is about a third of the peers' profile.

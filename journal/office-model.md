@@ -51,7 +51,7 @@ Each cell has `same`, `any` and `busy`. The last three rows are from commit 9460
 | `carbonite`: copy at once, and keep what returns | 99, 99, 98 | 12.4, 15.6, 14.5 | 4, 5, 15 | 0.2, 0.2, 11 |
 
 In a new `busy` office of 100 PCs, deskfarm's second morning moves 129 to 174 GB over four seeds, against 65 to 143 for `carbonite` and 739 to 920 for `hdfs`. It keeps 5.9 copies, against
-8 to 9.5 and 6.3 to 6.9. A test had claimed a quieter morning than `carbonite`'s too, which held for one seed in three. It now checks the traffic against `hdfs` and the copies against `carbonite`.
+8 to 9.5 and 6.3 to 6.9. A test had claimed a quieter morning than `carbonite`'s too, which had held for only one of three seeds even before the change that broke it. It now checks the traffic against `hdfs` and a limit of 200 GB, and the copies against `carbonite`.
 
 The last two are models of those systems' rules, not their code. They copy the rarest chunks first, within
 a floor, with up to half of the network. `carbonite` misses every first night and fills some disks. Coarse

@@ -40,7 +40,16 @@ At `b83d46d`, on two machines of two, warm jobs that followed the put took 4.4 a
 The draft, which had an earlier form of `3f3104e`, took 3.3 s after its put and sent 630 MB.
 
 So the suspect is the choice of one band for both floors, which the put's traffic makes look safe. In the run whose logs were kept, the trunk was never
-declared full. A slow disk after the put has not been ruled out, and no fix was timed.
+declared full. A slow disk after the put has not been ruled out, and the 8 GB runs were not repeated.
+
+One band now needs a speed that was stated or found by filling the link. Before and after that change, on 6 GB, three clusters each in turn:
+
+| | Warm seconds | MB across |
+|---|---|---|
+| With the put's peak as proof | 2.4, 2.8, 2.3; 2.4, 2.1, 2.3; 2.4, 2.5, 3.2 | 470, 470, 548 |
+| Without | 2.1, 2.1, 2.2; 2.4, 2.2, 2.4; 2.2, 2.1, 2.2 | 471, 470, 471 |
+
+The symptom, more bytes across and longer storing, showed in one job of nine before and in none after. That fits the suspicion, and doesn't prove it.
 
 ## Small jobs behind scripts
 

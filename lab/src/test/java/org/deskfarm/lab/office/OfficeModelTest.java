@@ -76,6 +76,7 @@ class OfficeModelTest {
 
     assertThat(trimming.days().getLast().morningBytes())
         .isGreaterThan(3 * product.days().getLast().morningBytes());
+    assertThat(product.days().getLast().morningBytes()).isLessThan(DATA / 5);
     assertThat(keeping.copies()).isGreaterThan(1.25 * product.copies());
   }
 
