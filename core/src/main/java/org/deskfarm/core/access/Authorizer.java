@@ -124,7 +124,7 @@ public final class Authorizer {
     switch (request.getKindCase()) {
       case APPOINT, INVITE, ADD_USER -> logged.accept(reply -> certify(reply, call));
       case GRANT_PRIORITY -> logged.accept(reply -> call.answer(reply.toBuilder()));
-      case ENROL -> enrol(request.getEnrol(), call, logged);
+      case ENROL -> call.decide(() -> enrol(request.getEnrol(), call, logged));
       case CHANGE_POLICY -> {
         check(request.getChangePolicy());
         logged.accept(reply -> call.answer(reply.toBuilder()));
@@ -209,11 +209,14 @@ public final class Authorizer {
     if (peers.size() > PrincipalRegistry.REVOKED_AT_ONCE) {
       throw new Refused(INVALID, "too many peers for one request");
     }
-    requireQuorumWithout(peers);
-    logged.accept(
-        reply -> {
-          call.answer(reply.toBuilder());
-          expel(peers, reply);
+    call.decide(
+        () -> {
+          requireQuorumWithout(peers);
+          logged.accept(
+              reply -> {
+                call.answer(reply.toBuilder());
+                expel(peers, reply);
+              });
         });
   }
 
@@ -282,12 +285,16 @@ public final class Authorizer {
     }
   }
 
-  /** A revoked seat never votes again, so revoking one too many would stop the cluster for good. */
+  /**
+   * A revoked seat never votes again, so revoking one too many would stop the cluster for good. Its
+   * session outlives the record that revokes it.
+   */
   private void requireQuorumWithout(List<String> peers) {
     List<String> seats = log.seating().getSeatsList().stream().map(Contact::getName).toList();
     long others =
         seats.stream()
             .filter(seat -> !peers.contains(seat) && sessionManager.session(seat) != null)
+            .filter(seat -> !register.isRevoked(new Identity(Role.PEER, seat)))
             .count();
     List<String> seated = seats.stream().filter(peers::contains).toList();
     if (!seated.isEmpty() && others <= seats.size() / 2) {

@@ -175,15 +175,34 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     }
 
     void handle() {
+      orRefuse(this::dispatch);
+    }
+
+    @Override
+    public void decide(Runnable decision) {
+      log.decide(
+          () ->
+              orRefuse(
+                  () -> {
+                    authorizer.screen(caller(), request);
+                    decision.run();
+                  }));
+    }
+
+    private void dispatch() {
+      authorizer.screen(caller(), request);
+      switch (request.getKindCase()) {
+        case STORE -> store.handle(request.getStore(), this);
+        case JOB -> jobs.handle(request.getJob(), this);
+        case ACCESS -> access(request.getAccess());
+        case STATUS -> read(Leader.this::status);
+        case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
+      }
+    }
+
+    private void orRefuse(Runnable step) {
       try {
-        authorizer.screen(caller(), request);
-        switch (request.getKindCase()) {
-          case STORE -> store.handle(request.getStore(), this);
-          case JOB -> jobs.handle(request.getJob(), this);
-          case ACCESS -> access(request.getAccess());
-          case STATUS -> read(Leader.this::status);
-          case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
-        }
+        step.run();
       } catch (Refused refused) {
         answer(Reply.newBuilder().setRefusal(refused.toMessage()));
       }

@@ -17,6 +17,14 @@ public interface Call {
   void read(Supplier<Reply.Builder> read);
 
   /**
+   * Goes on with the request once the state is the one that its record will be applied to. The
+   * decision must log at once, if at all, and may throw {@link Refused}.
+   */
+  default void decide(Runnable decision) {
+    decision.run();
+  }
+
+  /**
    * Logs the record in the caller's name, and answers with what applying it gave. However often the
    * request is repeated, the record takes effect once.
    */

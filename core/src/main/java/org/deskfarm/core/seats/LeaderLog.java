@@ -25,6 +25,7 @@ final class LeaderLog implements Replica.Log {
   private final MembershipManager membershipManager;
   private final AgreedClock clock;
   private final MetadataBackupSender backupSender;
+  private final Barrier barrier;
   private final Deque<ByteString> unproposed = new ArrayDeque<>();
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
   private List<Runnable> reads = new ArrayList<>();
@@ -44,6 +45,7 @@ final class LeaderLog implements Replica.Log {
     this.consensus = consensus;
     this.machine = machine;
     this.membershipManager = membershipManager;
+    barrier = new Barrier(loop, this::enqueue);
     machine.onApplied(reply -> unapplied.removeFirst().accept(reply));
   }
 
@@ -54,6 +56,15 @@ final class LeaderLog implements Replica.Log {
 
   @Override
   public void append(LogRecord record, Consumer<Reply> applied) {
+    barrier.append(record, applied);
+  }
+
+  @Override
+  public void decide(Runnable decision) {
+    barrier.decide(() -> runUnlessOver(decision));
+  }
+
+  private void enqueue(LogRecord record, Consumer<Reply> applied) {
     if (unproposed.isEmpty()) {
       loop.execute(this::propose);
     }

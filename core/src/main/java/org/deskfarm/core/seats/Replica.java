@@ -52,6 +52,14 @@ public interface Replica {
      */
     void append(LogRecord record, Consumer<Reply> applied);
 
+    /**
+     * Runs the decision once every record in the log has been applied. What it appends comes next
+     * in the log, ahead of records that have had to wait for it. It costs a commit's time.
+     */
+    default void decide(Runnable decision) {
+      decision.run();
+    }
+
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
 

@@ -1,0 +1,153 @@
+package org.deskfarm.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.core.access.Releases;
+import org.deskfarm.core.env.FakeLoop;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.seats.Barrier;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Hello;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.Seating;
+
+/** A real leader over a log whose commits take time. Its five seats only say that they are here. */
+final class LoneSeat implements Replica.Log {
+  static final Identity ANN = new Identity(Role.USER, "ann");
+  static final Identity BOB = new Identity(Role.USER, "bob");
+  static final Identity ADMIN = new Identity(Role.ADMIN, "it");
+
+  private static final int SEATS = 5;
+  private static final long COMMIT_MILLIS = 10;
+  private static final long KEEPERS_MILLIS = 50;
+
+  final FakeLoop loop = new FakeLoop(1);
+  final Coordinator coordinator = new Coordinator(loop);
+  final List<LogRecord> records = new ArrayList<>();
+
+  private final Barrier barrier = new Barrier(loop, this::commit);
+  private final Seating seating;
+  private final Replica.Leadership leader;
+  private long serial;
+
+  /** One end of a connection, with the replies that came on it. */
+  record Line(Identity remote, List<Reply> replies) implements Link {
+    Line(Identity remote) {
+      this(remote, new ArrayList<>());
+    }
+
+    @Override
+    public void send(Message message) {
+      if (message.hasReply()) {
+        replies.add(message.getReply());
+      }
+    }
+  }
+
+  /** {@code memoryBytes} is each seat's, or 0 for no limit. */
+  LoneSeat(long memoryBytes) {
+    var seats = Seating.newBuilder().setLeader(Contact.newBuilder().setName("0"));
+    for (int seat = 0; seat < SEATS; seat++) {
+      seats.addSeatsBuilder().setName("" + seat);
+    }
+    seating = seats.build();
+    leader = coordinator.lead(this);
+    seating.getSeatsList().forEach(seat -> join(seat, memoryBytes));
+    loop.run(5_000);
+  }
+
+  /** Sends a request, and lets no time pass. */
+  Line send(Identity caller, Request.Builder request) {
+    if (!request.hasId()) {
+      request.setId(RequestId.newBuilder().setCaller(1).setSerial(++serial));
+    }
+    var line = new Line(caller);
+    leader.receive(line, Message.newBuilder().setRequest(request).build());
+    return line;
+  }
+
+  Reply await(Line line) {
+    for (int waited = 0; line.replies.isEmpty() && waited < 10_000; waited++) {
+      loop.run(1);
+    }
+    assertThat(line.replies).hasSize(1);
+    return line.replies.getFirst();
+  }
+
+  Reply ask(Identity caller, Request.Builder request) {
+    return await(send(caller, request));
+  }
+
+  /** Asks for what must be granted. */
+  Reply have(Identity caller, Request.Builder request) {
+    Reply reply = ask(caller, request);
+    assertThat(reply.getRefusal().getMessage()).isEmpty();
+    return reply;
+  }
+
+  @Override
+  public void append(LogRecord record, Consumer<Reply> applied) {
+    barrier.append(record, applied);
+  }
+
+  @Override
+  public void decide(Runnable decision) {
+    barrier.decide(decision);
+  }
+
+  @Override
+  public void read(Runnable read) {
+    loop.execute(read);
+  }
+
+  @Override
+  public void whenKept(Runnable action) {
+    loop.after(KEEPERS_MILLIS, action);
+  }
+
+  @Override
+  public Position position() {
+    return Position.getDefaultInstance();
+  }
+
+  @Override
+  public Seating seating() {
+    return seating;
+  }
+
+  private void commit(LogRecord record, Consumer<Reply> applied) {
+    records.add(record);
+    loop.after(COMMIT_MILLIS, () -> applied.accept(coordinator.apply(record)));
+  }
+
+  private void join(Contact seat, long memoryBytes) {
+    var line = new Line(new Identity(Role.PEER, seat.getName()));
+    var info =
+        PeerInfo.newBuilder()
+            .setContact(seat)
+            .setDisk(1 + Long.parseLong(seat.getName()))
+            .setRelease(Releases.own())
+            .setMemoryBytes(memoryBytes);
+    leader.receive(line, Message.newBuilder().setHello(Hello.newBuilder().setInfo(info)).build());
+    var report = Report.newBuilder();
+    loop.every(
+        200,
+        () -> {
+          report.setNumber(report.getNumber() + 1);
+          leader.receive(line, Message.newBuilder().setReport(report).build());
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package org.deskfarm.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.core.coordinator.LoneSeat.ADMIN;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Issuer;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Revoke;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RevocationsTest {
+  private final LoneSeat seat = new LoneSeat(0);
+
+  /** The gaps are shorter than a commit, than the wait for the keepers, and longer than both. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 15, 100})
+  void revocationsLeaveAMajorityOfSeatsHoweverCloselyTheyFollow(long gapMillis) {
+    var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
+    seat.have(ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
+
+    List<LoneSeat.Line> asked = new ArrayList<>();
+    for (String peer : List.of("1", "2", "3", "4")) {
+      var revoke =
+          AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setPeer(true).setName(peer));
+      asked.add(seat.send(ADMIN, Request.newBuilder().setAccess(revoke)));
+      seat.loop.run(gapMillis);
+    }
+
+    assertThat(asked.stream().map(line -> seat.await(line).getRefusal().getMessage()))
+        .containsExactly(
+            "",
+            "",
+            "the coordinator needs 3's seat; first start or join more desktops",
+            "the coordinator needs 4's seat; first start or join more desktops");
+  }
+}

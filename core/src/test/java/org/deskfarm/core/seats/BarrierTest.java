@@ -1,0 +1,62 @@
+package org.deskfarm.core.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.core.env.FakeLoop;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+class BarrierTest {
+  private static final long COMMIT_MILLIS = 10;
+
+  private final List<LogRecord> applied = new ArrayList<>();
+
+  @RepeatedTest(20)
+  void eachDecisionSeesAllThatIsAheadOfItAndOtherRecordsKeepTheirOrder(RepetitionInfo seed) {
+    var loop = new FakeLoop(seed.getCurrentRepetition());
+    var barrier =
+        new Barrier(
+            loop,
+            (record, done) ->
+                loop.after(
+                    COMMIT_MILLIS,
+                    () -> {
+                      applied.add(record);
+                      done.accept(Reply.getDefaultInstance());
+                    }));
+    int plain = 0;
+    int decided = 0;
+    for (int step = 0; step < 300; step++) {
+      switch (loop.random().nextInt(3)) {
+        case 0 -> barrier.decide(() -> {});
+        case 1 -> {
+          decided++;
+          barrier.decide(() -> barrier.append(record("decided", applied.size()), _ -> {}));
+        }
+        default -> {
+          long latest = loop.now() + 2 * COMMIT_MILLIS;
+          barrier.append(
+              record("plain", plain++), _ -> assertThat(loop.now()).isLessThanOrEqualTo(latest));
+        }
+      }
+      loop.run(loop.random().nextInt(6));
+    }
+    loop.run(10_000);
+
+    assertThat(applied).hasSize(plain + decided);
+    long nextPlain = 0;
+    for (int place = 0; place < applied.size(); place++) {
+      LogRecord record = applied.get(place);
+      assertThat(record.getTimeMillis())
+          .isEqualTo(record.getUser().equals("plain") ? nextPlain++ : place);
+    }
+  }
+
+  private static LogRecord record(String kind, long number) {
+    return LogRecord.newBuilder().setUser(kind).setTimeMillis(number).build();
+  }
+}
