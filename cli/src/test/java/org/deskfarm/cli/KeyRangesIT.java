@@ -50,7 +50,9 @@ final class KeyRangesIT {
     rows.add("first,second");
     Files.write(folder.resolve("rows"), rows);
     rows.sort(null);
-    Path jar = Deskfarm.LAUNCHER.resolveSibling("examples/target/deskfarm-examples-0.1.0.jar");
+    Path jar =
+        Deskfarm.LAUNCHER.resolveSibling(
+            "examples/target/deskfarm-examples-" + System.getProperty("deskfarm.version") + ".jar");
     Samples.text(
         folder.resolve("header.sh"), "awk -v header=\"$stream_csv_header\" '{ print header }'\n");
 

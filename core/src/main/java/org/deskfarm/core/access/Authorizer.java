@@ -80,6 +80,9 @@ public final class Authorizer {
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
     publish();
+    if (!departures.knowsAny()) {
+      raiseLevel(Releases.own().getHighestFeatureLevel());
+    }
   }
 
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
@@ -158,11 +161,14 @@ public final class Authorizer {
     }
     levelReviewAt = loop.now() + LEVEL_REVIEW_MILLIS;
     Stream<PeerInfo> present = sessionManager.present().stream().map(Session::info);
-    int shared =
-        level.sharedWith(Stream.concat(present, departures.members()).map(PeerInfo::getRelease));
-    if (shared > level.current()) {
+    raiseLevel(
+        level.sharedWith(Stream.concat(present, departures.members()).map(PeerInfo::getRelease)));
+  }
+
+  private void raiseLevel(int to) {
+    if (to > level.current()) {
       raising = true;
-      var raise = AccessRequest.newBuilder().setRaiseFeatureLevel(shared);
+      var raise = AccessRequest.newBuilder().setRaiseFeatureLevel(to);
       log.append(
           LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setAccess(raise).build(),
           _ -> raising = false);

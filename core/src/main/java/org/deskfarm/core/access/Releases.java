@@ -14,7 +14,7 @@ public final class Releases {
   private static final int LOWEST_LEVEL = 1;
 
   /** To be raised by a release that adds a message or a record which the last would misread. */
-  private static final int HIGHEST_LEVEL = 1;
+  private static final int HIGHEST_LEVEL = 2;
 
   private Releases() {}
 

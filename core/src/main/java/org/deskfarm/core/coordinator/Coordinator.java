@@ -63,6 +63,7 @@ public final class Coordinator implements Replica {
     this.notary = notary;
     this.release = release;
     level = new FeatureLevel(release, AccessImage.getDefaultInstance());
+    catalogue.rules().follow(level.current());
   }
 
   @Override
@@ -119,6 +120,7 @@ public final class Coordinator implements Replica {
           CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
       level = new FeatureLevel(release, image.getAccess());
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
+      catalogue.rules().follow(level.current());
       jobs = new JobTable(catalogue, image);
       answers = new Answers(image.getCallersList());
       register = new PrincipalRegistry(catalogue, image.getAccess());
@@ -172,6 +174,7 @@ public final class Coordinator implements Replica {
     AccessRequest change = record.getAccess();
     if (change.hasRaiseFeatureLevel()) {
       level.raise(change.getRaiseFeatureLevel());
+      catalogue.rules().follow(level.current());
       return Reply.newBuilder();
     } else if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated half of the store: peers, objects and their holders, names, puts and trash. */
 public final class Catalogue implements JobStorage {
+  final Rules rules = new Rules();
   final StoreClock clock = new StoreClock();
   final Leases leases = new Leases();
   final Peers peers = new Peers(clock);
@@ -149,6 +150,11 @@ public final class Catalogue implements JobStorage {
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
+  }
+
+  @Override
+  public Rules rules() {
+    return rules;
   }
 
   @Override

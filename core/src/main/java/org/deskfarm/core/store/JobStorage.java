@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Refused} has changed nothing.
  */
 public interface JobStorage {
+  Rules rules();
+
   /** For the leader: the files that these names and patterns mean now. Changes nothing. */
   Selection.Input select(List<String> typed);
 
