@@ -51,7 +51,7 @@ prepare() (
 # Maven's last package will do, unless it is stale or was cut short.
 package() {
   local examples=("$root"/examples/target/deskfarm-examples-*.jar)
-  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} ]] &&
+  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} && ${#examples[@]} == 1 ]] &&
     "$JAVA_HOME/bin/jar" --list --file "$packaged" &>/dev/null; then
     return
   fi
@@ -60,6 +60,8 @@ package() {
     exit 1
   fi
   echo "Building deskfarm; this happens once after each change..."
+  # A jar's name has the version, so an earlier release's would stay beside the new one.
+  rm -f "$root"/{api,examples}/target/deskfarm-*.jar
   # The generator leaves behind the class of a message that has been removed.
   if [[ -n $(find "$root/format/src/main/protobuf" -newer "$packaged" 2>/dev/null) ]]; then
     rm -rf "$root/format/target"
