@@ -8,6 +8,7 @@
   <description>MapReduce and a replicated file store on an office's idle desktops</description>
 
   <modules>
+    <module>testing</module>
     <module>api</module>
     <module>format</module>
     <module>core</module>
@@ -25,12 +26,19 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <quick>false</quick>
+    <junit.version>6.1.3</junit.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=org.deskfarm -XepOpt:NullAway:UnannotatedSubPackages=org.deskfarm.format.wire</errorprone>
   </properties>
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.deskfarm</groupId>
+        <artifactId>deskfarm-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
@@ -131,7 +139,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -11,4 +11,10 @@
     <!-- Analysts compile their jobs with whichever JDK they have. -->
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+  <dependencies>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-testing</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -21,6 +21,10 @@
       <artifactId>conscrypt-openjdk-uber</artifactId>
       <version>2.9.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-testing</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

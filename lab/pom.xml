@@ -18,5 +18,9 @@
       <artifactId>deskfarm-peer</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

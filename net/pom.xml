@@ -25,5 +25,9 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -22,5 +22,9 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>
