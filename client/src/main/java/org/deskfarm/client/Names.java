@@ -73,7 +73,12 @@ public final class Names {
   }
 
   public FsckReport fsck(String path) throws Unreachable, InterruptedException {
-    var fsck = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath(path));
+    return fsck(path, List.of());
+  }
+
+  FsckReport fsck(String path, List<String> silentPeers) throws Unreachable, InterruptedException {
+    var fsck =
+        StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath(path).addAllAvoid(silentPeers));
     // Each page has the totals so far.
     return pages(fsck).getLast().getFsck();
   }
@@ -91,7 +96,12 @@ public final class Names {
 
   /** With kept states too, whose copies can be checked but not read. */
   OpenedFiles openForCheck(String path) throws Unreachable, InterruptedException {
-    return open(OpenFiles.newBuilder().setPath(path).setKeptStates(true));
+    return open(OpenFiles.newBuilder().setPath(path).setKeptStates(true).setUnpacked(true));
+  }
+
+  /** With the stored text of compressed files. */
+  OpenedFiles openWithText(String path) throws Unreachable, InterruptedException {
+    return open(OpenFiles.newBuilder().setPath(path).setUnpacked(true));
   }
 
   private OpenedFiles open(OpenFiles.Builder open) throws Unreachable, InterruptedException {

@@ -19,7 +19,6 @@ import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.Paths;
-import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
@@ -56,7 +55,7 @@ public final class Store {
   private Optional<PutResult> unchanged(Source source, String remote, PutOptions options)
       throws IOException, InterruptedException {
     try {
-      OpenedFiles stored = names.open(remote);
+      OpenedFiles stored = names.openWithText(remote);
       return stored.getBase().equals(Paths.tidy(remote))
           ? Comparison.unchanged(source, stored, options, transfers)
           : Optional.empty();
@@ -98,19 +97,18 @@ public final class Store {
 
   /**
    * Has every present holder read and check its copies of a path's chunks, and then adds what they
-   * found to the catalogue's own report. A holder drops a damaged copy, and repair replaces it.
+   * found to the catalogue's own report. A holder sets a damaged copy aside, and repair replaces
+   * it.
    */
   public FsckReport verify(String remote) throws IOException, InterruptedException {
     Map<Long, String> paths = new HashMap<>();
     for (NamedFile file : names.openForCheck(remote).getFilesList()) {
-      for (Chunk chunk : file.getManifest().getChunksList()) {
-        paths.put(chunk.getObject().getId(), file.getPath());
-      }
+      Comparison.objectsOf(file).forEach(id -> paths.put(id, file.getPath()));
     }
     boolean wholeStore = Paths.names(remote).isEmpty();
     CopyCheck check =
         wholeStore ? transfers.checkPeers(presentPeers()) : transfers.checkCopies(paths.keySet());
-    FsckReport.Builder report = names.fsck(remote).toBuilder();
+    FsckReport.Builder report = names.fsck(remote, check.unreached()).toBuilder();
     long damaged = check.damaged().stream().map(DamagedCopy::object).distinct().count();
     report.setCorrupt(Math.max(report.getCorrupt(), damaged));
     for (DamagedCopy copy : check.damaged()) {
@@ -118,7 +116,7 @@ public final class Store {
           paths.getOrDefault(copy.object(), "parity, trash or a job's data")
               + ": PC "
               + copy.peer()
-              + " had a damaged copy of a chunk, and has dropped it");
+              + " had a damaged or unreadable copy of a chunk, and has set it aside");
     }
     if (!check.unreached().isEmpty()) {
       report.addProblems(

@@ -3,11 +3,15 @@ package org.deskfarm.transfer;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Location;
@@ -17,13 +21,23 @@ import org.deskfarm.net.BulkStream;
 /**
  * What holders found on reading their copies through.
  *
+ * @param sound by object, how many holders found theirs sound. Empty in a check of whole peers
  * @param unreached the peers that could not be asked, or that left before they had finished
  */
-public record CopyCheck(List<DamagedCopy> damaged, List<String> unreached) {
+public record CopyCheck(
+    Map<Long, Integer> sound, List<DamagedCopy> damaged, List<String> unreached) {
   private static final int MOST_PEERS_AT_ONCE = 256;
 
   /** It is out of service now. */
   public record DamagedCopy(long object, String peer) {}
+
+  /** The objects that at least this many holders found sound. */
+  public Set<Long> soundOn(int holders) {
+    return sound.entrySet().stream()
+        .filter(each -> each.getValue() >= holders)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
 
   static CopyCheck ofObjects(Holders holders, Locations locations)
       throws IOException, InterruptedException {
@@ -47,6 +61,7 @@ public record CopyCheck(List<DamagedCopy> damaged, List<String> unreached) {
 
   private static CopyCheck run(Holders holders, Map<Contact, CheckObjects.Builder> requests)
       throws IOException, InterruptedException {
+    Map<Long, Integer> sound = new ConcurrentHashMap<>();
     Queue<DamagedCopy> damaged = new ConcurrentLinkedQueue<>();
     Queue<String> unreached = new ConcurrentLinkedQueue<>();
     Semaphore turns = new Semaphore(MOST_PEERS_AT_ONCE);
@@ -56,14 +71,22 @@ public record CopyCheck(List<DamagedCopy> damaged, List<String> unreached) {
           String peer = request.getKey().getName();
           turns.acquire();
           try {
+            Set<Long> passed = new HashSet<>(request.getValue().getObjectsList());
             holders.check(
-                request.getKey(), request.getValue(), id -> damaged.add(new DamagedCopy(id, peer)));
+                request.getKey(),
+                request.getValue(),
+                report -> {
+                  report.getDamagedList().forEach(id -> damaged.add(new DamagedCopy(id, peer)));
+                  report.getDamagedList().forEach(passed::remove);
+                  report.getAbsentList().forEach(passed::remove);
+                });
+            passed.forEach(id -> sound.merge(id, 1, Integer::sum));
           } catch (BulkStream.Broken e) {
             unreached.add(peer);
           } finally {
             turns.release();
           }
         });
-    return new CopyCheck(List.copyOf(damaged), List.copyOf(unreached));
+    return new CopyCheck(sound, List.copyOf(damaged), List.copyOf(unreached));
   }
 }

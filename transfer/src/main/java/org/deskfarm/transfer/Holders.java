@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -205,14 +204,14 @@ public final class Holders {
     return length.getLong(0);
   }
 
-  /** Has a holder check its copies, and passes on each that it found damaged. */
-  void check(Contact holder, CheckObjects.Builder request, LongConsumer damaged)
+  /** Has a holder check its copies, and passes on its reports. */
+  void check(Contact holder, CheckObjects.Builder request, Consumer<CheckReport> reports)
       throws IOException {
     try (BulkStream stream = open(holder, TransferRequest.newBuilder().setCheck(request))) {
       CheckReport report;
       do {
         report = CheckReport.parseFrom(stream.receiveMessage());
-        report.getDamagedList().forEach(damaged::accept);
+        reports.accept(report);
       } while (!report.getDone());
     }
   }

@@ -31,8 +31,22 @@ public interface LocalStore {
   /** Tells the coordinator of a copy that no writer will report. False if it isn't held. */
   boolean announce(long id);
 
-  /** Reads a copy through. If it is damaged, takes it out of service and returns true. */
-  boolean removeIfDamaged(long id) throws IOException, InterruptedException;
+  /** Reads a copy through, and takes it out of service if it fails. */
+  Condition check(long id) throws InterruptedException;
+
+  /** What a reading of a copy found. */
+  enum Condition {
+    SOUND,
+    /** Its bytes were read, and are wrong. */
+    DAMAGED,
+    /** That says nothing of its bytes. */
+    UNREADABLE,
+    ABSENT;
+
+    public boolean failed() {
+      return this == DAMAGED || this == UNREADABLE;
+    }
+  }
 
   /** An object on its way to the disk. Closing it before the commit leaves no trace. */
   interface Incoming extends Closeable {

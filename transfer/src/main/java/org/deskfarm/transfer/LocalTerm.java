@@ -68,7 +68,7 @@ final class LocalTerm implements Summand {
       return count;
     } catch (IOException e) {
       try {
-        store.removeIfDamaged(id);
+        store.check(id);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw e;

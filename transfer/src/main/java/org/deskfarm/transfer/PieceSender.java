@@ -65,7 +65,7 @@ final class PieceSender {
     } catch (BulkStream.Broken e) {
       throw e;
     } catch (IOException e) {
-      store.removeIfDamaged(id);
+      store.check(id);
       if (begun) {
         throw e;
       }

@@ -59,7 +59,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     try {
       return extents(id, held, pieces);
     } catch (IOException e) {
-      local.removeIfDamaged(id);
+      local.check(id);
       return Map.of();
     }
   }

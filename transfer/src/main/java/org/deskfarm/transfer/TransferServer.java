@@ -79,8 +79,10 @@ public final class TransferServer implements Streams.Handler {
     CheckReport.Builder report = CheckReport.newBuilder();
     long reportedAt = System.nanoTime();
     for (long id : request.getEverything() ? store.objects() : request.getObjectsList()) {
-      if (store.removeIfDamaged(id)) {
-        report.addDamaged(id);
+      switch (store.check(id)) {
+        case SOUND -> {}
+        case DAMAGED, UNREADABLE -> report.addDamaged(id);
+        case ABSENT -> report.addAbsent(id);
       }
       if (System.nanoTime() - reportedAt > CHECK_REPORT_NANOS) {
         stream.sendMessage(report.build().toByteArray());

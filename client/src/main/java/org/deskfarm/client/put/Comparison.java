@@ -1,14 +1,22 @@
 package org.deskfarm.client.put;
 
+import static org.deskfarm.format.Replication.COPIES;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.client.get.Download;
 import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
@@ -17,14 +25,13 @@ import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.transfer.Transfers;
 
 /**
- * Tells whether a put would only replace files with themselves. It goes by the checksum of every
- * chunk, never by a file's time. Leaving such files alone keeps the trash empty, and keeps them the
- * same input to a job with a token.
+ * Tells whether a put would only replace files with themselves, by reading them back. Leaving such
+ * files alone keeps the trash empty, and keeps them the same input to a job with a token.
  */
 public final class Comparison {
   private Comparison() {}
 
-  /** The result of a put that need store nothing, as all is there already and can be read. */
+  /** The result of a put that need store nothing, as all is there already, three times over. */
   public static Optional<PutResult> unchanged(
       Source source, OpenedFiles stored, PutOptions options, Transfers transfers)
       throws IOException, InterruptedException {
@@ -45,17 +52,41 @@ public final class Comparison {
       if (!local.name().equals(relative.apply(files.get(i).getPath()))
           || !Objects.equals(
               options.reading(), manifest.hasReading() ? manifest.getReading() : null)
-          || !same(local, manifest)) {
+          || !checksumsMatch(local, manifest)) {
         return Optional.empty();
       }
-      manifest.getChunksList().forEach(chunk -> objects.add(chunk.getObject().getId()));
+      objectsOf(files.get(i)).forEach(objects::add);
     }
-    return SoundCopies.of(objects, 1, transfers).equals(objects)
+    return transfers.checkCopies(objects).soundOn(COPIES).equals(objects)
+            && bytesMatch(source, files, transfers)
         ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true))
         : Optional.empty();
   }
 
-  private static boolean same(SourceFile local, Manifest stored) throws IOException {
+  /** Those of its chunks, and of its stored text's if it was opened with that. */
+  public static LongStream objectsOf(NamedFile file) {
+    Manifest manifest = file.getManifest();
+    return Stream.concat(
+            manifest.getChunksList().stream(), manifest.getUnpacked().getChunksList().stream())
+        .mapToLong(chunk -> chunk.getObject().getId());
+  }
+
+  private static boolean bytesMatch(Source source, List<NamedFile> stored, Transfers transfers)
+      throws InterruptedException {
+    try (var local = new Expected(source.files)) {
+      new Download(transfers).toStream(stored, local);
+      for (SourceFile file : source.files) {
+        file.requireUnchanged(file.size());
+      }
+      return true;
+    } catch (IOException differentOrUnreadable) {
+      // The put that follows mends a stored file, and reports what is wrong with a local one.
+      return false;
+    }
+  }
+
+  /** Only spares most changed files the reading back: whole formats have but one CRC a length. */
+  private static boolean checksumsMatch(SourceFile local, Manifest stored) throws IOException {
     if (local.size() != stored.getSize()) {
       return false;
     }
@@ -68,7 +99,40 @@ public final class Comparison {
         }
       }
     }
-    local.requireUnchanged(stored.getSize());
     return true;
+  }
+
+  /** Fails as soon as it is written anything but the bytes of these files, end to end. */
+  private static final class Expected extends OutputStream {
+    private final Iterator<SourceFile> files;
+    private InputStream file = InputStream.nullInputStream();
+
+    Expected(List<SourceFile> files) {
+      this.files = files.iterator();
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      byte[] local = new byte[length];
+      int count = file.readNBytes(local, 0, length);
+      while (count < length && files.hasNext()) {
+        file.close();
+        file = files.next().open();
+        count += file.readNBytes(local, count, length - count);
+      }
+      if (!Arrays.equals(local, 0, count, bytes, offset, offset + length)) {
+        throw new IOException("the files differ");
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
   }
 }

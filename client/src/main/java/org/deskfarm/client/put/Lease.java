@@ -1,6 +1,8 @@
 package org.deskfarm.client.put;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,11 +12,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.deskfarm.client.Patience;
+import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
@@ -30,17 +35,18 @@ import org.deskfarm.format.wire.StoreRequest;
 /** One put's dealings with the coordinator. Any thread may add chunks. */
 final class Lease {
   private static final long RENEW_SECONDS = 10;
+  private static final int DIGEST_BYTES = 16;
   private static final int MOST_OBJECTS_A_REQUEST = 256;
 
-  private record Place(int file, boolean unpacked, long offset, int length, int checksum) {}
+  private record Place(int file, boolean unpacked, long offset, int length) {}
 
   private final Requests requests;
   private final int number;
   private final byte[] key;
   private final AtomicLong nextId;
 
-  /** The chunks of the put that this one resumes, and their objects. */
-  private final Map<Place, Long> arrived = new HashMap<>();
+  /** The chunks of the put that this one resumes. */
+  private final Map<Place, PutChunk> arrived = new HashMap<>();
 
   /** Bounded, so that uploads wait when the coordinator does. An empty entry ends it. */
   private final BlockingQueue<List<PutChunk>> unrecorded =
@@ -54,9 +60,7 @@ final class Lease {
     number = begun.getLease();
     key = begun.getKey().toByteArray();
     nextId = new AtomicLong(ObjectIds.first(number));
-    begun
-        .getArrivedList()
-        .forEach(chunk -> arrived.put(place(chunk), chunk.getChunk().getObject().getId()));
+    begun.getArrivedList().forEach(chunk -> arrived.put(place(chunk, chunk.getChunk()), chunk));
     holdsChunks = !arrived.isEmpty();
   }
 
@@ -69,17 +73,25 @@ final class Lease {
   }
 
   Set<Long> arrivedObjects() {
-    return Set.copyOf(arrived.values());
+    return arrived.values().stream().map(Lease::objectOf).collect(Collectors.toSet());
   }
 
   /** The chunks of all other objects will be sent again. */
   void keepOnly(Set<Long> objects) {
-    arrived.values().retainAll(objects);
+    arrived.values().removeIf(chunk -> !objects.contains(objectOf(chunk)));
   }
 
   /** Whether the put that this one resumes stored that chunk, with the same bytes. */
-  boolean hasArrived(PutChunk chunk) {
-    return arrived.containsKey(place(chunk));
+  boolean hasArrived(PutChunk placed, Cut cut) {
+    PutChunk earlier = arrived.get(place(placed, cut.chunk()));
+    return earlier != null && earlier.getDigest().equals(digest(cut));
+  }
+
+  /** A file can change without its times, and without its CRC. */
+  static ByteString digest(Cut cut) {
+    MessageDigest sha256 = Secrets.sha256();
+    cut.addTo(sha256);
+    return ByteString.copyFrom(sha256.digest(), 0, DIGEST_BYTES);
   }
 
   /** Whether a later put would gain by resuming this one. */
@@ -135,14 +147,12 @@ final class Lease {
     }
   }
 
-  private static Place place(PutChunk placed) {
-    Chunk chunk = placed.getChunk();
-    return new Place(
-        placed.getFile(),
-        placed.getUnpacked(),
-        chunk.getOffset(),
-        chunk.getLength(),
-        chunk.getChecksum());
+  private static Place place(PutChunk placed, Chunk chunk) {
+    return new Place(placed.getFile(), placed.getUnpacked(), chunk.getOffset(), chunk.getLength());
+  }
+
+  private static long objectOf(PutChunk placed) {
+    return placed.getChunk().getObject().getId();
   }
 
   private StoreReply ask(StoreRequest.Builder request) throws Unreachable, InterruptedException {

@@ -2,6 +2,7 @@ package org.deskfarm.client.put;
 
 import static org.deskfarm.format.Replication.COPIES;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -96,7 +97,8 @@ public final class Upload {
             .setReplace(options.replace())
             .build();
     Lease lease = Patience.whileUnavailable(() -> new Lease(requests, begin));
-    lease.keepOnly(SoundCopies.of(lease.arrivedObjects(), COPIES, transfers));
+    // The catalogue also counts the copies of absent holders, whose disks may be gone.
+    lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
     try {
       return new Upload(transfers, source, options, progress, lease).sendAndCommit();
     } catch (Unreachable e) {
@@ -212,7 +214,7 @@ public final class Upload {
     private void dispatch(PutChunk place, Cut cut) throws IOException {
       int file = place.getFile();
       int length = cut.chunk().getLength();
-      if (lease.hasArrived(place.toBuilder().setChunk(cut.chunk()).build())) {
+      if (lease.hasArrived(place, cut)) {
         cut.release();
         int counted = place.getUnpacked() ? 0 : length;
         resumedBytes.addAndGet(counted);
@@ -252,11 +254,15 @@ public final class Upload {
     int length = cut.chunk().getLength();
     ObjectBuffer spare = length < POOLED_BYTES ? null : spareBuffers.poll();
     ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
+    ByteString digest = Lease.digest(cut);
     Chunk chunk = cut.seal(lease.newObjectId(), lease.key(), buffer);
     cut.release();
     // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
     cost.accept(buffer.capacity());
-    store(chunk.getObject(), buffer, List.of(place.toBuilder().setChunk(chunk).build()));
+    store(
+        chunk.getObject(),
+        buffer,
+        List.of(place.toBuilder().setChunk(chunk).setDigest(digest).build()));
     if (length >= POOLED_BYTES) {
       buffer.clear();
       spareBuffers.add(buffer);

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.StoreReply;
 
@@ -29,8 +31,10 @@ final class Checker {
   }
 
   /** Each page has the totals so far. */
-  Pages.Answer check(String typed) {
-    return new Check(TreeWalk.all(catalogue.names.selection().matches(typed)));
+  Pages.Answer check(Fsck request) {
+    return new Check(
+        TreeWalk.all(catalogue.names.selection().matches(request.getPath())),
+        Set.copyOf(request.getAvoidList()));
   }
 
   private final class Check extends FilePages {
@@ -39,9 +43,11 @@ final class Checker {
     private final Map<Group, Boolean> parityBuilt = new HashMap<>();
     private final List<Member> takers =
         members.everyReconciled().stream().filter(member -> !member.failing()).toList();
+    private final Set<String> silent;
 
-    Check(FileList files) {
+    Check(FileList files, Set<String> silent) {
       super(files);
+      this.silent = silent;
     }
 
     @Override
@@ -70,7 +76,7 @@ final class Checker {
           lesserProblems.add(where(path, chunk) + " has " + table.copies(id) + " of 3 copies");
         }
       }
-      if (!locator.readable(id)) {
+      if (!locator.readableWithout(id, silent)) {
         unreadable(path, chunk, report);
       }
     }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.ObjectIds;
@@ -48,15 +49,26 @@ final class Locator {
     return table.contains(id) && (anyPresent(id) || rebuildable(id));
   }
 
+  boolean readableWithout(long id, Set<String> peers) {
+    LongPredicate inReach =
+        block ->
+            table.anyHolder(block, each -> members.counts(each) && !peers.contains(each.name()));
+    return inReach.test(id) || rebuildable(id, inReach);
+  }
+
   /** Whether parity could rebuild it now without using any of its own copies. */
   boolean rebuildable(long id) {
+    return rebuildable(id, this::anyPresent);
+  }
+
+  private boolean rebuildable(long id, LongPredicate inReach) {
     Group group = table.group(id);
     if (group == null) {
       return false;
     }
     int lacking = group.width();
     for (int block = 0; block < group.blocks() && lacking > 0; block++) {
-      lacking -= group.id(block) != id && anyPresent(group.id(block)) ? 1 : 0;
+      lacking -= group.id(block) != id && inReach.test(group.id(block)) ? 1 : 0;
     }
     return lacking == 0;
   }

@@ -36,6 +36,10 @@ final class Reads {
       @Override
       void add(String path, PackedManifest manifest, int from, int to) {
         var part = manifest.head().addAllChunks(manifest.chunks().subList(from, to));
+        PackedManifest text = manifest.unpacked();
+        if (request.getUnpacked() && text != null && from == 0) {
+          part.getUnpackedBuilder().addAllChunks(text.chunks());
+        }
         opened.addFiles(NamedFile.newBuilder().setPath(path).setManifest(part));
         opened.setContinued(opened.getContinued() || from > 0);
       }

@@ -176,8 +176,15 @@ final class Reconciler {
     }
   }
 
+  void deleteSetAside(long id) {
+    recorder.log().whenAgreed(() -> order(DeleteObjects.newBuilder().addSetAside(id)));
+  }
+
   private void order(LongList objects) {
-    var delete = DeleteObjects.newBuilder().addAllObjects(objects);
+    order(DeleteObjects.newBuilder().addAllObjects(objects));
+  }
+
+  private void order(DeleteObjects.Builder delete) {
     member.session.order(StoreOrder.newBuilder().setDelete(delete).build());
   }
 

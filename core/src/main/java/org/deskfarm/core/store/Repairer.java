@@ -61,6 +61,7 @@ final class Repairer {
   private final Budget urgentBudget = new Budget();
   private final Budget routineBudget = new Budget();
   final PendingRepairs underway;
+  final Witnesses witnesses;
   final Trimmer trimmer;
   private final Evictor evictor;
   private final Demands demands;
@@ -92,7 +93,8 @@ final class Repairer {
     inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, inspector);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
-    trimmer = new Trimmer(loop, table, members, reconcilers);
+    witnesses = new Witnesses(loop, table, members);
+    trimmer = new Trimmer(catalogue, witnesses, reconcilers);
     evictor = new Evictor(table, members, placer.headroom, underway, trimmer, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
@@ -106,6 +108,7 @@ final class Repairer {
       demands.jobEnded();
     }
     shuffling = value;
+    witnesses.shuffling = value;
   }
 
   void trunkCarries(double bytesPerSecond) {
@@ -134,7 +137,7 @@ final class Repairer {
       rescuedWhileMostlyAway = 0;
     }
     underway.giveUpOnHopeless();
-    trimmer.giveUpOnHopeless();
+    witnesses.giveUpOnHopeless();
     evictor.tick(now);
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
@@ -388,7 +391,7 @@ final class Repairer {
     Member surplus = targets.toTrim(id, keepers);
     keepers.remove(surplus);
     List<Peer> others = keepers.stream().map(keeper -> keeper.peer).toList();
-    if (!reconcilers.apply(surplus).canTrim() || !trimmer.hasTime(others, shuffling)) {
+    if (!reconcilers.apply(surplus).canTrim() || !trimmer.hasTime(others)) {
       return Outcome.MUST_WAIT;
     }
     trimmer.trim(surplus, id, others, underway.rest(id));

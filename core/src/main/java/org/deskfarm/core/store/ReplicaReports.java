@@ -74,8 +74,9 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
         case ACQUIRED -> acquired(member, event.getAcquired());
         case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
         case DAMAGED -> reconciler.damaged(event.getDamaged());
-        case SOUND -> repairer.trimmer.verified(member, event.getSound(), true);
-        case UNSOUND -> repairer.trimmer.verified(member, event.getUnsound(), false);
+        case SOUND -> repairer.witnesses.answered(member, event.getSound(), true);
+        case UNSOUND -> repairer.witnesses.answered(member, event.getUnsound(), false);
+        case SET_ASIDE -> repairer.trimmer.considerSetAside(member, event.getSetAside());
         case FAILED_PEER, KIND_NOT_SET -> {}
       }
     }

@@ -139,7 +139,7 @@ final class StoreQueries {
   private boolean tryFsck(Fsck request, Call call, boolean last) {
     boolean informed = last || everyoneCounts();
     if (informed) {
-      call.read(() -> pages.first(checker.check(request.getPath()), call.caller()));
+      call.read(() -> pages.first(checker.check(request), call.caller()));
     }
     return informed;
   }

@@ -34,6 +34,9 @@ final class FakePeer {
   /** Copies that a reading would find damaged. */
   final Set<Long> rotten = new HashSet<>();
 
+  /** Copies that failed a check, and are still on the disk. */
+  final Set<Long> setAside = new HashSet<>();
+
   boolean answersVerify = true;
   PeerInfo info;
   long freeBytes = 100_000_000_000L;
@@ -99,7 +102,12 @@ final class FakePeer {
 
   void damage(long id) {
     disk.remove(id);
+    setAside.add(id);
     report(List.of(StoreEvent.newBuilder().setDamaged(id).build()));
+  }
+
+  void offerToDeleteSetAside() {
+    report(setAside.stream().map(id -> StoreEvent.newBuilder().setSetAside(id).build()).toList());
   }
 
   private void report(List<StoreEvent> events) {
@@ -117,7 +125,10 @@ final class FakePeer {
         var inventory = Inventory.newBuilder().addAllObjects(disk.keySet());
         report(List.of(StoreEvent.newBuilder().setInventory(inventory).build()));
       }
-      case DELETE -> order.getDelete().getObjectsList().forEach(id -> office.delete(this, id));
+      case DELETE -> {
+        order.getDelete().getObjectsList().forEach(id -> office.delete(this, id));
+        order.getDelete().getSetAsideList().forEach(setAside::remove);
+      }
       case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> {
         Acquire acquire = order.getAcquire();

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.store.FakeOffice.CHUNK_BYTES;
 
 import java.util.List;
+import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No new copy can be made here, so a wrong delete stays plain to see. */
@@ -75,5 +78,43 @@ class TrimmerTest {
     office.peer("3").answersVerify = true;
     office.run(60_000);
     assertThat(office.holders(id)).isEqualTo(office.peers.subList(1, 4));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0, false", "3, 1, true", "3, 3, true", "2, 0, true", "0, 0, true"})
+  void aCopyThatWasSetAsideGoesOnlyForThreeSoundOnes(int others, int rotten, boolean kept) {
+    long id = office.store(Purpose.FILE, office.peers.subList(0, 1 + others));
+    office.peers.subList(1, 1 + rotten).forEach(peer -> peer.rotten.add(id));
+    office.peer("0").damage(id);
+    office.run(1_000);
+    office.peer("0").offerToDeleteSetAside();
+    office.run(60_000);
+    assertThat(office.peer("0").setAside.contains(id)).isEqualTo(kept);
+  }
+
+  @Test
+  void aCopyThatWasSetAsideGoesWithItsFile() {
+    long id = office.put("/claims", 1).getFirst();
+    FakePeer holder = office.holders(id).getFirst();
+    holder.damage(id);
+    office.purge("/claims");
+    holder.offerToDeleteSetAside();
+    office.run(1_000);
+    assertThat(holder.setAside).isEmpty();
+  }
+
+  @Test
+  void aChunkWhoseHoldersDidNotAnswerACheckIsUnreachable() {
+    List<String> holders =
+        office.holders(office.put("/claims", 1).getFirst()).stream()
+            .map(peer -> peer.name)
+            .toList();
+    assertThat(unreachableWithout(holders.subList(1, 3))).isZero();
+    assertThat(unreachableWithout(holders)).isOne();
+  }
+
+  private long unreachableWithout(List<String> silent) {
+    var check = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().addAllAvoid(silent));
+    return office.ask(check).getFsck().getUnreachable();
   }
 }

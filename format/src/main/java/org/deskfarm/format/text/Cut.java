@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
@@ -61,6 +62,13 @@ public final class Cut {
       throw new IllegalStateException("The cut's bytes have been released.");
     }
     return bytes;
+  }
+
+  /** Adds all that its object and its entry in a manifest are made from. */
+  public void addTo(MessageDigest digest) {
+    digest.update(chunk.toByteArray());
+    digest.update(head);
+    digest.update(bytes(), 0, chunk.getLength());
   }
 
   /**

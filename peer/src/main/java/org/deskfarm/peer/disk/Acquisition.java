@@ -32,7 +32,7 @@ final class Acquisition {
 
   void run() throws IOException, InterruptedException {
     requireWanted();
-    if (!store.removeIfDamaged(id()) && store.find(id()) != null) {
+    if (store.check(id()) == LocalStore.Condition.SOUND) {
       return;
     }
     ObjectRef object = order.getObject();

@@ -88,6 +88,10 @@ final class Holdings {
     return held;
   }
 
+  synchronized void offerToDelete(long setAside) {
+    events.accept(StoreEvent.newBuilder().setSetAside(setAside).build());
+  }
+
   synchronized boolean announce(long id) {
     Long size = sizes.get(id);
     if (size != null) {

@@ -13,10 +13,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
@@ -33,17 +32,16 @@ final class ObjectFolder implements Closeable {
   private static final Pattern LABEL_PATTERN = Pattern.compile(LABEL + "([0-9a-f]{16})\n");
   private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
 
-  /** Damaged copies are kept for a person to look at, each in one of this many places. */
-  private static final int QUARANTINE_PLACES = 4;
-
   private final Path root;
   private final Path objects;
   private final Path incoming;
+  private final Path damaged;
   private final Volume volume;
   private final FileChannel lockFile;
   private final long diskId;
   private final AtomicLong temporaries = new AtomicLong();
   private final AtomicLong renames = new AtomicLong();
+  private final AtomicLong failedSyncs = new AtomicLong();
   private final ReentrantLock syncing = new ReentrantLock();
 
   // Guarded by syncing.
@@ -51,6 +49,7 @@ final class ObjectFolder implements Closeable {
 
   ObjectFolder(Path root, Volume volume) throws IOException, InterruptedException {
     this.root = root;
+    damaged = root.resolve("damaged");
     this.volume = volume;
     lockFile = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
     try {
@@ -75,18 +74,40 @@ final class ObjectFolder implements Closeable {
     return diskId;
   }
 
-  /** The size of each object, from names alone: no file is opened. */
-  Map<Long, Long> list() throws IOException {
-    Map<Long, Long> sizes = new HashMap<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(objects)) {
+  /** From names alone: no file is opened. */
+  List<Long> list() throws IOException {
+    return list(objects);
+  }
+
+  List<Long> listDamaged() throws IOException {
+    return Files.isDirectory(damaged) ? list(damaged) : List.of();
+  }
+
+  private static List<Long> list(Path folder) throws IOException {
+    List<Long> ids = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
       for (Path file : files) {
         String name = file.getFileName().toString();
         if (OBJECT_NAME.matcher(name).matches()) {
-          sizes.put(HexFormat.fromHexDigitsToLong(name), Files.size(file));
+          ids.add(HexFormat.fromHexDigitsToLong(name));
         }
       }
     }
-    return sizes;
+    return ids;
+  }
+
+  /** Whether the file system is still there. It reads nothing, so it wakes no resting disk. */
+  boolean opens() {
+    try {
+      volume.openToRead(root.resolve("disk")).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  Path damagedFileOf(long id) {
+    return damaged.resolve(ObjectIds.name(id));
   }
 
   Path fileOf(long id) {
@@ -110,13 +131,23 @@ final class ObjectFolder implements Closeable {
 
   /** Gives a synced file its lasting name. Writers that finish together share one folder sync. */
   void install(Path temporary, long id) throws IOException, InterruptedException {
+    long failedBefore = failedSyncs.get();
     retrying(() -> volume.rename(temporary, fileOf(id)));
     long mine = renames.incrementAndGet();
     syncing.lockInterruptibly();
     try {
+      // A failure is told only once: the next sync succeeds, without writing what the last did not.
+      if (failedSyncs.get() != failedBefore) {
+        throw new IOException("a sync of " + objects + " failed");
+      }
       if (syncedRenames < mine) {
         long covered = renames.get();
-        volume.syncFolder(objects);
+        try {
+          volume.syncFolder(objects);
+        } catch (IOException e) {
+          failedSyncs.incrementAndGet();
+          throw e;
+        }
         syncedRenames = covered;
       }
     } finally {
@@ -124,13 +155,20 @@ final class ObjectFolder implements Closeable {
     }
   }
 
-  void quarantine(long id) throws InterruptedException {
-    Path place = root.resolve("damaged-" + Math.floorMod(ObjectIds.hash(id), QUARANTINE_PLACES));
+  /** Moves a copy to where no later start counts it, if it can. Returns where the copy is. */
+  Path quarantine(long id) throws InterruptedException {
     try {
-      retrying(() -> volume.rename(fileOf(id), place));
+      Files.createDirectories(damaged);
+      retrying(() -> volume.rename(fileOf(id), damagedFileOf(id)));
+      return damagedFileOf(id);
     } catch (IOException e) {
-      discard(fileOf(id));
+      return fileOf(id);
     }
+  }
+
+  /** Undoes {@link #quarantine}. It needs no sync, since a start finds the copy in either place. */
+  void release(long id) throws IOException, InterruptedException {
+    retrying(() -> volume.rename(damagedFileOf(id), fileOf(id)));
   }
 
   /** Deletes a file if it can. What stays behind is found at the next start. */

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -25,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The objects on one disk. An object is held only once it is whole, verified and synced. */
+/**
+ * The objects on one disk. An object is held only once it is whole, verified and synced. A copy
+ * that fails a check stops counting at once, but is deleted only on an order or for a sound one:
+ * the fault may be the cable's or the memory's, and the copy may be the last.
+ */
 final class ObjectStore implements LocalStore {
   private static final Logger log = LoggerFactory.getLogger(ObjectStore.class);
 
@@ -35,6 +38,10 @@ final class ObjectStore implements LocalStore {
   private final Holdings holdings;
   private final ObjectLocks locks = new ObjectLocks();
   private final AtomicLong uses = new AtomicLong();
+  final SetAside aside = new SetAside();
+
+  /** A second sync of a file succeeds without writing what the first could not. */
+  private volatile boolean adoptedSyncFailed;
 
   ObjectStore(String peer, ObjectFolder folder, Volume volume, Holdings holdings)
       throws IOException {
@@ -42,7 +49,15 @@ final class ObjectStore implements LocalStore {
     this.folder = folder;
     this.volume = volume;
     this.holdings = holdings;
-    folder.list().forEach((id, size) -> holdings.add(id, size, () -> true));
+    folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id)));
+    for (long id : folder.list()) {
+      try {
+        holdings.add(id, volume.size(folder.fileOf(id)), () -> true);
+      } catch (IOException e) {
+        log.warn("This PC's copy of object {} can't be read: {}", ObjectIds.name(id), e.toString());
+        aside.add(id, folder.fileOf(id));
+      }
+    }
   }
 
   /** Counts the objects that were looked up to be read, or were written, and other uses. */
@@ -98,10 +113,7 @@ final class ObjectStore implements LocalStore {
   @Override
   public void adopt(ObjectRef object, Path file) throws IOException, InterruptedException {
     Path temporary = folder.newTemporary();
-    try {
-      Files.createLink(temporary, file);
-    } catch (FileSystemException | UnsupportedOperationException e) {
-      // The file is on another volume, or this one has no hard links.
+    if (adoptedSyncFailed || !link(temporary, file)) {
       try (Incoming incoming = receive(object)) {
         read(file).writeTo(incoming::write);
         incoming.commit();
@@ -112,7 +124,7 @@ final class ObjectStore implements LocalStore {
       holdings.promise(object.getSize(), 0);
       try {
         verify(object.getId(), temporary);
-        volume.syncFile(channel);
+        syncAdopted(channel);
         var _ = install(object, temporary, () -> true);
       } finally {
         holdings.release(object.getSize(), 0);
@@ -122,11 +134,59 @@ final class ObjectStore implements LocalStore {
     }
   }
 
+  private static boolean link(Path link, Path file) throws IOException {
+    try {
+      Files.createLink(link, file);
+      return true;
+    } catch (FileSystemException | UnsupportedOperationException e) {
+      // The file is on another volume, or this one has no hard links.
+      return false;
+    }
+  }
+
+  private void syncAdopted(FileChannel file) throws IOException {
+    try {
+      volume.syncFile(file);
+    } catch (IOException e) {
+      adoptedSyncFailed = true;
+      throw e;
+    }
+  }
+
   @Override
-  public boolean removeIfDamaged(long id) throws IOException, InterruptedException {
+  public Condition check(long id) throws InterruptedException {
     locks.lock(id);
     try {
-      return holdings.contains(id) && quarantineIfDamaged(id);
+      return checkLocked(id);
+    } finally {
+      locks.unlock(id);
+    }
+  }
+
+  /** Reads a copy that was set aside, and has it count again if it is sound. */
+  Condition checkAgain(long id) throws InterruptedException {
+    locks.lock(id);
+    try {
+      Path file = aside.fileOf(id);
+      if (file == null || holdings.contains(id)) {
+        discardSetAside(id);
+        return Condition.ABSENT;
+      }
+      IOException fault = faultOf(id, file);
+      if (fault != null) {
+        return conditionFor(fault);
+      }
+      long size = volume.size(file);
+      if (!file.equals(folder.fileOf(id))) {
+        folder.release(id);
+      }
+      aside.remove(id);
+      holdings.add(id, size, () -> true);
+      holdings.announce(id);
+      log.info("This PC's copy of object {} is sound after all", ObjectIds.name(id));
+      return Condition.SOUND;
+    } catch (IOException e) {
+      return Condition.UNREADABLE;
     } finally {
       locks.unlock(id);
     }
@@ -135,6 +195,14 @@ final class ObjectStore implements LocalStore {
   /** The objects stop being held at once; their files go on {@code background}. */
   void delete(List<Long> ids, ExecutorService background) {
     ids.forEach(holdings::remove);
+    unlinkUnlessHeld(ids, background);
+  }
+
+  /** For copies that were set aside. Any that has been found sound or replaced is spared. */
+  void unlinkUnlessHeld(List<Long> ids, ExecutorService background) {
+    if (ids.isEmpty()) {
+      return;
+    }
     var _ =
         background.submit(
             () -> {
@@ -149,6 +217,7 @@ final class ObjectStore implements LocalStore {
   private void unlinkUnlessHeld(long id) throws InterruptedException {
     locks.lock(id);
     try {
+      discardSetAside(id);
       if (!holdings.contains(id)) {
         folder.discard(folder.fileOf(id));
       }
@@ -157,7 +226,14 @@ final class ObjectStore implements LocalStore {
     }
   }
 
-  /** Returns false if a good copy was here already, and the file has been left where it was. */
+  /** Its place among the objects is left alone, since a sound copy may have taken it. */
+  private void discardSetAside(long id) {
+    if (aside.remove(id)) {
+      folder.discard(folder.damagedFileOf(id));
+    }
+  }
+
+  /** Returns false if the same bytes were here already, and the file has been left where it was. */
   private boolean install(ObjectRef object, Path synced, BooleanSupplier wanted)
       throws IOException, InterruptedException {
     long id = object.getId();
@@ -165,7 +241,10 @@ final class ObjectStore implements LocalStore {
     locks.lock(id);
     try {
       // Objects are immutable: a good copy is never replaced, so no writer can overwrite another's.
-      if (holdings.contains(id) && !quarantineIfDamaged(id) && holdings.contains(id)) {
+      if (checkLocked(id) == Condition.SOUND && holdings.contains(id)) {
+        if (Files.mismatch(synced, folder.fileOf(id)) >= 0) {
+          throw new IOException("it has another object of the id " + ObjectIds.name(id));
+        }
         return false;
       }
       boolean added = false;
@@ -173,48 +252,66 @@ final class ObjectStore implements LocalStore {
         folder.install(synced, id);
         added = holdings.add(id, object.getSize(), wanted);
       } finally {
-        if (!added) {
+        // If the rename failed, what is there is a copy that was set aside.
+        if (!added && Files.notExists(synced)) {
           folder.discard(folder.fileOf(id));
         }
       }
       if (!added) {
         throw new IOException("the object was deleted as it arrived");
       }
+      discardSetAside(id);
       return true;
     } finally {
       locks.unlock(id);
     }
   }
 
-  private boolean quarantineIfDamaged(long id) throws IOException, InterruptedException {
+  private Condition checkLocked(long id) throws InterruptedException {
+    if (!holdings.contains(id)) {
+      return Condition.ABSENT;
+    }
+    Path file = folder.fileOf(id);
+    IOException fault = faultOf(id, file) == null ? null : faultOf(id, file);
+    if (fault == null) {
+      return Condition.SOUND;
+    }
+    if (!holdings.removeAsDamaged(id)) {
+      return Condition.ABSENT;
+    }
+    Condition found = conditionFor(fault);
+    log.warn(
+        "This PC's copy of object {} {}, and is set aside for repair to replace: {}",
+        ObjectIds.name(id),
+        found == Condition.DAMAGED ? "is damaged" : "can't be read",
+        fault.getMessage());
+    aside.add(id, found == Condition.DAMAGED ? folder.quarantine(id) : file);
+    return found;
+  }
+
+  private static Condition conditionFor(IOException fault) {
+    return fault instanceof DamagedObjectException ? Condition.DAMAGED : Condition.UNREADABLE;
+  }
+
+  private @Nullable IOException faultOf(long id, Path file) throws InterruptedException {
     try {
-      verify(id, folder.fileOf(id));
-      return false;
+      verify(id, file);
+      return null;
     } catch (IOException e) {
-      // Failing to open a file that is there (in use, too many open) says nothing of its content.
-      boolean unopened = e instanceof FileSystemException && !(e instanceof NoSuchFileException);
-      if (unopened || Thread.currentThread().isInterrupted()) {
-        throw e;
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
       }
-      if (!holdings.removeAsDamaged(id)) {
-        return false;
-      }
-      log.warn(
-          "This PC's copy of object {} is damaged, and is set aside for repair to replace: {}",
-          ObjectIds.name(id),
-          e.getMessage());
-      folder.quarantine(id);
-      return true;
+      return e;
     }
   }
 
-  private static void verify(long id, Path file) throws IOException {
+  private void verify(long id, Path file) throws IOException {
     read(file).checkedBy(ObjectVerifier.ofObject(id)).writeTo(_ -> {});
   }
 
-  private static Bytes read(Path file) {
+  private Bytes read(Path file) {
     return sink -> {
-      try (FileChannel channel = FileChannel.open(file)) {
+      try (FileChannel channel = volume.openToRead(file)) {
         Bytes.of(channel).writeTo(sink);
       }
     };

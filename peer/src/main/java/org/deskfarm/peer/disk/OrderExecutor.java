@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.Holders;
+import org.deskfarm.transfer.LocalStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,10 @@ final class OrderExecutor {
   synchronized void execute(StoreOrder order) {
     switch (order.getKindCase()) {
       case LIST_INVENTORY -> holdings.announceAll();
-      case DELETE -> delete(order.getDelete().getObjectsList());
+      case DELETE -> {
+        delete(order.getDelete().getObjectsList());
+        store.unlinkUnlessHeld(order.getDelete().getSetAsideList(), background);
+      }
       case ACQUIRE -> {
         waiting.add(new Acquisition(order.getAcquire(), store, holders));
         startMore();
@@ -79,9 +83,9 @@ final class OrderExecutor {
   private void verify(long id) {
     boolean sound = false;
     try {
-      sound = !store.removeIfDamaged(id);
-    } catch (IOException | InterruptedException e) {
-      log.info("Could not read object {}: {}", ObjectIds.name(id), e.toString());
+      sound = store.check(id) == LocalStore.Condition.SOUND;
+    } catch (InterruptedException _) {
+      // The peer is stopping.
     } finally {
       verified(sound);
     }

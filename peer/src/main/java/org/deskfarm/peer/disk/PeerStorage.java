@@ -34,6 +34,7 @@ public final class PeerStorage implements Storage, Closeable {
   private final ObjectStore store;
   private final Holders holders;
   private final OrderExecutor orders;
+  final Rechecker rechecker;
   private final ExecutorService background =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
@@ -53,6 +54,7 @@ public final class PeerStorage implements Storage, Closeable {
         peer -> events.accept(StoreEvent.newBuilder().setFailedPeer(peer).build()));
     streams.serveWith(storage.server());
     storage.startScrubbing(SHORTEST_SCRUB_REST);
+    storage.background.execute(storage.rechecker);
     return storage;
   }
 
@@ -63,6 +65,7 @@ public final class PeerStorage implements Storage, Closeable {
     store = new ObjectStore(self.getName(), folder, volume, holdings);
     holders = new Holders(streams, self.getFloor(), store);
     orders = new OrderExecutor(store, holdings, holders, background);
+    rechecker = new Rechecker(store, folder, holdings);
   }
 
   Streams.Handler server() {
@@ -136,8 +139,8 @@ public final class PeerStorage implements Storage, Closeable {
    * Reads this peer's copy of an object that a task found damaged, if it has one. If it is damaged
    * indeed, it is reported and no longer used. This blocks.
    */
-  public void check(long id) throws IOException, InterruptedException {
-    store.removeIfDamaged(id);
+  public void check(long id) throws InterruptedException {
+    store.check(id);
   }
 
   /** Stops the background work, waits for it and unlocks the folder. */

@@ -1,19 +1,13 @@
 package org.deskfarm.peer.disk;
 
-import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.deskfarm.format.ObjectIds;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads every copy now and then, slowly, so that rot is found while other copies are good. */
 final class Scrubber implements Runnable {
-  private static final Logger log = LoggerFactory.getLogger(Scrubber.class);
-
   private static final long BYTES_PER_SECOND = 8_000_000;
 
   /** What a file's seek costs a spinning disk, in bytes that it could have read instead. */
@@ -60,11 +54,7 @@ final class Scrubber implements Runnable {
       waited = waited.plus(idleness.await());
       var pace = new Pace(BYTES_PER_SECOND);
       long size = store.sizeOf(id);
-      try {
-        store.removeIfDamaged(id);
-      } catch (IOException e) {
-        log.info("Could not check object {}: {}", ObjectIds.name(id), e.toString());
-      }
+      store.check(id);
       pace.spend(size + BYTES_PER_FILE);
     }
     return waited;

@@ -22,6 +22,16 @@ class SystemVolume implements Volume {
   }
 
   @Override
+  public FileChannel openToRead(Path file) throws IOException {
+    return FileChannel.open(file);
+  }
+
+  @Override
+  public long size(Path file) throws IOException {
+    return Files.size(file);
+  }
+
+  @Override
   public void delete(Path file) throws IOException {
     Files.deleteIfExists(file);
   }

@@ -9,6 +9,10 @@ interface Volume {
   /** Atomically, replacing what is there. */
   void rename(Path from, Path to) throws IOException;
 
+  FileChannel openToRead(Path file) throws IOException;
+
+  long size(Path file) throws IOException;
+
   void delete(Path file) throws IOException;
 
   void syncFile(FileChannel file) throws IOException;

@@ -6,6 +6,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +23,12 @@ final class FaultyVolume extends SystemVolume {
   /** Taken off {@code free} at each look, as if the owner were filling the disk. */
   volatile long ownerWrites;
 
+  /** Files under any of these can't be opened or measured. */
+  final Set<Path> unreadable = ConcurrentHashMap.newKeySet();
+
+  /** How many of the next openings for reading fail. */
+  final AtomicInteger failingReads = new AtomicInteger();
+
   volatile boolean syncFails;
   volatile CountDownLatch maySync = new CountDownLatch(0);
   volatile CountDownLatch mayDelete = new CountDownLatch(0);
@@ -35,6 +43,27 @@ final class FaultyVolume extends SystemVolume {
     failIfInUse(from);
     super.rename(from, to);
     steps.add("rename");
+  }
+
+  @Override
+  public FileChannel openToRead(Path file) throws IOException {
+    failIfUnreadable(file);
+    if (failingReads.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      throw new IOException("input/output error");
+    }
+    return super.openToRead(file);
+  }
+
+  @Override
+  public long size(Path file) throws IOException {
+    failIfUnreadable(file);
+    return super.size(file);
+  }
+
+  private void failIfUnreadable(Path file) throws FileSystemException {
+    if (unreadable.stream().anyMatch(file::startsWith)) {
+      throw new FileSystemException(file.toString(), null, "input/output error");
+    }
   }
 
   @Override

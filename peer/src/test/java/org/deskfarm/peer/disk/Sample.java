@@ -27,7 +27,10 @@ record Sample(ObjectRef ref, ByteBuffer bytes, List<byte[]> sections) {
 
   static Sample of(int... sectionSizes) throws IOException {
     long id = IDS.incrementAndGet();
-    var random = new Random(id);
+    return of(id, new Random(id), sectionSizes);
+  }
+
+  static Sample of(long id, Random random, int... sectionSizes) throws IOException {
     var buffer = new ObjectBuffer(IntStream.of(sectionSizes).sum());
     var writer = new ObjectWriter(id, KEY, buffer).compress(false);
     List<byte[]> sections = new ArrayList<>();

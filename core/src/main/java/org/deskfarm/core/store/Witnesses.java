@@ -1,0 +1,108 @@
+package org.deskfarm.core.store;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.StoreOrder;
+
+/**
+ * Has holders read their copies through. Rot goes unseen until then, so nothing that could give an
+ * object's bytes is given up on the strength of other copies that have not just passed here.
+ */
+final class Witnesses {
+  private static final long PATIENCE_MILLIS = 30_000;
+
+  /** A fifth of a slow disk. */
+  private static final long VERIFIED_BYTES_PER_MILLI = 20_000;
+
+  private static final long BOOKED_AHEAD_MILLIS = 1_000;
+
+  /** A trim is seven messages and a record, and thousands of disks could swamp the leader. */
+  private static final int MOST_AT_ONCE = 400;
+
+  /** A large job needs the leader and the disks. */
+  private static final int MOST_WHILE_SHUFFLING = 16;
+
+  private record Reading(long id, List<Member> awaited, long deadline, Consumer<Boolean> verdict) {}
+
+  private final Loop loop;
+  private final ObjectTable table;
+  private final Members members;
+  private final Long2ObjectMap<Reading> readings = new Long2ObjectLinkedOpenHashMap<>();
+  boolean shuffling;
+
+  Witnesses(Loop loop, ObjectTable table, Members members) {
+    this.loop = loop;
+    this.table = table;
+    this.members = members;
+  }
+
+  /** Up to this many of the holders that are present, those first that will answer soonest. */
+  List<Member> among(List<Peer> holders, int most) {
+    long now = loop.now();
+    return members.reconciled(holders).stream()
+        .sorted(
+            Comparator.comparing((Member each) -> each.doubtful(now))
+                .thenComparingLong(each -> each.verifyingUntil))
+        .limit(most)
+        .toList();
+  }
+
+  /** Whether the leader and these disks have time for a reading that can wait. */
+  boolean haveTime(List<Member> readers) {
+    return readings.size() < (shuffling ? MOST_WHILE_SHUFFLING : MOST_AT_ONCE)
+        && readers.stream()
+            .allMatch(reader -> reader.verifyingUntil <= loop.now() + BOOKED_AHEAD_MILLIS);
+  }
+
+  boolean areReading(long id) {
+    return readings.containsKey(id);
+  }
+
+  /**
+   * {@code verdict} hears once whether every reader found its copy sound. It is false at once if
+   * there are no readers, or if the object is being read already.
+   */
+  void read(long id, List<Member> readers, Consumer<Boolean> verdict) {
+    if (readers.isEmpty() || areReading(id)) {
+      verdict.accept(false);
+      return;
+    }
+    long readBy = loop.now();
+    for (Member reader : readers) {
+      reader.verifyingUntil =
+          Math.max(loop.now(), reader.verifyingUntil) + table.size(id) / VERIFIED_BYTES_PER_MILLI;
+      readBy = Math.max(readBy, reader.verifyingUntil);
+      reader.session.order(StoreOrder.newBuilder().setVerify(id).build());
+    }
+    readings.put(id, new Reading(id, new ArrayList<>(readers), readBy + PATIENCE_MILLIS, verdict));
+  }
+
+  void answered(Member reader, long id, boolean sound) {
+    Reading reading = readings.get(id);
+    if (reading != null
+        && reading.awaited.remove(reader)
+        && (!sound || reading.awaited.isEmpty())) {
+      end(reading, sound);
+    }
+  }
+
+  /** Fails the readings that are overdue, or that wait for a peer that has left. */
+  void giveUpOnHopeless() {
+    long now = loop.now();
+    readings.values().stream()
+        .filter(
+            each -> each.deadline < now || !each.awaited.stream().allMatch(one -> one.reconciled))
+        .toList()
+        .forEach(reading -> end(reading, false));
+  }
+
+  private void end(Reading reading, boolean sound) {
+    readings.remove(reading.id);
+    reading.verdict.accept(sound);
+  }
+}

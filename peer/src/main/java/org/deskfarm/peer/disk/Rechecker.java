@@ -1,0 +1,67 @@
+package org.deskfarm.peer.disk;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.deskfarm.transfer.LocalStore.Condition;
+
+/**
+ * Tells a fault that passes from one that lasts. Copies that were set aside are read again and come
+ * back if they are sound, and a disk that has died gives up all its copies without being asked.
+ */
+final class Rechecker implements Runnable {
+  private static final Duration ROUND = Duration.ofSeconds(1);
+
+  /** For each copy that stays unreadable, so that the search spreads as far as the fault does. */
+  private static final int OTHERS_CHECKED = 8;
+
+  private final ObjectStore store;
+  private final ObjectFolder folder;
+  private final Holdings holdings;
+  private int roundsUnopened;
+
+  Rechecker(ObjectStore store, ObjectFolder folder, Holdings holdings) {
+    this.store = store;
+    this.folder = folder;
+    this.holdings = holdings;
+  }
+
+  /** Runs until it is interrupted. */
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        Thread.sleep(ROUND);
+        round();
+      }
+    } catch (InterruptedException _) {
+      // The peer is stopping.
+    }
+  }
+
+  void round() throws InterruptedException {
+    long others = 0;
+    for (SetAside.Due due : store.aside.nextRound()) {
+      Condition found = store.checkAgain(due.id());
+      if (found == Condition.UNREADABLE && due.rested() == 1) {
+        others += OTHERS_CHECKED;
+      } else if (found.failed() && due.rested() == SetAside.LONGEST_REST) {
+        holdings.offerToDelete(due.id());
+      }
+    }
+    roundsUnopened = folder.opens() ? 0 : roundsUnopened + 1;
+    if (roundsUnopened == 2) {
+      checkSome(Long.MAX_VALUE);
+    } else if (others > 0) {
+      checkSome(others);
+    }
+  }
+
+  private void checkSome(long count) throws InterruptedException {
+    List<Long> ids = holdings.ids();
+    Collections.shuffle(ids);
+    for (long id : ids.subList(0, (int) Math.min(count, ids.size()))) {
+      store.check(id);
+    }
+  }
+}

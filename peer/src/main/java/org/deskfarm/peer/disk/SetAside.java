@@ -1,0 +1,53 @@
+package org.deskfarm.peer.disk;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The copies that failed a check and don't count, but are kept, and when each is read again. */
+final class SetAside {
+  /** In rounds of the {@link Rechecker}. */
+  static final int LONGEST_REST = 32;
+
+  /**
+   * A copy that is to be read again.
+   *
+   * @param rested for how many rounds it was left alone. That doubles each time
+   */
+  record Due(long id, int rested) {}
+
+  private record Entry(Path file, int rest, long dueRound) {}
+
+  private final Map<Long, Entry> entries = new HashMap<>();
+  private long round;
+
+  synchronized void add(long id, Path file) {
+    entries.put(id, new Entry(file, 1, round + 1));
+  }
+
+  synchronized @Nullable Path fileOf(long id) {
+    Entry entry = entries.get(id);
+    return entry == null ? null : entry.file;
+  }
+
+  synchronized boolean remove(long id) {
+    return entries.remove(id) != null;
+  }
+
+  synchronized List<Due> nextRound() {
+    round++;
+    List<Due> due = new ArrayList<>();
+    for (Map.Entry<Long, Entry> each : entries.entrySet()) {
+      Entry entry = each.getValue();
+      if (entry.dueRound <= round) {
+        due.add(new Due(each.getKey(), entry.rest));
+        int rest = Math.min(2 * entry.rest, LONGEST_REST);
+        each.setValue(new Entry(entry.file, rest, round + rest));
+      }
+    }
+    return due;
+  }
+}
