@@ -15,6 +15,8 @@ import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,6 +162,26 @@ class RecoveryTest {
                     user.recovery.refound(
                         source, source.peer(), CatalogueCopy.getDefaultInstance(), done)))
         .isFalse();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovery_times_out_on_long_copy",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "Over a link with some delay, `admin recover` from a keeper's long copy times out at"
+              + " every try.",
+      failsWith = "Expecting value to be true")
+  void aLongCopyIsRecoveredOverALinkWithSomeDelay() {
+    for (int change = 0; change < 2_000; change++) {
+      admin.change();
+    }
+    office.members().forEach(Pc::wipe);
+    office.network.weather(new VirtualNetwork.Weather(20_000, 0, 0, 0, 0));
+
+    recover(survey());
+
+    assertThat(admin.change()).isEqualTo(2_001);
   }
 
   private Recovery.Survey survey() {

@@ -1,0 +1,202 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * On the files that {@code make_awkward.py} wrote. Where a refusal is right too, it names the
+ * cause.
+ */
+class AwkwardParquetTest {
+  @TempDir Path folder;
+
+  @Test
+  @KnownBug(
+      slug = "fastparquet_numbers_read_as_empty",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Numbers in a file that fastparquet wrote with has_nulls=infer can reach a job as nulls.",
+      failsWith = "but was: ..,")
+  void aRequiredColumnOfFastparquetsIsRead() throws IOException {
+    assertReadOrRefused(() -> texts(file("fastparquet"), "paid"), "[10.0, 4.25]", "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_bit_packed_levels_read_as_nulls",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A Parquet page whose levels have the old BIT_PACKED encoding can be read as all nulls.",
+      failsWith = "but was: \"0\"")
+  void levelsThatArePackedByTheBitAreRead() throws IOException {
+    assertReadOrRefused(
+        () -> texts(file("bit-packed"), "paid").stream().filter(text -> !text.isEmpty()).count(),
+        "32",
+        "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_zoned_dates_fall_a_day_early",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A Parquet timestamp with a time zone gives its date in UTC, which can be the day"
+              + " before.",
+      failsWith = "2024-12-31")
+  void midnightInAZoneIsOnItsOwnDay() throws IOException {
+    assertReadOrRefused(
+        () -> values(file("zoned"), row -> row.getDate(Column.named("loss"))),
+        "[2025-01-01]",
+        "loss");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_periods_and_durations_are_bare_numbers",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Periods and durations in Parquet files arrive as bare numbers: the year 2025 as 55, and"
+              + " a minute as 60 or 60000000000.",
+      failsWith = "but was: ..55")
+  void aPeriodIsNoBareNumberAndEqualDurationsAreEqual() throws IOException {
+    assertReadOrRefused(() -> texts(file("period"), "year"), "[2025]", "year");
+    assertReadOrRefused(
+        () -> texts(file("seconds"), "delay").equals(texts(file("nanoseconds"), "delay")),
+        "true",
+        "delay");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_double_read_as_other_long",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "`getLong` of a Parquet double past 2^53 gives a number that the file doesn't hold.",
+      failsWith = "1152921504606847000")
+  void aLargeDoubleGivesTheWholeNumberThatItIs() throws IOException {
+    assertReadOrRefused(
+        () -> values(file("large-double"), row -> row.getLong(Column.named("id"))),
+        List.of(1L << 60).toString(),
+        "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "joined_parquet_files_give_first_only",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Parquet files that were joined end to end, as by `get --merge`, give only one file's"
+              + " rows.",
+      failsWith = "but was: \"3\"")
+  void joinedFilesAreNotTakenForOne() throws IOException {
+    var joined = new ByteArrayOutputStream();
+    joined.write(file("pyarrow"));
+    joined.write(file("pyarrow"));
+
+    assertReadOrRefused(() -> texts(joined.toByteArray(), "id").size(), "6", "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_unnamed_column_throws",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A Parquet column with no name, such as R's row names, fails `--csv` with a bare"
+              + " exception.",
+      failsWith = "Column name cannot be null or empty")
+  void aColumnWithNoNameIsReadByItsPlace() throws IOException {
+    assertReadOrRefused(
+        () -> values(file("unnamed-column"), row -> row.plainField(0) + "," + row.plainField(1)),
+        "[1,70]",
+        "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_empty_row_group_called_damaged",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A sound Parquet file is called damaged if it has an empty row group, a nested column and"
+              + " a dot in a column's name.",
+      failsWith = "cut short or damaged")
+  void anEmptyRowGroupIsPassedOver() throws IOException {
+    assertThat(texts(file("empty-group-nested"), "claim.id")).containsExactly("4", "5");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "put_crashes_on_parquet_footer",
+      rank = Rank.HANG_OR_CRASH,
+      summary = "`put` of a Parquet file with a damaged footer can die of an OutOfMemoryError.",
+      failsWith = "OutOfMemoryError")
+  void aFooterThatClaimsAHugeTextIsOnlyMalformed() throws IOException {
+    // In Thrift's compact form: the version, and then the writer's name, of 2^31 - 1 bytes.
+    byte[] footer = HexFormat.of().parseHex("150258ffffffff0700");
+    var content =
+        ByteBuffer.allocate(1_000).order(ByteOrder.LITTLE_ENDIAN).put("PAR1\u0015".getBytes(UTF_8));
+    content
+        .position(content.capacity() - footer.length - 8)
+        .put(footer)
+        .putInt(footer.length)
+        .put("PAR1".getBytes(UTF_8));
+
+    assertThat(
+            ParquetLayout.cuts(
+                Files.write(folder.resolve("in.parquet"), content.array()),
+                content.capacity(),
+                100))
+        .isEmpty();
+  }
+
+  private interface Reading {
+    Object get() throws IOException;
+  }
+
+  private static void assertReadOrRefused(Reading reading, String expected, String named)
+      throws IOException {
+    try {
+      assertThat(reading.get().toString()).isEqualTo(expected);
+    } catch (TaskException | BadRecordException refusal) {
+      assertThat(refusal).hasMessageContaining(named);
+    }
+  }
+
+  private static List<String> texts(byte[] file, String column) throws IOException {
+    return values(file, row -> row.getString(Column.named(column)));
+  }
+
+  private static <T> List<T> values(byte[] file, Function<RowInput, T> value) throws IOException {
+    List<T> values = new ArrayList<>();
+    try (RowInput rows =
+        new Readers(RecordKind.CSV_ROWS, Records.DEFAULTS)
+            .rows(Source.ofBytes("in.parquet", file), List.of())) {
+      while (rows.next()) {
+        values.add(value.apply(rows));
+      }
+    }
+    return values;
+  }
+
+  private static byte[] file(String name) throws IOException {
+    return Files.readAllBytes(Path.of("src/test/resources/parquet", name + ".parquet"));
+  }
+}

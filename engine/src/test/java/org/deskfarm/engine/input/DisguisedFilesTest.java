@@ -1,0 +1,87 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files that aren't the plain text that their first bytes suggest. */
+class DisguisedFilesTest {
+  @TempDir Path folder;
+
+  @Test
+  @KnownBug(
+      slug = "deflate_file_read_as_text",
+      rank = Rank.MISREAD_INPUT,
+      summary = "A file that zlib packed at levels 2 to 5 can be read as lines of text.",
+      failsWith = "is not UTF-8")
+  void zlibOfAMiddleLevelIsUnpackedOrRefused() throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var deflater = new Deflater(3);
+        var out = new DeflaterOutputStream(packed, deflater)) {
+      out.write("fire\nflood\n".getBytes(UTF_8));
+    }
+
+    try {
+      assertThat(
+              Records.lines(
+                  List.of(Source.ofBytes("perils.deflate", packed.toByteArray())),
+                  Records.DEFAULTS))
+          .containsExactly("1:fire", "2:flood");
+    } catch (TaskException refusal) {
+      assertThat(refusal).hasMessageContaining("perils.deflate");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "binary_data_files_read_as_lines",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Binary files such as SQLite databases, ORC and R's .rds can be read as lines of text.",
+      failsWith = "Expecting code to raise a throwable")
+  void aDatabaseIsRefused() {
+    // The header's text and its page size. Most of a new database's first page is empty.
+    byte[] database = Arrays.copyOf("SQLite format 3\0\u0010\0\1\1\0@  ".getBytes(UTF_8), 4096);
+    database[4095] = '\n';
+
+    assertThatThrownBy(
+            () ->
+                Records.lines(List.of(Source.ofBytes("claims.sqlite", database)), Records.DEFAULTS))
+        .isInstanceOf(TaskException.class)
+        .hasMessageContaining("claims.sqlite");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "hive_delimiter_cut_inside_quotes",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A file with Hive's delimiter is cut inside its quoted line breaks, and then fails its"
+              + " job.",
+      failsWith = "instead of 2|never closed")
+  void aFileWithHivesDelimiterIsCutBetweenRows() throws IOException {
+    byte[] file =
+        ("id\1remark\n" + "7\1\"water damage\nin the cellar\nand hall\"\n".repeat(3_000))
+            .getBytes(UTF_8);
+
+    assertThat(
+            Records.rows(
+                StoredFile.put(folder, file, 10_000).sources(RecordKind.CSV_ROWS, 1),
+                Records.DEFAULTS))
+        .isEqualTo(Records.rows(Records.local(file), Records.DEFAULTS));
+  }
+}

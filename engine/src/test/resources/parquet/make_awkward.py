@@ -1,0 +1,48 @@
+"""Writes the files that AwkwardParquetTest and AwkwardFilesIT read."""
+# mypy: disable-error-code="import"
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+
+def write(name: str, *batches: object, **options: object) -> Path:
+    """One row group for each batch, of which the first gives the schema."""
+    tables = [pa.table(batch) for batch in batches]
+    with pq.ParquetWriter(name + ".parquet", tables[0].schema, **options) as writer:
+        for table in tables:
+            writer.write_table(table.cast(tables[0].schema))
+    return Path(name + ".parquet")
+
+
+def patch(file: Path, old: bytes, new: bytes) -> None:
+    content = file.read_bytes()
+    assert old in content
+    file.write_bytes(content.replace(old, new, 1))
+
+
+def claims(first: int, count: int) -> dict[str, object]:
+    return {"settled": pa.array([True] * count, pa.bool_()), "claim": pa.array(range(first, first + count), pa.int64())}
+
+
+PLAIN = {"compression": "none", "use_dictionary": False, "write_statistics": False, "store_schema": False}
+
+write("zoned", {"loss": pd.to_datetime(["2025-01-01"]).tz_localize("Asia/Tokyo")})
+write("period", pd.DataFrame({"year": pd.PeriodIndex(["2025"], freq="Y")}))
+write("seconds", {"delay": pa.array([60], pa.duration("s"))})
+write("nanoseconds", {"delay": pa.array([60 * 10**9], pa.duration("ns"))})
+write("large-double", {"id": [2.0**60]})
+write("unnamed-column", {"": [1], "paid": [70]})
+write("empty-group-nested", {"claim.id": [4, 5], "tags": [["a"], []]}, {"claim.id": [], "tags": []})
+write("empty-group", claims(0, 4), claims(4, 4), claims(8, 4), claims(12, 0), claims(12, 4))
+pd.DataFrame({"paid": [10.0, 4.25]}).to_parquet("fastparquet.parquet", engine="fastparquet", has_nulls="infer",
+                                                compression=None)
+
+# No current writer packs levels by the bit. For 32 nulls and 32 values, both encodings take eight bytes.
+levels = write("bit-packed", {"paid": [None] * 32 + list(range(32))}, **PLAIN)
+patch(levels, b"\x15\x00\x15\x06\x15\x06", b"\x15\x00\x15\x08\x15\x08")
+patch(levels, b"\x04\x00\x00\x00\x40\x00\x40\x01", bytes(4) + b"\xff" * 4)
+
+# The page's header says that it has 62 bytes, where its column has room for 30.
+patch(write("overlong-page", {"claim": [1, 2, 3]}, **PLAIN), b"\x15\x3c\x15\x3c", b"\x15\x3c\x15\x7c")

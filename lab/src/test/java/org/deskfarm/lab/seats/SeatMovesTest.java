@@ -1,0 +1,80 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** The seats stay safe, and spread, while they move. */
+class SeatMovesTest {
+  @Test
+  @KnownBug(
+      slug = "readdressed_seat_and_lost_disk_stop_office",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "Three desktops are left with no leader if one loses its disk just as another returns at"
+              + " a new address.",
+      failsWith = "an answer from the two sound PCs")
+  void twoSoundPcsOfThreeCarryOnWheneverTheThirdIsLostDuringAMove() {
+    for (int millis = 0; millis < 300; millis += 3) {
+      var office = new Office(1, 3);
+      office.client().change();
+      Pc mover = office.followers().getFirst();
+      Pc lost = office.followers().getLast();
+      mover.crash();
+      mover.moveTo("elsewhere");
+      mover.start();
+      office.timeline.runFor(millis);
+      if (office.seats().size() == 3 && millis < 297) {
+        continue;
+      }
+
+      lost.wipe();
+
+      assertThat(office.client().await(false, 60_000))
+          .as("an answer from the two sound PCs")
+          .isPresent();
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "new_cluster_seats_on_one_floor",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "An office that is started floor by floor has nearly all its seats on one floor for"
+              + " minutes.",
+      failsWith = "seats on the second floor")
+  void seatsSpreadToAFloorThatIsSwitchedOnLater() {
+    var office = new Office(1, 1);
+    for (int number = 1; number < 16; number++) {
+      var contact =
+          Contact.newBuilder()
+              .setName("" + number)
+              .setHost("pc" + number)
+              .setPort(1)
+              .setFloor(number < 9 ? "1" : "2");
+      var info =
+          PeerInfo.newBuilder()
+              .setContact(contact)
+              .setMachine("pc" + number)
+              .setSwitchName("switch" + number)
+              .setMayHoldSeat(true);
+      office.pcs.add(new Pc(office, info.build(), office.newDisk(false)));
+      office.pcs.getLast().start();
+      office.timeline.runFor(1_000);
+    }
+
+    office.timeline.runFor(15_000);
+
+    assertThat(
+            office.seating().getSeatsList().stream()
+                .filter(seat -> seat.getFloor().equals("2"))
+                .count())
+        .as("seats on the second floor")
+        .isGreaterThanOrEqualTo(4);
+  }
+}

@@ -1,0 +1,89 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** What one job may cost the others. */
+class ManyJobsTest {
+  @Test
+  @KnownBug(
+      slug = "lower_priority_gets_no_slot",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "In an office with under 16 slots, a job gets no slot while one of higher priority runs,"
+              + " even if most are idle.",
+      failsWith = "in vain until the small job ends")
+  void aLowerPriorityUsesSlotsThatAHigherOneLeavesIdle() {
+    var scene = new Scene(1, new Office.Plan(3, 1, 4, 0), 1);
+    scene.submit(scene.generator(600_000, 1).setReducers(12).setPriority(1));
+    scene.awaitAttempt(attempt -> attempt.task.hasMap());
+
+    long small = scene.submit(scene.generator(2_000, 1).setReducers(1));
+
+    scene.office.await(
+        "the small job ends", 45_000, () -> scene.office.ledger.outcome(small) != null);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "long_job_forgotten_as_it_ends",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A long job is forgotten soon after it ends, with its logs, if 500 short jobs ran"
+              + " meanwhile.",
+      failsWith = "there is no job 1")
+  void theJobsThatEndedLastAreTheOnesRemembered() {
+    var scene = new Scene(1, 3);
+    long slow = scene.submit(scene.generator(60_000_000, 1));
+    runShortJobs(scene, 590);
+    cancel(scene, slow);
+
+    runShortJobs(scene, 20);
+
+    assertThat(scene.status(slow).getState()).isEqualTo(JobState.CANCELLED);
+  }
+
+  /** Allocation stands for the leader's work, since it doesn't depend on the machine's load. */
+  @Test
+  @KnownBug(
+      slug = "million_maps_stall_coordinator",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "One job of very many maps slows the coordinator for everyone, so that `ls` takes"
+              + " seconds.",
+      failsWith = "bytes allocated to deal 200 maps")
+  void dealingAMapCostsNoMoreInAHugeJob() {
+    long inASmallJob = costOfDealing(5_000);
+
+    assertThat(costOfDealing(200_000))
+        .as("bytes allocated to deal 200 maps")
+        .isLessThan(5 * inASmallJob);
+  }
+
+  private static long costOfDealing(int maps) {
+    var scene = new Scene(1, new Office.Plan(4, 1, 4, 0), 12);
+    scene.submit(scene.job(Code.Kind.STEADY, 1_000, 0).setMaps(maps));
+    scene.office.runFor(20_000);
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    int wanted = scene.office.attempts.size() + 200;
+    scene.office.await("maps are dealt", 300_000, () -> scene.office.attempts.size() >= wanted);
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+
+  private static void runShortJobs(Scene scene, int count) {
+    for (int job = 0; job < count; job++) {
+      cancel(scene, scene.submit(scene.generator(60_000, 1)));
+    }
+  }
+
+  private static void cancel(Scene scene, long job) {
+    scene.user.<Reply>await("it is cancelled", done -> scene.user.cancel(job, done));
+  }
+}

@@ -1,0 +1,88 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The fourth promise: a finished map runs again only if an unfinished reduce has lost its output.
+ */
+class NeedlessRerunsTest {
+  @Test
+  @KnownBug(
+      slug = "napping_holders_rerun_finished_maps",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A finished map runs again when the three holders of its output sleep for 90 seconds,"
+              + " though every copy is intact.",
+      failsWith = "finished maps that ran again")
+  void aNapOfAllThreeHoldersRerunsNothing() {
+    var scene = new Scene(1, 20);
+    Office office = scene.office;
+    office.runFor(60_000);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 200));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    List<Pc> holders =
+        scene.winners(job, false).stream()
+            .map(map -> office.contents.holders(Books.objects(map).getFirst()))
+            .filter(pcs -> !pcs.contains(office.leader()))
+            .findFirst()
+            .orElseThrow();
+
+    List<Runnable> alarms = holders.stream().map(pc -> pc.sleep(false)).toList();
+    office.runFor(90_000);
+    alarms.forEach(Runnable::run);
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun())
+        .as("finished maps that ran again")
+        .isZero();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "lost_unneeded_run_reruns_map",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Finished maps run again when PCs leave with output that only finished reduces needed.",
+      failsWith = "finished maps that ran again")
+  void outputThatOnlyAFinishedBandNeededIsNotMadeAgain() {
+    var scene = new Scene(1, new Office.Plan(12, 2, 1, 40_000_000), 96);
+    Office office = scene.office;
+    office.runFor(120_000);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 12).setMaps(96).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    String busyFloor = floor(office.leader());
+    office.pcs.stream()
+        .filter(pc -> floor(pc).equals(busyFloor))
+        .forEach(pc -> pc.slowness = 2_000);
+    scene.awaitWinners(job, true, 6);
+    office.pcs.forEach(pc -> pc.slowness = 2_000);
+    List<Pc> done =
+        scene.winners(job, false).stream()
+            .map(map -> office.contents.holders(Books.objects(map).getFirst()))
+            .filter(pcs -> pcs.stream().noneMatch(pc -> floor(pc).equals(busyFloor)))
+            .findFirst()
+            .orElseThrow();
+
+    done.forEach(Pc::crash);
+    office.runFor(10_000);
+    scene
+        .awaitAttempt(
+            attempt -> floor(attempt.pc).equals(busyFloor) && !attempt.pc.equals(office.leader()))
+        .pc
+        .leave();
+    office.runFor(10_000);
+    office.pcs.forEach(pc -> pc.slowness = 1);
+
+    assertThat(scene.awaitEnd(job).getFigures().getFinishedMapsRerun())
+        .as("finished maps that ran again")
+        .isZero();
+  }
+
+  private static String floor(Pc pc) {
+    return pc.info.getContact().getFloor();
+  }
+}
