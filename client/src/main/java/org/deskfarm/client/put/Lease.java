@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
@@ -43,6 +44,7 @@ final class Lease {
   private final Requests requests;
   private final int number;
   private final byte[] key;
+  private final boolean takesParts;
   private final AtomicLong nextId;
 
   /** The chunks of the put that this one resumes. */
@@ -60,8 +62,20 @@ final class Lease {
     number = begun.getLease();
     key = begun.getKey().toByteArray();
     nextId = new AtomicLong(ObjectIds.first(number));
-    begun.getArrivedList().forEach(chunk -> arrived.put(place(chunk, chunk.getChunk()), chunk));
+    takesParts = begun.getTakesParts();
+    (begun.getArrivedInPages() ? listArrived() : begun.getArrivedList())
+        .forEach(chunk -> arrived.put(place(chunk, chunk.getChunk()), chunk));
     holdsChunks = !arrived.isEmpty();
+  }
+
+  private List<PutChunk> listArrived() throws Unreachable, InterruptedException {
+    List<PutChunk> chunks = new ArrayList<>();
+    var list = ListArrived.newBuilder().setLease(number);
+    while (chunks.addAll(
+        ask(StoreRequest.newBuilder().setArrived(list)).getArrived().getChunksList())) {
+      list.setAfter(chunks.getLast());
+    }
+    return chunks;
   }
 
   byte[] key() {
@@ -132,8 +146,13 @@ final class Lease {
 
   void commit(List<PutFile> files, List<String> emptyFolders)
       throws IOException, InterruptedException {
-    var commit =
+    var whole =
         CommitPut.newBuilder().setLease(number).addAllFiles(files).addAllEmptyFolders(emptyFolders);
+    List<CommitPut> parts = takesParts ? CommitParts.of(whole.build()) : List.of(whole.build());
+    for (CommitPut part : parts.subList(0, parts.size() - 1)) {
+      ask(StoreRequest.newBuilder().setCommitPut(part));
+    }
+    CommitPut commit = parts.getLast();
     // If a disk was lost during the put, repair may soon make up for it.
     Patience.whileUnavailable(() -> ask(StoreRequest.newBuilder().setCommitPut(commit)));
   }

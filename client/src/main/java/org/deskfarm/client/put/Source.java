@@ -13,9 +13,11 @@ import java.util.List;
 import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Paths;
+import org.deskfarm.core.store.PutNames;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.TextOptions;
 
 /** What a put will send: a file, all that is under a folder, or a stream. */
 public final class Source {
@@ -71,13 +73,15 @@ public final class Source {
   }
 
   /** A request that says about how much the put will add to the catalogue. */
-  BeginPut.Builder expectation(int chunkSize) {
-    return BeginPut.newBuilder()
-        .setFiles(files.size())
-        .setNameBytes(
-            files.stream()
-                .mapToLong(file -> file.name().length() - file.name().lastIndexOf('/'))
-                .sum())
+  BeginPut.Builder expectation(PutOptions options) {
+    int chunkSize = options.chunkSize();
+    TextOptions reading = options.reading();
+    int readingBytes = reading == null ? 0 : reading.getSerializedSize();
+    var names = new PutNames();
+    files.forEach(file -> names.add(file.name(), readingBytes));
+    emptyFolders.forEach(folder -> names.add(folder, 0));
+    return names
+        .expectation()
         .setChunks(files.stream().mapToLong(file -> Math.ceilDiv(file.size(), chunkSize)).sum());
   }
 

@@ -88,7 +88,7 @@ public final class Upload {
     source.requireStorableAt(path);
     BeginPut begin =
         source
-            .expectation(options.chunkSize())
+            .expectation(options)
             .setPath(path)
             .setKey(Secrets.newKey())
             .setResume(options.resume())

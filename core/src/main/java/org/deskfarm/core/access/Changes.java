@@ -70,7 +70,8 @@ public final class Changes {
           "begin put %d: %s"
               .formatted(
                   outcome.getStore().getPutBegun().getLease(), change.getBeginPut().getPath());
-      case COMMIT_PUT -> "commit put " + change.getCommitPut().getLease();
+      case COMMIT_PUT ->
+          change.getCommitPut().getPart() ? "" : "commit put " + change.getCommitPut().getLease();
       case ABORT_PUT -> "abort put " + change.getAbortPut().getLease();
       case MOVE -> "move " + change.getMove().getFrom() + " to " + change.getMove().getTo();
       case REMOVE ->

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.FileList;
+import org.deskfarm.core.store.Footprint;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.Selection;
@@ -46,7 +47,8 @@ final class Admission {
    */
   Submission.Builder decide(SubmitJob typed, Identity user, int slots) {
     try {
-      return admit(typed.toBuilder().setOutput(Paths.tidy(typed.getOutput())).build(), user, slots);
+      String output = storage.spelling(Paths.tidy(typed.getOutput()));
+      return admit(typed.toBuilder().setOutput(output).build(), user, slots);
     } catch (Refused refused) {
       return refuse(typed, refused);
     }
@@ -147,7 +149,7 @@ final class Admission {
   /** Failed jobs give way, so the job is worth deciding on again for as long as there are any. */
   private void checkRoom(FileList files) {
     try {
-      storage.checkRoom(files);
+      storage.checkRoom(Footprint.ofJob(files), Footprint.ofWork(files));
     } catch (Refused full) {
       memoryWanted = !jobs.suspended().isEmpty();
       throw memoryWanted ? new Refused(Reason.CHANGED, full.toMessage().getMessage()) : full;

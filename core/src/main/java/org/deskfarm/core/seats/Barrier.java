@@ -20,6 +20,7 @@ public final class Barrier {
   private final Loop loop;
   private final BiConsumer<LogRecord, Consumer<Reply>> log;
   private final Deque<Runnable> decisions = new ArrayDeque<>();
+  private final Deque<Runnable> sequels = new ArrayDeque<>();
   private final Deque<Held> held = new ArrayDeque<>();
   private int unapplied;
   private boolean deciding;
@@ -31,16 +32,21 @@ public final class Barrier {
   }
 
   public void append(LogRecord record, Consumer<Reply> applied) {
-    if (deciding || decisions.isEmpty()) {
+    if (deciding || !waiting()) {
       pass(record, applied);
     } else {
       held.add(new Held(record, applied));
     }
   }
 
+  /** A decision that another asks for is its sequel: nothing comes between the two. */
   public void decide(Runnable decision) {
-    decisions.add(decision);
+    (deciding ? sequels : decisions).add(decision);
     loop.execute(this::advance);
+  }
+
+  private boolean waiting() {
+    return !decisions.isEmpty() || !sequels.isEmpty();
   }
 
   private void pass(LogRecord record, Consumer<Reply> applied) {
@@ -48,7 +54,7 @@ public final class Barrier {
     log.accept(
         record,
         reply -> {
-          if (--unapplied == 0 && !decisions.isEmpty()) {
+          if (--unapplied == 0 && waiting()) {
             loop.execute(this::advance);
           }
           applied.accept(reply);
@@ -56,14 +62,14 @@ public final class Barrier {
   }
 
   private void advance() {
-    while (unapplied == 0 && !decisions.isEmpty()) {
+    while (unapplied == 0 && waiting()) {
       deciding = true;
       try {
-        decisions.remove().run();
+        (sequels.isEmpty() ? decisions : sequels).remove().run();
       } finally {
         deciding = false;
       }
-      while (!held.isEmpty()) {
+      while (sequels.isEmpty() && !held.isEmpty()) {
         Held next = held.remove();
         pass(next.record, next.applied);
       }

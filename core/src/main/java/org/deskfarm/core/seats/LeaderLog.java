@@ -100,6 +100,11 @@ final class LeaderLog implements Replica.Log {
   }
 
   @Override
+  public long tailBytes() {
+    return machine.tail.bytes();
+  }
+
+  @Override
   public Position position() {
     return machine.position();
   }

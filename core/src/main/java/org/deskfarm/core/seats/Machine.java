@@ -25,6 +25,7 @@ final class Machine implements StateMachine {
 
   final Fuse fuse = new Fuse();
   final RecentLog recent = new RecentLog();
+  final LogTail tail = new LogTail();
   final StateDigests digests;
 
   private final Loop loop;
@@ -124,6 +125,7 @@ final class Machine implements StateMachine {
       bytesSinceSnapshot += entry.getSerializedSize();
     }
     recent.applied(position, held);
+    tail.applied(entry.getSerializedSize());
     entry.getBatch().getRecordsList().forEach(this::apply);
     digests.applied(index);
   }
@@ -147,6 +149,7 @@ final class Machine implements StateMachine {
           List<Checksummed> snapshot =
               snapshotOf(reigns, replica.snapshot()).stream().map(Checksummed::new).toList();
           recent.snapshotTaken(weigh(snapshot));
+          tail.snapshotTaken();
           snapshot.forEach(parts);
         });
   }
@@ -158,6 +161,7 @@ final class Machine implements StateMachine {
           List<Checksummed> parts = snapshot.stream().map(Checksummed.class::cast).toList();
           install(index, parts.stream().map(Checksummed::bytes).toList());
           recent.snapshotInstalled(weigh(parts));
+          tail.snapshotInstalled();
         });
   }
 

@@ -54,7 +54,8 @@ public interface Replica {
 
     /**
      * Runs the decision once every record in the log has been applied. What it appends comes next
-     * in the log, ahead of records that have had to wait for it. It costs a commit's time.
+     * in the log, ahead of records that have had to wait for it, and so does a decision that it
+     * asks for. It costs a commit's time.
      */
     default void decide(Runnable decision) {
       decision.run();
@@ -79,6 +80,11 @@ public interface Replica {
     /** The time of day that the members agree on, which is {@code own} if no other is known. */
     default long agreedTime(long own) {
       return own;
+    }
+
+    /** The size of the applied entries that a seat still has in memory. */
+    default long tailBytes() {
+      return 0;
     }
 
     /** The last record applied. */

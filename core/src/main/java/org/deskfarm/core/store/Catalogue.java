@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -36,15 +37,17 @@ public final class Catalogue implements JobStorage {
   final ObjectTable objects = new ObjectTable(peers);
   final Holdings holdings = new Holdings(objects, peers, leases);
   private final FrozenInputs inputs = new FrozenInputs(holdings);
-  private final Trash trash = new Trash(clock, holdings, inputs);
-  final Namespace names = new Namespace(clock, trash);
+  private final Trash trash = new Trash(rules, clock, holdings, inputs);
+  final Namespace names = new Namespace(rules, clock, trash);
   private final Outputs outputs = new Outputs(clock, objects, holdings, names);
   private final KeptStates states = new KeptStates(clock, objects, holdings, names);
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
-  final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
+  final Puts puts = new Puts(rules, clock, leases, objects, holdings, names, code);
 
   /** Set while this seat leads. Applying a record never uses it. */
   @Nullable MemoryLimit memoryLimit;
+
+  private LongSupplier footprintBesides = () -> 0;
 
   public static Catalogue restore(List<ByteString> snapshot) {
     var in = new Snapshot.Reader(snapshot);
@@ -108,14 +111,25 @@ public final class Catalogue implements JobStorage {
         + (long) objects.rows() * Footprint.OBJECT
         + names.footprint()
         + puts.footprint()
-        + inputs.footprint();
+        + inputs.footprint()
+        + footprintBesides.getAsLong();
+  }
+
+  /** Has the footprint count what else a seat keeps. */
+  public void sharesMemoryWith(LongSupplier bytes) {
+    footprintBesides = bytes;
   }
 
   @Override
-  public void checkRoom(FileList input) {
+  public void checkRoom(long waitingBytes, long workBytes) {
     if (memoryLimit != null) {
-      memoryLimit.checkJob(input);
+      memoryLimit.checkJob(waitingBytes, workBytes);
     }
+  }
+
+  @Override
+  public String spelling(String path) {
+    return Spellings.inUse(path, names);
   }
 
   /** Sets the date that new files get. {@link #apply} does so itself. */

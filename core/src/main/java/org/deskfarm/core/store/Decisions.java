@@ -1,12 +1,16 @@
 package org.deskfarm.core.store;
 
 import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRecord;
 
 /**
@@ -14,6 +18,12 @@ import org.deskfarm.format.wire.StoreRecord;
  * present, on the seats' memory, or on rules that a later release may change.
  */
 final class Decisions {
+  /** Changes that weigh no more may be decided side by side: the reserve holds many of them. */
+  private static final long LIGHT_BYTES = 50_000;
+
+  /** Leaves room for parsing them, and for the trash's list. */
+  private static final int BYTES_PER_MATCH = 200;
+
   private final Catalogue catalogue;
   private final Members members;
   private final Locator locator;
@@ -26,22 +36,45 @@ final class Decisions {
     this.memory = memory;
   }
 
+  /** Whether records that are still ahead in the log could make the decision wrong. */
+  boolean needsSettledState(StoreRecord.Builder asked) {
+    return switch (asked.getKindCase()) {
+      case BEGIN_PUT -> !Spellings.isPlain(asked.getBeginPut().getPath());
+      case ADD_CHUNKS -> weigh(asked.getAddChunks()) > LIGHT_BYTES;
+      case COMMIT_PUT -> {
+        CommitPut commit = asked.getCommitPut();
+        Put put = catalogue.puts.find(commit.getLease());
+        yield put == null
+            || !put.parts.isEmpty()
+            || !Spellings.isPlain(put.path())
+            || weigh(put, commit) > LIGHT_BYTES;
+      }
+      case MOVE -> !Spellings.isPlain(asked.getMove().getFrom() + asked.getMove().getTo());
+      case RESTORE -> !Spellings.isPlain(asked.getRestore().getPath() + asked.getRestore().getTo());
+      case REMOVE -> !meansItself(asked.getRemove().getPath());
+      default -> false;
+    };
+  }
+
   /** The record to log for one that a user asked for. */
   StoreRecord.Builder decide(StoreRecord.Builder asked) {
     try {
       switch (asked.getKindCase()) {
         case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder());
-        case ADD_CHUNKS ->
-            memory.check("this put", Footprint.ofPut(0, 0, asked.getAddChunks().getChunksCount()));
+        case ADD_CHUNKS -> memory.check("this put", weigh(asked.getAddChunks()));
         case COMMIT_PUT -> checkCommit(asked.getCommitPut());
         case REMOVE -> resolve(asked.getRemoveBuilder());
+        case MOVE -> respell(asked.getMoveBuilder());
+        case RESTORE -> respell(asked.getRestoreBuilder());
         default -> {}
       }
       return asked.setOwned(true);
     } catch (Refused refused) {
       // The record stays in every seat's memory for a while, so it keeps only what names it.
       if (asked.hasCommitPut()) {
-        asked.getCommitPutBuilder().clearFiles().clearEmptyFolders();
+        asked.getCommitPutBuilder().clearFiles().clearEmptyFolders().clearReading();
+      } else if (asked.hasRemove()) {
+        asked.getRemoveBuilder().clearMatches();
       } else if (asked.hasAddChunks()) {
         asked.getAddChunksBuilder().clearChunks();
       }
@@ -50,6 +83,7 @@ final class Decisions {
   }
 
   private void checkBegin(BeginPut.Builder put) {
+    put.setPath(spelling(put.getPath()));
     if (put.getCode()) {
       // The submitter has the code in hand, so its job need not depend on holders that are away.
       boolean writable = members.reconciledCount() >= COPIES;
@@ -61,7 +95,11 @@ final class Decisions {
                   .anyMatch(id -> locator.present(id).size() < 2));
     }
     long arrived = put.getResume() ? catalogue.puts.arrivedAt(Paths.tidy(put.getPath())) : 0;
-    long whole = Footprint.ofPut(put.getFiles(), put.getNameBytes(), put.getChunks());
+    long whole =
+        Footprint.ofPut(put.getFiles(), put.getNameBytes(), put.getChunks())
+            + Footprint.ofName(put.getCommitBytes())
+            + Footprint.ofLog(put.getCommitBytes());
+    put.clearCommitBytes();
     memory.check("this put", whole - arrived * Footprint.ARRIVED_CHUNK);
   }
 
@@ -70,12 +108,16 @@ final class Decisions {
     if (put == null) {
       return;
     }
-    long files = (long) commit.getFilesCount() + commit.getEmptyFoldersCount();
-    long nameBytes =
-        commit.getFilesList().stream().mapToLong(file -> Paths.name(file.getName()).length()).sum();
-    long chunks = put.chunks.size();
-    memory.check(
-        "this put", Footprint.ofPut(files, nameBytes, chunks) - chunks * Footprint.ARRIVED_CHUNK);
+    memory.check("this put", weigh(put, commit));
+    if (commit.getPart()) {
+      return;
+    }
+    if (!spelling(put.path()).equals(put.path())) {
+      throw new Refused(
+          EXISTS,
+          "a name in %s was made in the meantime with its accents written another way; put again"
+              .formatted(put.path()));
+    }
     // Absent holders' copies count, but a put must not be acknowledged on those alone.
     long stranded = put.chunks.stream().filter(chunk -> !locator.readable(Put.id(chunk))).count();
     if (stranded > 0) {
@@ -86,15 +128,64 @@ final class Decisions {
     }
   }
 
-  private static boolean isAscii(String path) {
-    return path.chars().allMatch(character -> character < 128);
+  private static long weigh(AddChunks add) {
+    return Footprint.ofPut(0, 0, add.getChunksCount()) + add.getSerializedSize();
   }
 
-  /** A plain name needs no decision. Any other may stand for several, or be spelt another way. */
+  private static long weigh(Put put, CommitPut commit) {
+    long own = Footprint.ofMessage(commit.getSerializedSize());
+    if (commit.getPart()) {
+      return own;
+    }
+    var names = new PutNames();
+    put.partsOf(commit).forEach(names::add);
+    BeginPut.Builder counts = names.expectation();
+    long chunks = put.chunks.size();
+    return own
+        + Footprint.ofPut(counts.getFiles(), counts.getNameBytes(), chunks)
+        - chunks * Footprint.ARRIVED_CHUNK;
+  }
+
+  private String spelling(String typed) {
+    return Spellings.inUse(Paths.tidy(typed), catalogue.names);
+  }
+
+  private void respell(Move.Builder move) {
+    String from = spelling(move.getFrom());
+    String to = spelling(move.getTo());
+    // Moving a name to its other spelling leaves only one.
+    if (to.equals(from) && !move.getToFolder()) {
+      to = Paths.join(Paths.parent(to), Paths.name(Paths.tidy(move.getTo())));
+    }
+    move.setFrom(from).setTo(to);
+    if (move.getToFolder()) {
+      requireNoTwin(Paths.join(to, Paths.name(from)));
+    }
+  }
+
+  private void respell(Restore.Builder restore) {
+    String to = spelling(restore.getTo().isEmpty() ? restore.getPath() : restore.getTo());
+    restore.setTo(to);
+    if (restore.getToFolder()) {
+      requireNoTwin(Paths.join(to, Paths.name(Paths.tidy(restore.getPath()))));
+    }
+  }
+
+  private void requireNoTwin(String path) {
+    if (!spelling(path).equals(path)) {
+      throw new Refused(EXISTS, path + " exists already");
+    }
+  }
+
+  /** Any other name may stand for several, or be spelt another way. */
+  private static boolean meansItself(String typed) {
+    return !NamePattern.isPattern(typed) && Spellings.isPlain(typed);
+  }
+
   private void resolve(Remove.Builder remove) {
     remove.clearMatches();
     String typed = Paths.tidy(remove.getPath());
-    if (catalogue.names.find(typed) != null || (!NamePattern.isPattern(typed) && isAscii(typed))) {
+    if (catalogue.names.find(typed) != null || meansItself(typed)) {
       return;
     }
     catalogue
@@ -104,5 +195,12 @@ final class Decisions {
         .forEach(
             (path, node) ->
                 remove.addMatchesBuilder().setPath(path).setCreatedMillis(node.createdMillis));
+    long bytes =
+        Footprint.ofMessage(remove.build().getSerializedSize())
+            + (long) remove.getMatchesCount() * BYTES_PER_MATCH;
+    // Removing is how memory is freed, so only the largest removals must wait for some.
+    if (bytes > Footprint.RESERVED_LOG) {
+      memory.check("removing " + remove.getMatchesCount() + " names at once", bytes);
+    }
   }
 }

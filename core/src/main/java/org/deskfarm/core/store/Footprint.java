@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * journal/job-input.md says where the figures come from. Only the leader's refusals depend on them.
  */
 public final class Footprint {
-  /** The peer itself, the sessions, the log since the last snapshot, and room to collect in. */
+  /** The peer itself, the sessions, the usual log, and room to collect in. */
   static final long RESERVE = 150_000_000;
+
+  /** So much of the log is part of the reserve. */
+  static final long RESERVED_LOG = 16_000_000;
 
   static final int OBJECT = 95;
 
@@ -42,6 +45,16 @@ public final class Footprint {
     return 4 * bytes;
   }
 
+  /** A message of this serialised size, which is kept parsed. */
+  public static long ofMessage(long bytes) {
+    return 4 * bytes;
+  }
+
+  /** The entries that a seat has in its log. They are there twice while it starts. */
+  static long ofLog(long bytes) {
+    return 2 * Math.max(0, bytes - RESERVED_LOG);
+  }
+
   static long ofName(long length) {
     return 3 * length;
   }
@@ -60,7 +73,7 @@ public final class Footprint {
   }
 
   /** While it waits. */
-  static long ofJob(FileList input) {
+  public static long ofJob(FileList input) {
     return JOB + (long) input.count() * JOB_PER_FILE + (long) input.runs() * JOB_PER_FOLDER;
   }
 

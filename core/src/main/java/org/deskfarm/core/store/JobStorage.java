@@ -33,10 +33,14 @@ public interface JobStorage {
   FileList legacyInput(List<String> paths);
 
   /**
-   * For the leader: refuses unless a job with this input can wait, and later run, in every seat's
-   * memory.
+   * For the leader: refuses unless a job can wait, and later run, in every seat's memory.
+   *
+   * @param workBytes what it adds once it has begun
    */
-  void checkRoom(FileList input);
+  void checkRoom(long waitingBytes, long workBytes);
+
+  /** For the leader: a tidy path, with its accents as the names that are in use have them. */
+  String spelling(String path);
 
   /** Keeps these files for a job, whatever becomes of their names, until {@link #releaseInput}. */
   void freezeInput(long job, FileList files);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -30,9 +31,7 @@ public final class KeptStates {
   private final Holdings holdings;
   private final Namespace names;
 
-  /**
-   * Every state in the tree and the trash, with the contents of the files that it was made from.
-   */
+  /** Every state in the tree and the trash, with the contents of the files that its runs hold. */
   private final Map<Inode, LongSet> sources = new LinkedHashMap<>();
 
   KeptStates(StoreClock clock, ObjectTable table, Holdings holdings, Namespace names) {
@@ -125,12 +124,13 @@ public final class KeptStates {
   }
 
   /** These files are gone for good, and so are the runs that hold their records. */
-  void purged(Inode gone) {
+  void purged(List<Inode> gone) {
     if (sources.isEmpty()) {
       return;
     }
     var contents = new LongOpenHashSet();
-    gone.files()
+    gone.stream()
+        .flatMap(Inode::files)
         .filter(file -> sources.remove(file) == null && file.packed().chunkCount() > 0)
         .forEach(file -> contents.add(file.packed().start()));
     if (sources.values().stream()
@@ -159,6 +159,7 @@ public final class KeptStates {
           StateRuns.objects(smaller).forEach(run -> holdings.hold(run.getId()));
           node.packed().forEachObject(holdings::release);
           node.setKeptState(smaller.toByteString(), manifest(smaller));
+          enter(node, smaller);
         });
   }
 
@@ -172,7 +173,8 @@ public final class KeptStates {
 
   private void enter(Inode node, KeptState state) {
     sources.put(
-        node, LongOpenHashSet.toSet(state.getFilesList().stream().mapToLong(KeptFile::getContent)));
+        node,
+        LongOpenHashSet.toSet(StateRuns.filesWithRuns(state).mapToLong(KeptFile::getContent)));
   }
 
   private static Manifest manifest(KeptState state) {

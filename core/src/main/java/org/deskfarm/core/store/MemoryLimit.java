@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Seating;
 
@@ -19,6 +20,7 @@ final class MemoryLimit {
   private final Catalogue catalogue;
   private final Replica.Log log;
   private long reservedForJobs;
+  private boolean shortening;
 
   MemoryLimit(Catalogue catalogue, Replica.Log log) {
     this.catalogue = catalogue;
@@ -27,18 +29,32 @@ final class MemoryLimit {
 
   /** Refuses unless this many more bytes fit. */
   void check(String what, long bytes) {
-    check(what, bytes, catalogue.footprint() + reservedForJobs);
+    check(what, bytes, used() + reservedForJobs);
   }
 
   /** Refuses unless the job can wait now, and run once the others have ended. */
-  void checkJob(FileList input) {
-    check("this job", Footprint.ofJob(input));
-    check("this job", Footprint.ofJob(input) + Footprint.ofWork(input), catalogue.footprint());
+  void checkJob(long waitingBytes, long workBytes) {
+    check("this job", waitingBytes);
+    check("this job", waitingBytes + workBytes, used());
   }
 
   long forJobs() {
-    return smallestSeat().map(PeerInfo::getMemoryBytes).orElse(Long.MAX_VALUE)
-        - catalogue.footprint();
+    return smallestSeat().map(PeerInfo::getMemoryBytes).orElse(Long.MAX_VALUE) - used();
+  }
+
+  private long used() {
+    return catalogue.footprint() + Footprint.ofLog(log.tailBytes());
+  }
+
+  /**
+   * Seats drop old entries only after some thousands more, which in a quiet office takes a day. So
+   * empty ones are logged until they have.
+   */
+  private void shortenLog() {
+    shortening = log.tailBytes() > Footprint.RESERVED_LOG;
+    if (shortening) {
+      log.append(LogRecord.getDefaultInstance(), _ -> shortenLog());
+    }
   }
 
   void reserveForJobs(long bytes) {
@@ -48,15 +64,24 @@ final class MemoryLimit {
   private void check(String what, long bytes, long used) {
     PeerInfo seat = smallestSeat().orElse(null);
     if (seat != null && !holds(seat, used + bytes)) {
+      boolean fitsSoon = holds(seat, used + bytes - Footprint.ofLog(log.tailBytes()));
+      if (fitsSoon && !shortening) {
+        shortenLog();
+      }
       throw new Refused(
           INVALID,
-          "%s would need %d MB of the coordinator's memory, and %d MB of the limit of %d MB are in use (the seat on PC %s). Wait for jobs to end, remove files and empty the trash, or have DESKFARM_PEER_MEMORY raised on the PCs that may hold a seat"
+          "%s would need %d MB of the coordinator's memory, and %d MB of the limit of %d MB are in use (the seat on PC %s). %s"
               .formatted(
                   what,
                   megabytes(bytes),
                   megabytes(used),
                   megabytes(seat.getMemoryBytes()),
-                  seat.getContact().getName()));
+                  seat.getContact().getName(),
+                  fitsSoon
+                      ? "Recent large changes take some of it, which is being freed: try again in a"
+                          + " few minutes"
+                      : "Wait for jobs to end, remove files and empty the trash, or have"
+                          + " DESKFARM_PEER_MEMORY raised on the PCs that may hold a seat"));
     }
   }
 

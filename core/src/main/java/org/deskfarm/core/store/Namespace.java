@@ -16,17 +16,20 @@ import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Match;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.Restore;
 import org.jspecify.annotations.Nullable;
 
 /** The tree of names, who may change it, and the names that running jobs have reserved. */
 final class Namespace {
+  private final Rules rules;
   private final StoreClock clock;
   final Trash trash;
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
 
-  Namespace(StoreClock clock, Trash trash) {
+  Namespace(Rules rules, StoreClock clock, Trash trash) {
+    this.rules = rules;
     this.clock = clock;
     this.trash = trash;
   }
@@ -77,15 +80,19 @@ final class Namespace {
     if (find(path) != null) {
       removable(path, user);
     }
-    checkUsable(path, user);
+    checkUsable(path, user, ownerAt(path, user.name()));
   }
 
   /** Refuses unless this user could give this name to something now. */
   void checkVacant(String path, Identity user) {
+    checkVacant(path, user, ownerAt(path, user.name()));
+  }
+
+  private void checkVacant(String path, Identity user, String parentOwner) {
     if (find(path) != null) {
       throw new Refused(EXISTS, path + " exists already");
     }
-    checkUsable(path, user);
+    checkUsable(path, user, parentOwner);
   }
 
   /**
@@ -122,8 +129,8 @@ final class Namespace {
     if (node.isFolder() && to.startsWith(Paths.prefix(from))) {
       throw new Refused(INVALID, from + " can't be moved into itself");
     }
-    checkFits(to, node, user);
     String parentOwner = parentOwner(to, node, user, owned);
+    checkFits(to, node, user, parentOwner);
     attach(to, renamed(root.detach(Paths.names(from)), owned), parentOwner, false);
   }
 
@@ -144,14 +151,16 @@ final class Namespace {
         throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
       }
     }
-    for (String path : paths) {
-      Inode node = root.detach(Paths.names(path));
-      if (remove.getPurge()) {
-        trash.destroy(node);
-      } else {
-        trash.add(path, node, false);
-      }
-    }
+    trash.inOneSweep(
+        paths,
+        path -> {
+          Inode node = root.detach(Paths.names(path));
+          if (remove.getPurge()) {
+            trash.destroy(node);
+          } else {
+            trash.add(path, node, false);
+          }
+        });
   }
 
   void restore(Restore restore, Identity user, boolean owned) {
@@ -163,14 +172,31 @@ final class Namespace {
     }
     Trash.Item item = versions.getLast();
     String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
-    checkFits(to, item.node(), user);
+    String parentOwner = parentOwner(to, item.node(), user, owned);
+    checkFits(to, item.node(), user, parentOwner);
     trash.take(item);
     Inode node = to.equals(path) ? item.node() : renamed(item.node(), owned);
-    attach(to, node, parentOwner(to, node, user, owned), false);
+    attach(to, node, parentOwner, false);
   }
 
   void emptyTrash(String typed, Identity user) {
-    trashedBy(user, Paths.tidy(typed)).forEach(trash::purge);
+    String path = Paths.tidy(typed);
+    List<Trash.Item> items = trashedBy(user, path);
+    if (items.isEmpty() && !path.equals(Paths.ROOT) && rules.atLeast(2)) {
+      throw new Refused(
+          NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));
+    }
+    trash.inOneSweep(items, trash::purge);
+  }
+
+  private String hintFor(String path, Identity user) {
+    for (Trash.Item item : trashedBy(user, Paths.ROOT)) {
+      if (Paths.within(path, item.path())
+          && item.node().find(Paths.names(path.substring(item.path().length()))) != null) {
+        return " by itself: it went with " + item.path() + ", which can only be discarded whole";
+      }
+    }
+    return NamePattern.isPattern(path) ? "; give a name or a folder, not a pattern" : "";
   }
 
   /** About how much of a seat's memory the tree and the trash take. */
@@ -213,7 +239,7 @@ final class Namespace {
   }
 
   /** Checks all that could stand in a name's way, except for what is at the name itself. */
-  private void checkUsable(String path, Identity user) {
+  private void checkUsable(String path, Identity user, String parentOwner) {
     if (Paths.within(path, CodeShelf.FOLDER)) {
       throw new Refused(INVALID, CodeShelf.FOLDER + " is kept for job code");
     }
@@ -226,11 +252,26 @@ final class Namespace {
       if (parent != null && !parent.changeableBy(user)) {
         throw foreign(Paths.parent(at));
       }
+      if (parent == null && rules.atLeast(2)) {
+        checkUnclaimed(Paths.parent(at), parentOwner);
+      }
     }
   }
 
-  private void checkFits(String path, Inode node, Identity user) {
-    checkVacant(path, user);
+  /** A job's commit checks nothing again, so the folders that it will make are its owner's now. */
+  private void checkUnclaimed(String folder, String maker) {
+    for (Reservation job : reservations.below(folder).toList()) {
+      if (!job.getOwner().equals(maker) && !job.getOwner().equals(Inode.SHARED)) {
+        throw new Refused(
+            FORBIDDEN,
+            "%s will belong to %s, whose job %d is about to write %s"
+                .formatted(folder, job.getOwner(), job.getJob(), job.getPath()));
+      }
+    }
+  }
+
+  private void checkFits(String path, Inode node, Identity user, String parentOwner) {
+    checkVacant(path, user, parentOwner);
     node.walk(path, (at, _) -> Paths.tidy(at));
   }
 

@@ -2,15 +2,20 @@ package org.deskfarm.core.store;
 
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** A put that isn't committed yet, and the chunks that have arrived. */
@@ -27,6 +32,9 @@ final class Put {
 
   /** Without their copies, which the object table follows. Each has one hold. */
   final TreeSet<PutChunk> chunks = new TreeSet<>(BY_POSITION);
+
+  /** The parts of its commit so far, serialised, which takes a third of the memory. */
+  final List<ByteString> parts = new ArrayList<>();
 
   int lease;
   long heard;
@@ -47,6 +55,29 @@ final class Put {
     return request.getPath();
   }
 
+  static TextOptions reading(PutFile file, CommitPut commit) {
+    return file.hasReading() ? file.getReading() : commit.getReading();
+  }
+
+  long footprint() {
+    return (long) chunks.size() * Footprint.ARRIVED_CHUNK
+        + Footprint.ofMessage(request.getSerializedSize())
+        + Footprint.ofName(parts.stream().mapToLong(ByteString::size).sum());
+  }
+
+  /** The earlier parts of a commit, and then itself. Each is parsed only when it is needed. */
+  Stream<CommitPut> partsOf(CommitPut last) {
+    return Stream.concat(parts.stream().map(Put::parse), Stream.of(last));
+  }
+
+  private static CommitPut parse(ByteString part) {
+    try {
+      return CommitPut.parseFrom(part);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a put's names were damaged in memory", e);
+    }
+  }
+
   /** The chunk that has arrived for the same position, if any. */
   @Nullable PutChunk at(PutChunk position) {
     return chunks.contains(position) ? chunks.floor(position) : null;
@@ -64,11 +95,14 @@ final class Put {
     if (files.size() == 1
         && files.getFirst().getName().isEmpty()
         && commit.getEmptyFoldersCount() == 0) {
-      return Inode.file(owner, date, manifest(0, files.getFirst()));
+      return Inode.file(owner, date, manifest(0, files.getFirst(), commit));
     }
     Inode folder = Inode.folder(owner, date);
     for (int i = 0; i < files.size(); i++) {
-      attach(folder, files.get(i).getName(), Inode.file(owner, date, manifest(i, files.get(i))));
+      attach(
+          folder,
+          files.get(i).getName(),
+          Inode.file(owner, date, manifest(i, files.get(i), commit)));
     }
     for (String name : commit.getEmptyFoldersList()) {
       if (!name.isEmpty()) {
@@ -94,7 +128,9 @@ final class Put {
         .toList();
   }
 
-  private Manifest manifest(int number, PutFile file) {
+  private Manifest manifest(int number, PutFile named, CommitPut commit) {
+    PutFile file =
+        commit.hasReading() ? named.toBuilder().setReading(reading(named, commit)).build() : named;
     Manifest.Builder manifest =
         manifest(file, file.getSize(), start(number, false), start(number, true));
     if (file.getUnpackedSize() != 0) {

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,6 +24,7 @@ import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFact;
@@ -39,6 +41,12 @@ final class Puts {
 
   private static final int KEY_BYTES = 32;
 
+  /** An answer to a change is remembered, so it must be small. */
+  private static final int MOST_CHUNKS_IN_ANSWER = 16;
+
+  private static final int CHUNKS_PER_PAGE = 10_000;
+
+  private final Rules rules;
   private final StoreClock clock;
   private final Leases leases;
   private final ObjectTable table;
@@ -48,12 +56,14 @@ final class Puts {
   private final NavigableMap<Integer, Put> byLease = new TreeMap<>();
 
   Puts(
+      Rules rules,
       StoreClock clock,
       Leases leases,
       ObjectTable table,
       Holdings holdings,
       Namespace names,
       CodeShelf code) {
+    this.rules = rules;
     this.clock = clock;
     this.leases = leases;
     this.table = table;
@@ -77,6 +87,7 @@ final class Puts {
     byLease.remove(put.lease);
     leases.close(put.lease);
     put.lease = leases.open();
+    put.parts.clear();
     put.heard = clock.elapsed;
     byLease.put(put.lease, put);
     for (PutChunk chunk : List.copyOf(put.chunks)) {
@@ -84,11 +95,25 @@ final class Puts {
         drop(put, chunk);
       }
     }
+    boolean inPages = rules.atLeast(2) && put.chunks.size() > MOST_CHUNKS_IN_ANSWER;
     return PutBegun.newBuilder()
         .setLease(put.lease)
         .setKey(put.request.getKey())
-        .addAllArrived(put.chunks)
+        .addAllArrived(inPages ? List.of() : put.chunks)
+        .setArrivedInPages(inPages)
+        .setTakesParts(rules.atLeast(2))
         .build();
+  }
+
+  AddChunks.Builder arrived(ListArrived request, Identity user) {
+    Put put = live(request.getLease(), user);
+    var rest = request.hasAfter() ? put.chunks.tailSet(request.getAfter(), false) : put.chunks;
+    var page = AddChunks.newBuilder();
+    Iterator<PutChunk> chunks = rest.iterator();
+    while (chunks.hasNext() && page.getChunksCount() < CHUNKS_PER_PAGE) {
+      page.addChunks(chunks.next());
+    }
+    return page;
   }
 
   void add(AddChunks request, Identity user) {
@@ -120,6 +145,20 @@ final class Puts {
 
   void commit(CommitPut request, Identity user, boolean owned) {
     Put put = live(request.getLease(), user);
+    if (request.getEarlierParts() != put.parts.size()) {
+      throw new Refused(INVALID, "the names of the put of " + put.path() + " came out of turn");
+    }
+    if (request.getPart()) {
+      put.heard = clock.elapsed;
+      put.parts.add(request.toByteString());
+    } else {
+      var whole = CommitPut.newBuilder();
+      put.partsOf(request).forEach(part -> whole.clearReading().mergeFrom(part));
+      commit(put, whole.build(), user, owned);
+    }
+  }
+
+  private void commit(Put put, CommitPut request, Identity user, boolean owned) {
     checkVacant(put.request, user);
     String owner = owned ? names.ownerAt(put.path(), put.owner) : put.owner;
     Inode node = put.assemble(request, owner, clock.date);
@@ -176,8 +215,7 @@ final class Puts {
   }
 
   long footprint() {
-    return byLease.values().stream().mapToLong(put -> put.chunks.size()).sum()
-        * Footprint.ARRIVED_CHUNK;
+    return byLease.values().stream().mapToLong(Put::footprint).sum();
   }
 
   void abort(int lease, Identity user) {
@@ -207,6 +245,7 @@ final class Puts {
           PutFact.newBuilder().setLease(put.lease).setOwner(put.owner).setRequest(put.request);
       out.add(StoreFact.newBuilder().setPut(fact.setHeard(put.heard).setBeaten(put.beaten)));
       put.chunks.forEach(chunk -> out.add(StoreFact.newBuilder().setPutChunk(chunk)));
+      put.parts.forEach(part -> out.add(StoreFact.newBuilder().setPutPart(part)));
     }
   }
 
@@ -219,6 +258,9 @@ final class Puts {
       put.beaten = fact.getBeaten();
       while (in.at(StoreFact.KindCase.PUT_CHUNK)) {
         put.chunks.add(in.next().getPutChunk());
+      }
+      while (in.at(StoreFact.KindCase.PUT_PART)) {
+        put.parts.add(in.next().getPutPart());
       }
       byLease.put(put.lease, put);
     }
@@ -295,6 +337,7 @@ final class Puts {
     leases.close(put.lease);
     put.chunks.forEach(chunk -> holdings.release(Put.id(chunk)));
     put.chunks.clear();
+    put.parts.clear();
   }
 
   private void forget(Put put) {

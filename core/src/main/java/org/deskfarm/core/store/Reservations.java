@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoreFact;
@@ -28,6 +29,11 @@ final class Reservations {
 
   boolean anyOf(long job) {
     return byPath.values().stream().anyMatch(each -> each.getJob() == job);
+  }
+
+  Stream<Reservation> below(String folder) {
+    String prefix = Paths.prefix(folder);
+    return byPath.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
   }
 
   /** Refuses if this name is reserved, or one above or below it. */

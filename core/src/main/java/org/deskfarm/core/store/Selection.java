@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.core.store.Spellings.composed;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.text.Normalizer;
@@ -141,9 +142,5 @@ public final class Selection {
       }
     }
     return names;
-  }
-
-  private static String composed(String name) {
-    return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.KeptBase;
 import org.deskfarm.format.wire.KeptFile;
@@ -39,6 +40,19 @@ public final class StateRuns {
       starts[file + 1] = starts[file] + state.getFiles(file).getSplits();
     }
     return starts;
+  }
+
+  /** The files without which the state would have fewer runs. */
+  static Stream<KeptFile> filesWithRuns(KeptState state) {
+    int[] starts = fileStarts(state);
+    var mapped = new BitSet();
+    state.getMapsList().forEach(map -> map.getTask().getSplitsList().forEach(mapped::set));
+    return IntStream.range(0, state.getFilesCount())
+        .filter(
+            file ->
+                state.getFiles(file).getInBase()
+                    || !mapped.get(starts[file], starts[file + 1]).isEmpty())
+        .mapToObj(state::getFiles);
   }
 
   public static boolean isEmpty(KeptState state) {

@@ -106,6 +106,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case REMOVE -> change(call, record.setRemove(request.getRemove()));
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
+      case ARRIVED -> queries.arrived(request.getArrived(), call);
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
       case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
@@ -344,6 +345,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   private void change(Call call, StoreRecord.Builder record) {
-    call.change(LogRecord.newBuilder().setStore(decisions.decide(record)));
+    Runnable change = () -> call.change(LogRecord.newBuilder().setStore(decisions.decide(record)));
+    if (decisions.needsSettledState(record)) {
+      call.decide(change);
+    } else {
+      change.run();
+    }
   }
 }

@@ -13,6 +13,7 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.format.wire.Fsck;
+import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.NextPage;
@@ -65,6 +66,14 @@ final class StoreQueries {
 
   void open(OpenFiles request, Call call) {
     call.read(() -> pages.first(Reads.open(request, catalogue.names), call.caller()));
+  }
+
+  void arrived(ListArrived request, Call call) {
+    call.read(
+        () ->
+            reply(
+                StoreReply.newBuilder()
+                    .setArrived(catalogue.puts.arrived(request, call.caller()))));
   }
 
   void nextPage(NextPage request, Call call) {

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TrashFact;
+import org.jspecify.annotations.Nullable;
 
 /** What was removed or replaced, until it is restored or its time is up. */
 final class Trash {
@@ -20,10 +22,14 @@ final class Trash {
 
   record Item(String path, Inode node, long expires, boolean replaced) {}
 
+  private final Rules rules;
   private final StoreClock clock;
   private final Holdings holdings;
   private final FrozenInputs inputs;
-  private Consumer<Inode> destroyed = _ -> {};
+  private Consumer<List<Inode>> destroyed = _ -> {};
+
+  /** During a sweep, what it has destroyed. */
+  private @Nullable List<Inode> swept;
 
   /** Oldest first. */
   private final Set<Item> items = new LinkedHashSet<>();
@@ -31,7 +37,8 @@ final class Trash {
   private long footprint;
   private long changes;
 
-  Trash(StoreClock clock, Holdings holdings, FrozenInputs inputs) {
+  Trash(Rules rules, StoreClock clock, Holdings holdings, FrozenInputs inputs) {
+    this.rules = rules;
     this.clock = clock;
     this.holdings = holdings;
     this.inputs = inputs;
@@ -41,7 +48,10 @@ final class Trash {
     enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
     if (replaced) {
       var versions =
-          items.stream().filter(item -> item.replaced && item.path.equals(path)).toList();
+          items.stream()
+              .filter(item -> item.replaced && item.path.equals(path))
+              .filter(item -> item.node.owner.equals(node.owner) || !rules.atLeast(2))
+              .toList();
       if (versions.size() > REPLACED_VERSIONS) {
         purge(versions.getFirst());
       }
@@ -84,11 +94,24 @@ final class Trash {
       inputs.finishPinning();
     }
     node.files().forEach(file -> file.packed().forEachObject(holdings::release));
-    destroyed.accept(node);
+    if (swept == null) {
+      destroyed.accept(List.of(node));
+    } else {
+      swept.add(node);
+    }
+  }
+
+  /** Has the listener hear once of all that these steps destroy, since hearing is slow. */
+  <T> void inOneSweep(List<T> things, Consumer<T> step) {
+    List<Inode> gone = new ArrayList<>();
+    swept = rules.atLeast(2) ? gone : null;
+    things.forEach(step);
+    swept = null;
+    destroyed.accept(gone);
   }
 
   /** Says who is to hear of what is gone for good. */
-  void onDestroyed(Consumer<Inode> listener) {
+  void onDestroyed(Consumer<List<Inode>> listener) {
     destroyed = listener;
   }
 
@@ -101,7 +124,8 @@ final class Trash {
   }
 
   void expire() {
-    items.stream().takeWhile(item -> item.expires <= clock.elapsed).toList().forEach(this::purge);
+    inOneSweep(
+        items.stream().takeWhile(item -> item.expires <= clock.elapsed).toList(), this::purge);
   }
 
   Listing list(String path) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
@@ -37,6 +38,8 @@ final class LoneSeat implements Replica.Log {
   final FakeLoop loop = new FakeLoop(1);
   final Coordinator coordinator = new Coordinator(loop);
   final List<LogRecord> records = new ArrayList<>();
+
+  LongSupplier tailBytes = () -> 0;
 
   private final Barrier barrier = new Barrier(loop, this::commit);
   private final Seating seating;
@@ -116,6 +119,11 @@ final class LoneSeat implements Replica.Log {
   @Override
   public void whenKept(Runnable action) {
     loop.after(KEEPERS_MILLIS, action);
+  }
+
+  @Override
+  public long tailBytes() {
+    return tailBytes.getAsLong();
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Reply;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 
 class BarrierTest {
   private static final long COMMIT_MILLIS = 10;
@@ -18,16 +19,7 @@ class BarrierTest {
   @RepeatedTest(20)
   void eachDecisionSeesAllThatIsAheadOfItAndOtherRecordsKeepTheirOrder(RepetitionInfo seed) {
     var loop = new FakeLoop(seed.getCurrentRepetition());
-    var barrier =
-        new Barrier(
-            loop,
-            (record, done) ->
-                loop.after(
-                    COMMIT_MILLIS,
-                    () -> {
-                      applied.add(record);
-                      done.accept(Reply.getDefaultInstance());
-                    }));
+    Barrier barrier = barrier(loop);
     int plain = 0;
     int decided = 0;
     for (int step = 0; step < 300; step++) {
@@ -54,6 +46,36 @@ class BarrierTest {
       assertThat(record.getTimeMillis())
           .isEqualTo(record.getUser().equals("plain") ? nextPlain++ : place);
     }
+  }
+
+  @Test
+  void nothingComesBetweenADecisionAndItsSequel() {
+    var loop = new FakeLoop(1);
+    Barrier barrier = barrier(loop);
+    barrier.decide(
+        () -> {
+          barrier.append(record("first", applied.size()), _ -> {});
+          barrier.decide(() -> barrier.append(record("sequel", applied.size()), _ -> {}));
+        });
+    barrier.decide(() -> barrier.append(record("other", applied.size()), _ -> {}));
+    barrier.append(record("plain", 2), _ -> {});
+    loop.run(1_000);
+
+    assertThat(applied)
+        .containsExactly(
+            record("first", 0), record("sequel", 1), record("plain", 2), record("other", 3));
+  }
+
+  private Barrier barrier(FakeLoop loop) {
+    return new Barrier(
+        loop,
+        (record, done) ->
+            loop.after(
+                COMMIT_MILLIS,
+                () -> {
+                  applied.add(record);
+                  done.accept(Reply.getDefaultInstance());
+                }));
   }
 
   private static LogRecord record(String kind, long number) {

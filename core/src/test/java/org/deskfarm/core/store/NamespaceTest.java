@@ -121,6 +121,20 @@ class NamespaceTest {
   }
 
   @Test
+  void anothersReplacedOutputsPushNoneOfYoursOutOfTheTrash() {
+    for (Identity user : List.of(ANN, BOB)) {
+      for (int night = 0; night < 4; night++) {
+        var file = NamedFile.newBuilder().setPath("night-" + night).build();
+        catalogue.publish(catalogue.reserve("/out", user, true), user.name(), List.of(file));
+      }
+      move(user, "/out", "/" + user.name());
+    }
+    assertThat(list("/", true)).hasSize(2 * Trash.REPLACED_VERSIONS);
+    restore(ANN, "/out");
+    assertThat(list("/out", false)).containsExactly("/out/night-2");
+  }
+
+  @Test
   void theTrashKeepsThingsForItsStatedTime() {
     put(ANN, "/a", "");
     remove(ANN, "/a");

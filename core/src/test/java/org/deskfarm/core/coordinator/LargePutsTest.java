@@ -1,0 +1,127 @@
+package org.deskfarm.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.core.coordinator.Asks.begin;
+import static org.deskfarm.core.coordinator.Asks.begun;
+import static org.deskfarm.core.coordinator.Asks.commit;
+import static org.deskfarm.core.coordinator.Asks.list;
+import static org.deskfarm.core.coordinator.Asks.store;
+import static org.deskfarm.core.coordinator.LoneSeat.ANN;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.ListArrived;
+import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.PutBegun;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Test;
+
+/** A put may cost the seats only what was weighed. These seats have 20 MB to spare. */
+class LargePutsTest {
+  private final LoneSeat seat = new LoneSeat(170_000_000);
+
+  @Test
+  void theFoldersOnTheWayAreWeighed() {
+    assertThat(refusal(files("/deep", 10_000, "%d/" + "d/".repeat(15) + "note")))
+        .contains("this put would need");
+    assertThat(refusal(files("/shared", 10_000, "d/".repeat(16) + "%d"))).isEmpty();
+  }
+
+  @Test
+  void howEachFileIsToBeReadIsWeighed() {
+    var columns = TextOptions.newBuilder().addColumns("c".repeat(2_000));
+    assertThat(refusal(files("/wide", 10_000, "%d").setReading(columns)))
+        .contains("this put would need");
+  }
+
+  @Test
+  void putsThatCommitAtOnceAreWeighedTogether() {
+    List<CommitPut.Builder> puts = List.of(files("/a", 40_000, "%d"), files("/b", 40_000, "%d"));
+    List<LoneSeat.Line> sent = puts.stream().map(put -> seat.send(ANN, commit(put))).toList();
+    assertThat(sent.stream().map(line -> seat.await(line).hasRefusal()))
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aCommitInPartsShowsNothingUntilItsLastAndSurvivesASnapshot() {
+    CommitPut.Builder first = files("/in", 2, "a%d").setPart(true);
+    first.getReadingBuilder().addColumns("paid");
+    CommitPut.Builder last = first.clone().clearFiles().clearPart();
+    last.addFilesBuilder().setName("b");
+    seat.have(ANN, commit(first));
+    assertThat(list(seat, "/")).isEmpty();
+    assertThat(refusal(last)).contains("out of turn");
+
+    var restored = new Coordinator(seat.loop);
+    restored.restore(seat.coordinator.snapshot());
+    int logged = seat.records.size();
+    seat.have(ANN, commit(last.setEarlierParts(1)));
+    seat.records.stream().skip(logged).forEach(restored::apply);
+
+    assertThat(restored.snapshot()).isEqualTo(seat.coordinator.snapshot());
+    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/in"));
+    assertThat(seat.have(ANN, store(open)).getStore().getOpened().getFilesList())
+        .hasSize(3)
+        .allMatch(file -> file.getManifest().getReading().equals(first.getReading()));
+  }
+
+  @Test
+  void resumingLeavesNoListOfChunksInTheSeats() {
+    var put = BeginPut.newBuilder().setPath("/history").setResume(true);
+    int lease = seat.have(ANN, begin(put)).getStore().getPutBegun().getLease();
+    var add = AddChunks.newBuilder().setLease(lease);
+    for (int file = 0; file < 12_000; file++) {
+      PutChunk.Builder chunk = add.addChunksBuilder().setFile(file);
+      chunk.getChunkBuilder().setLength(1).getObjectBuilder().setId(ObjectIds.first(lease) + file);
+      IntStream.range(0, 3)
+          .forEach(pc -> chunk.addCopiesBuilder().setPeer("" + pc).setDisk(pc + 1));
+    }
+    seat.have(ANN, store(StoreRequest.newBuilder().setAddChunks(add)));
+    long before = snapshotBytes();
+
+    PutBegun resumed = seat.have(ANN, begin(put)).getStore().getPutBegun();
+    assertThat(snapshotBytes() - before).isLessThan(1_000);
+    assertThat(resumed.getArrivedInPages()).isTrue();
+    List<PutChunk> arrived = new ArrayList<>();
+    var page = ListArrived.newBuilder().setLease(resumed.getLease());
+    while (arrived.addAll(
+        seat.have(ANN, store(StoreRequest.newBuilder().setArrived(page)))
+            .getStore()
+            .getArrived()
+            .getChunksList())) {
+      page.setAfter(arrived.getLast());
+    }
+    assertThat(arrived.stream().map(PutChunk::getChunk).toList())
+        .isEqualTo(add.getChunksList().stream().map(PutChunk::getChunk).toList());
+  }
+
+  @Test
+  void aLongLogIsWeighedAndThenShortened() {
+    seat.tailBytes = () -> seat.records.size() < 200 ? 30_000_000 : 0;
+    var put = BeginPut.newBuilder().setPath("/late");
+    assertThat(seat.ask(ANN, begin(put)).getRefusal().getMessage()).contains("in a few minutes");
+    seat.loop.run(3_000);
+    seat.have(ANN, begin(put));
+    assertThat(seat.records.size()).isLessThan(210);
+  }
+
+  private CommitPut.Builder files(String path, int count, String name) {
+    return begun(seat, ANN, path, IntStream.range(0, count).mapToObj(name::formatted).toList());
+  }
+
+  private String refusal(CommitPut.Builder put) {
+    return seat.ask(ANN, commit(put)).getRefusal().getMessage();
+  }
+
+  private long snapshotBytes() {
+    return seat.coordinator.snapshot().stream().mapToLong(ByteString::size).sum();
+  }
+}

@@ -1,0 +1,132 @@
+package org.deskfarm.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.core.coordinator.Asks.begin;
+import static org.deskfarm.core.coordinator.Asks.begun;
+import static org.deskfarm.core.coordinator.Asks.commit;
+import static org.deskfarm.core.coordinator.Asks.job;
+import static org.deskfarm.core.coordinator.Asks.list;
+import static org.deskfarm.core.coordinator.Asks.move;
+import static org.deskfarm.core.coordinator.Asks.put;
+import static org.deskfarm.core.coordinator.Asks.remove;
+import static org.deskfarm.core.coordinator.Asks.store;
+import static org.deskfarm.core.coordinator.Asks.submit;
+import static org.deskfarm.core.coordinator.LoneSeat.ANN;
+import static org.deskfarm.core.coordinator.LoneSeat.BOB;
+
+import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.EmptyTrash;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes of names that depend on what else the tree has, or is about to have. */
+class NamesTest {
+  private static final String JOINED = "Orl\u00e9ans-S\u00e8te";
+  private static final String APART = "Orle\u0301ans-Se\u0300te";
+  private static final String MIXED = "Orl\u00e9ans-Se\u0300te";
+
+  private final LoneSeat seat = new LoneSeat(0);
+
+  @Test
+  void aPatternMatchesWhatTheChangesAheadOfItLeave() {
+    put(seat, ANN, "/d/x/f");
+    LoneSeat.Line moved = seat.send(ANN, move("/d/x/f", "/d/y"));
+    LoneSeat.Line removed = seat.send(ANN, remove("/d/*"));
+
+    assertThat(seat.await(moved).hasRefusal()).isFalse();
+    assertThat(seat.await(removed).hasRefusal()).isFalse();
+    assertThat(list(seat, "/d")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({JOINED + "," + APART, APART + "," + JOINED, MIXED + "," + JOINED})
+  void noChangeAddsAnotherSpellingOfAName(String stored, String typed) {
+    put(seat, ANN, "/other/" + typed);
+    put(seat, ANN, "/in/" + typed);
+    seat.have(ANN, remove("/in/" + typed));
+    put(seat, ANN, "/in/" + stored);
+
+    put(seat, ANN, "/in/" + typed);
+    var restore =
+        StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/in/" + typed));
+    for (Request.Builder doubling :
+        List.of(
+            begin(BeginPut.newBuilder().setPath("/in/" + typed)),
+            move("/other/" + typed, "/in/" + typed),
+            move("/other/" + typed, "/in/"),
+            store(restore),
+            submit(job("/in/" + typed)))) {
+      assertThat(refusal(ANN, doubling)).contains("exists already");
+    }
+    assertThat(list(seat, "/in")).containsExactly("/in/" + stored);
+  }
+
+  @Test
+  void ofTwoSpellingsThatArePutAtOnceOneIsStored() {
+    var first = commit(begun(seat, ANN, "/" + JOINED + "/a", List.of("")));
+    var second = commit(begun(seat, ANN, "/" + APART + "/b", List.of("")));
+    seat.send(ANN, first);
+
+    assertThat(refusal(ANN, second)).contains("put again");
+    put(seat, ANN, "/" + APART + "/b");
+    assertThat(list(seat, "/")).containsExactly("/" + JOINED);
+  }
+
+  @Test
+  void aJobsOutputIsReservedInEverySpelling() {
+    seat.have(ANN, submit(job("/" + JOINED)));
+    assertThat(refusal(ANN, begin(BeginPut.newBuilder().setPath("/" + APART))))
+        .contains("reserved");
+  }
+
+  @Test
+  void aNameCanBeMovedToItsOtherSpelling() {
+    put(seat, ANN, "/" + APART);
+    seat.have(ANN, move("/" + APART, "/" + JOINED));
+    assertThat(list(seat, "/")).containsExactly("/" + JOINED);
+  }
+
+  @Test
+  void theFoldersThatAJobWillMakeAreKeptForItsOwner() {
+    put(seat, ANN, "/mine");
+    var early = commit(begun(seat, ANN, "/claims/april", List.of("")));
+    seat.have(BOB, submit(job("/claims/2026/extra")));
+
+    for (Request.Builder taking :
+        List.of(
+            early,
+            begin(BeginPut.newBuilder().setPath("/claims/may")),
+            move("/mine", "/claims/2026/mine"),
+            submit(job("/claims/other")))) {
+      assertThat(refusal(ANN, taking)).contains("will belong to bob, whose job 1");
+    }
+    put(seat, BOB, "/claims/may");
+    put(seat, ANN, "/claims-of-ann/may");
+  }
+
+  @Test
+  void emptyingWhatTheTrashDoesNotHoldIsRefused() {
+    put(seat, ANN, "/a/medical");
+    seat.have(ANN, remove("/a"));
+
+    assertThat(refusal(ANN, emptyTrash("/a/medical"))).contains("it went with /a");
+    assertThat(refusal(ANN, emptyTrash("/*"))).contains("not a pattern");
+    assertThat(refusal(BOB, emptyTrash("/a"))).contains("nothing of yours");
+    seat.have(ANN, emptyTrash("/a"));
+    seat.have(ANN, emptyTrash("/"));
+  }
+
+  private static Request.Builder emptyTrash(String path) {
+    return store(StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath(path)));
+  }
+
+  private String refusal(Identity user, Request.Builder request) {
+    return seat.ask(user, request).getRefusal().getMessage();
+  }
+}
