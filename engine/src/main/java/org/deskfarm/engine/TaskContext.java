@@ -1,7 +1,9 @@
 package org.deskfarm.engine;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.deskfarm.format.CounterLimits;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -17,6 +19,7 @@ public final class TaskContext {
 
   private volatile long memoryBytes;
   private final Map<String, Long> counters = new TreeMap<>();
+  private final Set<String> changedCopies = ConcurrentHashMap.newKeySet();
   private final CounterLimits limits = new CounterLimits();
   private final AtomicBoolean showedLife = new AtomicBoolean();
   private volatile double progress;
@@ -112,6 +115,15 @@ public final class TaskContext {
     synchronized (counters) {
       return new TreeMap<>(counters);
     }
+  }
+
+  /** Notes what became of the task's own copy of a shipped file, as in "a.txt was emptied". */
+  public void copyChanged(String change) {
+    changedCopies.add(change);
+  }
+
+  public Set<String> changedCopies() {
+    return Set.copyOf(changedCopies);
   }
 
   /** Makes the task's next sign of life throw. */

@@ -133,6 +133,7 @@ final class Job {
       task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
       shuffle.instruct(task.getMapBuilder(), name);
       if (splits.generators() == 0) {
+        task.getMapBuilder().addAllSplitNumbers(name.getSplitsList());
         name.getSplitsList()
             .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
       }

@@ -8,9 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
-import org.deskfarm.engine.shipped.ShippedFiles;
+import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.Task;
@@ -33,11 +34,12 @@ public final class Isolator {
   }
 
   /** Calls {@code body} on this thread. A task that is not self-contained must be the only one. */
-  public <T> T run(Task task, Path shipped, Function<ClassLoader, T> body) throws IOException {
+  public <T> T run(Task task, Path shipped, TaskContext context, Function<ClassLoader, T> body)
+      throws IOException {
     JavaProgram program = task.getProgram().getJava();
     Loaded job = load(task, shipped);
     if (!program.getSelfContained()) {
-      return runAlone(job, shipped, body);
+      return runAlone(job, shipped, context, body);
     } else if (program.getStateless()) {
       return body.apply(job.loaders().shared());
     }
@@ -54,18 +56,19 @@ public final class Isolator {
     return spent;
   }
 
-  private <T> T runAlone(Loaded job, Path shipped, Function<ClassLoader, T> body)
+  private <T> T runAlone(
+      Loaded job, Path shipped, TaskContext context, Function<ClassLoader, T> body)
       throws IOException {
     spent = true;
     if (!adoptsOrphans) {
       Platform.CURRENT.adoptOrphans();
       adoptsOrphans = true;
     }
-    ShippedFiles.provide(shipped, workingFolder);
+    OwnCopies copies = OwnCopies.provide(shipped, workingFolder, context);
     ProcessState before = new ProcessState();
     JobLoader loader = job.loaders().borrow();
     Thread.currentThread().setContextClassLoader(loader);
-    try {
+    try (copies) {
       return body.apply(loader);
     } finally {
       spent = !(before.isUnchanged() && clearUp(job, loader));

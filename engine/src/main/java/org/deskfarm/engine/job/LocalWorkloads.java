@@ -112,7 +112,9 @@ public final class LocalWorkloads {
 
   private Workload map(Program program, int reducers, int index, Split split) throws IOException {
     Workload.Builder workload =
-        workload(task(program, reducers).setMap(mapTask(reducers, index).addSplits(split)));
+        workload(
+            task(program, reducers)
+                .setMap(mapTask(reducers, index).addSplits(split).addSplitNumbers(index)));
     for (Chunk chunk : split.getChunksList()) {
       long id = chunk.getObject().getId();
       workload.addExtents(ObjectIndex.extent(id, inputFile(id), Cut.HEAD_SECTION, 2));

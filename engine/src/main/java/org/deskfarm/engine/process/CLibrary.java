@@ -18,6 +18,7 @@ final class CLibrary {
   static final MethodHandle PIPE = function("pipe", 5);
   static final MethodHandle EXECVP = function("execvp", 5);
   static final MethodHandle TRUNCATE = function("truncate", 5);
+  static final MethodHandle SETPGID = function("setpgid", 5);
   static final MethodHandle WAITPID = function("waitpid", 5);
 
   private CLibrary() {}

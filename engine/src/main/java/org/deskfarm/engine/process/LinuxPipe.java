@@ -20,19 +20,28 @@ final class LinuxPipe implements InputPipe {
   private final FileOutputStream writingEnd;
 
   LinuxPipe(ProcessBuilder reader) throws IOException {
+    descriptor = open();
+    File name = name(descriptor);
+    writingEnd = new FileOutputStream(name);
+    readingEnd = new FileInputStream(name);
+    reader.redirectInput(name);
+  }
+
+  /** The reading end of a new pipe that has no writer yet. */
+  static int open() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment ends = arena.allocate(JAVA_INT, 2);
       if (CLibrary.call(CLibrary.PIPE, ends.address()) < 0) {
         throw new IOException("no pipe could be made");
       }
-      descriptor = ends.getAtIndex(JAVA_INT, 0);
       CLibrary.call(CLibrary.CLOSE, ends.getAtIndex(JAVA_INT, 1));
+      return ends.getAtIndex(JAVA_INT, 0);
     }
-    // Java can only reach a descriptor by its name, under which either end can be opened.
-    File name = new File("/proc/self/fd/" + descriptor);
-    writingEnd = new FileOutputStream(name);
-    readingEnd = new FileInputStream(name);
-    reader.redirectInput(name);
+  }
+
+  /** Java can only reach a descriptor by its name, under which either end can be opened. */
+  static File name(int descriptor) {
+    return new File("/proc/self/fd/" + descriptor);
   }
 
   @Override

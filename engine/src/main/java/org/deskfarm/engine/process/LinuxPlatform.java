@@ -2,6 +2,7 @@ package org.deskfarm.engine.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.DirectoryIteratorException;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringTokenizer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads /proc, and calls the C library. */
 final class LinuxPlatform implements Platform {
@@ -83,6 +86,26 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public OutputPipe pipeFrom(Consumer<File> redirection) throws IOException {
+    return new LinuxOutputPipe(redirection);
+  }
+
+  @Override
+  public List<String> inOwnSession(List<String> command) {
+    return Stream.concat(Stream.of("setsid"), command.stream()).toList();
+  }
+
+  @Override
+  public boolean isInSession(ProcessHandle descendant, long leader) {
+    return LinuxProcess.of(descendant.pid()).filter(it -> it.session() == leader).isPresent();
+  }
+
+  @Override
+  public void leaveProcessGroup() {
+    CLibrary.call(CLibrary.SETPGID, 0, 0);
+  }
+
+  @Override
   public void adoptOrphans() {
     CLibrary.call(CLibrary.PRCTL, PR_SET_CHILD_SUBREAPER, 1);
   }
@@ -140,7 +163,7 @@ final class LinuxPlatform implements Platform {
     return kilobytes * 1024;
   }
 
-  private static Path proc(ProcessHandle process, String entry) {
+  static Path proc(ProcessHandle process, String entry) {
     return Path.of("/proc", Long.toString(process.pid()), entry);
   }
 

@@ -1,9 +1,11 @@
 package org.deskfarm.engine.process;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Little but what the JDK can do: orphans aren't found, and only Windows measures memory. */
@@ -47,6 +49,24 @@ final class OtherPlatform implements Platform {
   public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
     return WINDOWS ? new WindowsPipe(reader) : new InputPipe() {};
   }
+
+  @Override
+  public OutputPipe pipeFrom(Consumer<File> redirection) {
+    return new OutputPipe() {};
+  }
+
+  @Override
+  public List<String> inOwnSession(List<String> command) {
+    return command;
+  }
+
+  @Override
+  public boolean isInSession(ProcessHandle descendant, long leader) {
+    return false;
+  }
+
+  @Override
+  public void leaveProcessGroup() {}
 
   @Override
   public void adoptOrphans() {

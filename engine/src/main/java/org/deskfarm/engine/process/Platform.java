@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** What running other people's programs needs from the operating system. */
 public interface Platform {
@@ -53,6 +54,18 @@ public interface Platform {
 
   /** The standard input of a process that is about to be started. */
   InputPipe pipeInto(ProcessBuilder reader) throws IOException;
+
+  /** An output of a process that is about to be started, which is redirected if need be. */
+  OutputPipe pipeFrom(Consumer<File> redirection) throws IOException;
+
+  /** A command that becomes the given one, in a new session: a signal to its group stays there. */
+  List<String> inOwnSession(List<String> command);
+
+  /** Whether a descendant is in the session that another began; false if that can't be told. */
+  boolean isInSession(ProcessHandle descendant, long leader);
+
+  /** From now on, what this process and its children send to their group spares its parent. */
+  void leaveProcessGroup();
 
   /**
    * From now on, a descendant whose parent ends becomes a child of this process. On Windows it only

@@ -1,16 +1,19 @@
 package org.deskfarm.engine.process;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A script and all that it starts, even what it puts in the background and abandons. Scripts stay
- * in the peer's process group, so a family is known by a variable that its members inherit.
+ * A script and all that it starts, even what it puts in the background and abandons. It has a
+ * session of its own. A process may leave that, drop a variable or close a pipe, so a member is
+ * known by any one of the three.
  */
-public final class ProcessFamily {
+public final class ProcessFamily implements Closeable {
   private static final String VARIABLE = "DESKFARM_SCRIPT";
   private static final AtomicLong STARTED = new AtomicLong();
 
@@ -20,12 +23,38 @@ public final class ProcessFamily {
 
   private final Process head;
   private final String mark;
+  private final OutputPipe output;
+  private final OutputPipe errors;
 
   public ProcessFamily(ProcessBuilder builder) throws IOException {
     String number = Long.toString(STARTED.incrementAndGet());
     builder.environment().put(VARIABLE, number);
     mark = VARIABLE + "=" + number;
-    head = builder.start();
+    output = Platform.CURRENT.pipeFrom(builder::redirectOutput);
+    errors = Platform.CURRENT.pipeFrom(builder::redirectError);
+    try {
+      head = builder.command(Platform.CURRENT.inOwnSession(builder.command())).start();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** What the members write to their standard output. */
+  public InputStream output() {
+    return output.readingEnd(head.getInputStream());
+  }
+
+  public InputStream errors() {
+    return errors.readingEnd(head.getErrorStream());
+  }
+
+  /** Closes those two. */
+  @Override
+  public void close() throws IOException {
+    try (errors) {
+      output.close();
+    }
   }
 
   public Process head() {
@@ -59,11 +88,19 @@ public final class ProcessFamily {
   private List<ProcessHandle> members() {
     List<ProcessHandle> members = new ArrayList<>();
     for (ProcessHandle child : Platform.CURRENT.children(ProcessHandle.current())) {
-      if (child.pid() == head.pid() || Platform.CURRENT.hasVariable(child, mark)) {
+      if (isMember(child)) {
         members.add(child);
         members.addAll(ProcessTree.descendants(child));
       }
     }
     return members;
+  }
+
+  private boolean isMember(ProcessHandle child) {
+    return child.pid() == head.pid()
+        || Platform.CURRENT.isInSession(child, head.pid())
+        || Platform.CURRENT.hasVariable(child, mark)
+        || output.isHeldBy(child)
+        || errors.isHeldBy(child);
   }
 }

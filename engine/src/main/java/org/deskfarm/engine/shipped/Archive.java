@@ -100,6 +100,8 @@ final class Archive {
         }
       } else {
         makeFile(path, tar);
+        // Python uses the compiled modules that came along only if their sources keep their times.
+        path.toFile().setLastModified(Math.max(0, entry.getLastModifiedTime().toMillis()));
       }
     }
   }

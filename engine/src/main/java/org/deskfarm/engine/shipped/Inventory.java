@@ -9,9 +9,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,6 +35,8 @@ public final class Inventory {
   private static final Duration FULL_CHECK_INTERVAL = Duration.ofMinutes(10);
 
   private static final String MODIFIED = "lastModifiedTime";
+  private static final String PYTHON_CACHE = "__pycache__";
+  private static final FileTime LONG_AGO = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
 
   private sealed interface Content {}
 
@@ -42,6 +47,7 @@ public final class Inventory {
   private final Path folder;
   private final Map<Path, Content> written = new LinkedHashMap<>();
   private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
+  private final Map<Path, FileTime> complete = new LinkedHashMap<>();
   private long lastFullCheckNanos = System.nanoTime();
 
   public Inventory(Path folder) throws IOException {
@@ -94,14 +100,45 @@ public final class Inventory {
     return Optional.empty();
   }
 
-  /** Whether a file has appeared. What Python compiles beside its sources changes no answer. */
-  public boolean hasAdditions() {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths.anyMatch(
-          path ->
-              !written.containsKey(path)
-                  && !path.resolveSibling("").endsWith("__pycache__")
-                  && !Files.isDirectory(path, NOFOLLOW_LINKS));
+  /** Makes a folder and those under it read-only, once all is written there. */
+  void closeFolders(Path top) throws IOException {
+    try (Stream<Path> paths = Files.walk(top)) {
+      for (Path path : paths.filter(each -> Files.isDirectory(each, NOFOLLOW_LINKS)).toList()) {
+        markComplete(path);
+        path.toFile().setReadOnly();
+      }
+    }
+  }
+
+  /** Nothing more is to be made in this folder. Any change then shows, however coarse the clock. */
+  public void markComplete(Path path) throws IOException {
+    complete.put(path, Files.getLastModifiedTime(Files.setLastModifiedTime(path, LONG_AGO)));
+  }
+
+  /**
+   * The name of a complete folder in which something has been made, even if that is gone again.
+   * Modes bind neither root nor Windows.
+   */
+  public Optional<Path> writtenFolder() {
+    return complete.keySet().stream()
+        .filter(this::wasWrittenTo)
+        .findFirst()
+        .map(folder::relativize);
+  }
+
+  /** What Python compiles beside its sources changes no answer. */
+  private boolean wasWrittenTo(Path path) {
+    if (path.endsWith(PYTHON_CACHE)) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      List<Path> added =
+          entries
+              .filter(each -> !written.containsKey(each) && !complete.containsKey(each))
+              .toList();
+      return added.isEmpty()
+          ? !Files.getLastModifiedTime(path).equals(complete.get(path))
+          : !added.equals(List.of(path.resolve(PYTHON_CACHE)));
     } catch (IOException | UncheckedIOException unreadable) {
       return true;
     }

@@ -1,28 +1,25 @@
 package org.deskfarm.engine.shipped;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
-/** Turns the files that travel with a job into a task's working folder. */
+/** Unpacks the files that travel with a job into a folder that its tasks share. */
 public final class ShippedFiles {
   /** Files up to this size are copied for each task. Larger ones, and archives, are linked. */
-  private static final long COPY_LIMIT = 16 << 20;
+  static final long COPY_LIMIT = 16 << 20;
 
   private static final Pattern PLAIN_NAME = Pattern.compile("(?!\\.\\.?$)[^/\\\\:\\p{Cntrl}]+");
   private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
@@ -84,11 +81,24 @@ public final class ShippedFiles {
             .formatted(name));
   }
 
+  /** The failure of a task beside which something was written in a shared folder. */
+  public static TaskException writtenTo(Path folder) {
+    return new TaskException(
+        Blame.PROGRAM,
+        "Something was written in %s, which tasks share and which is read-only. Keep scratch files"
+                .formatted(
+                    folder.toString().isEmpty()
+                        ? "the folder of the shipped files"
+                        : "the shipped folder " + folder)
+            + " in the working folder or in $TMPDIR.");
+  }
+
   private static void unpack(
       String name, Path archive, Path folder, Inventory inventory, TaskContext context)
       throws IOException {
     try {
       new Archive(name, folder, inventory, context).unpack(archive);
+      inventory.closeFolders(folder);
     } catch (TaskException refusal) {
       throw inventory.remove(archive) ? refusal : changed(name);
     }
@@ -96,42 +106,6 @@ public final class ShippedFiles {
       throw changed(name);
     }
     Files.delete(archive);
-  }
-
-  /** Makes the installed files appear in a task's own folder. */
-  public static void provide(Path installed, Path workingFolder) throws IOException {
-    try (Stream<Path> entries = Files.list(installed)) {
-      for (Path entry : entries.toList()) {
-        Path target = workingFolder.resolve(entry.getFileName());
-        if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
-          continue;
-        }
-        if (Files.isRegularFile(entry) && Files.size(entry) <= COPY_LIMIT) {
-          copy(entry, target);
-        } else {
-          link(entry, target);
-        }
-      }
-    }
-  }
-
-  private static void copy(Path file, Path target) throws IOException {
-    Files.copy(file, target, COPY_ATTRIBUTES);
-    if (Files.isRegularFile(file) && Files.mismatch(file, target) >= 0) {
-      throw changed(file.getFileName());
-    }
-  }
-
-  private static void link(Path entry, Path target) throws IOException {
-    try {
-      Files.createSymbolicLink(target, entry);
-    } catch (FileSystemException windowsWantsAPrivilege) {
-      try (Stream<Path> paths = Files.walk(entry)) {
-        for (Path path : paths.toList()) {
-          copy(path, target.resolve(entry.relativize(path)));
-        }
-      }
-    }
   }
 
   /** Neither the kernel nor a shell can run a script as Windows editors save it. */

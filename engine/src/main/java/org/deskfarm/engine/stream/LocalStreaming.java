@@ -14,6 +14,7 @@ import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
@@ -64,6 +65,9 @@ public final class LocalStreaming {
     TaskResult.Builder result = TaskResult.newBuilder();
     LogTail log = new LogTail();
     Path folder = Files.createTempDirectory("deskfarm-local-");
+    // Ctrl-C doesn't reach the scripts, which are in sessions of their own.
+    Thread ending = new Thread(ProcessTree::killDescendants);
+    Runtime.getRuntime().addShutdownHook(ending);
     try {
       LocalStreaming local = new LocalStreaming(job, folder, log);
       ShippedFiles.installLocal(job.getShippedList(), local.installed);
@@ -75,8 +79,17 @@ public final class LocalStreaming {
       result.setFailure(e.failure());
     } finally {
       Folders.delete(folder);
+      forget(ending);
     }
     return result.setLog(log.text()).build();
+  }
+
+  private static void forget(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException alreadyRunning) {
+      // The process is ending.
+    }
   }
 
   private LocalStreaming(SubmitJob job, Path folder, LogTail log) throws IOException {
@@ -100,9 +113,11 @@ public final class LocalStreaming {
     var agreement = new InputAgreement(program.getRecords());
     long written = 0;
     for (int index = 0; index < maps.size(); index++) {
+      int number = index;
+      List<Portion> input = maps.get(index).stream().map(part -> part.numbered(number)).toList();
       StreamingTasks map = tasks(workloads.generator(program, reducers, index, maps.size()));
       TaskOutput.Builder output =
-          reducers == 0 ? map.mapOnly(maps.get(index), out) : map.mapIntoShuffle(maps.get(index));
+          reducers == 0 ? map.mapOnly(input, out) : map.mapIntoShuffle(input);
       read += output.getInputRecords();
       String disagreement = agreement.add(output.getInputTraits());
       if (disagreement != null) {
@@ -150,7 +165,7 @@ public final class LocalStreaming {
       return Portion.cut(source, program, rule.linesPerMap(), 0, sample, context);
     }
     if (splits == 1) {
-      return List.of(new Portion(source, 0, sample, 0, source.size()));
+      return List.of(new Portion(source, 0, sample, 0, source.size(), 0));
     }
     long records = Portion.count(source, program, sample, context);
     return Portion.cut(source, program, Math.ceilDiv(records, splits), 0, records, context);
@@ -177,7 +192,7 @@ public final class LocalStreaming {
     return cutter.indivisible();
   }
 
-  private StreamingTasks tasks(Workload workload) throws IOException {
+  private StreamingTasks tasks(Workload workload) {
     Workload.Builder own = workload.toBuilder();
     own.getTaskBuilder().setUser(System.getProperty("user.name"));
     return new StreamingTasks(own.build(), installed, context, log);

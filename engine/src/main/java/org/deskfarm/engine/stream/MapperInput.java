@@ -3,13 +3,10 @@ package org.deskfarm.engine.stream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
@@ -23,7 +20,9 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Task;
 
-/** Feeds a map's records to its mapper: as a rule, a fresh process for each file. */
+/**
+ * Feeds a map's records to its mapper: a fresh process for each split, unless files are combined.
+ */
 final class MapperInput {
   /** Linux starts no process with a longer variable than 128 KB. */
   private static final int MAX_HEADER_LENGTH = 40_000;
@@ -33,6 +32,7 @@ final class MapperInput {
   /** This much may lie in our buffer and the pipe. A few seeds for an hour's work fit there. */
   private static final int BUFFERED_BYTES = 2 * LineWriter.BUFFER_BYTES;
 
+  private final Task task;
   private final Program program;
   private final List<String> command;
   private final boolean combinesFiles;
@@ -56,6 +56,7 @@ final class MapperInput {
       TaskContext context)
       throws IOException {
     this.readers = readers;
+    this.task = task;
     this.program = task.getProgram();
     this.command = settings.mapper;
     this.combinesFiles = settings.combinesFiles;
@@ -79,19 +80,24 @@ final class MapperInput {
     if (portions.isEmpty() && !keepsPortionsApart) {
       return scripts.run("The mapper", command, Map.of(), _ -> {}, Tolerance.NONE, output);
     }
-    Map<Map<String, String>, List<Portion>> partsByVariables = new LinkedHashMap<>();
-    for (List<Portion> parts : byFile()) {
-      partsByVariables.computeIfAbsent(variables(parts), _ -> new ArrayList<>()).addAll(parts);
-    }
     long records = 0;
-    for (var process : partsByVariables.entrySet()) {
-      records += run(process.getValue(), process.getKey(), scripts, output);
+    List<Portion> parts = new ArrayList<>();
+    Map<String, String> told = Map.of();
+    for (Portion part : portions) {
+      Map<String, String> variables = variables(part);
+      if (!parts.isEmpty() && !(combinesFiles && variables.equals(told))) {
+        records += run(List.copyOf(parts), told, scripts, output);
+        parts.clear();
+      }
+      parts.add(part);
+      told = variables;
     }
+    records += parts.isEmpty() ? 0 : run(parts, told, scripts, output);
     return records;
   }
 
   /**
-   * As {@link #map}, with a process for each split. A script's lines can be told apart by split in
+   * As {@link #map}, but files are never combined. A script's lines can be told apart by split in
    * no other way.
    */
   long mapEachSplit(Scripts scripts, LineSplitter.Receiver output, Runnable betweenSplits)
@@ -104,8 +110,8 @@ final class MapperInput {
       if (i > 0 && !portions.get(i).source().equals(portions.get(i - 1).source())) {
         betweenSplits.run();
       }
-      List<Portion> part = portions.subList(i, i + 1);
-      records += run(part, variables(part), scripts, output);
+      Portion part = portions.get(i);
+      records += run(List.of(part), variables(part), scripts, output);
     }
     return records;
   }
@@ -119,25 +125,14 @@ final class MapperInput {
     return Objects.requireNonNull(shares.get(part.source()));
   }
 
-  private Collection<List<Portion>> byFile() {
-    if (keepsPortionsApart) {
-      return portions.stream().map(List::of).toList();
-    }
-    return portions.stream()
-        .collect(Collectors.groupingBy(Portion::path, LinkedHashMap::new, Collectors.toList()))
-        .values();
-  }
-
-  /** What a mapper is told of one file. Files of which it is told the same share a process. */
-  private Map<String, String> variables(List<Portion> parts) throws IOException {
-    Portion first = parts.getFirst();
+  /** What a mapper is told of its file. Only files of which it is told the same are combined. */
+  private Map<String, String> variables(Portion part) throws IOException {
     Map<String, String> variables = new HashMap<>();
     if (!combinesFiles) {
-      long length = parts.stream().mapToLong(Portion::length).sum();
-      variables.putAll(ScriptEnvironment.ofInputFile(first.path(), first.start(), length));
+      variables.putAll(ScriptEnvironment.ofInputFile(part.path(), part.start(), part.length()));
     }
     if (program.getRecords() == RecordKind.CSV_ROWS) {
-      try (RowInput rows = csv.open(readers, first.source())) {
+      try (RowInput rows = csv.open(readers, part.source())) {
         String header = csv.header(rows, context);
         if (header.length() <= MAX_HEADER_LENGTH) {
           variables.put(HeaderVariable.NAME, header);
@@ -162,13 +157,10 @@ final class MapperInput {
             copy(part, input);
           }
         };
+    Map<String, String> told = new HashMap<>(variables);
+    told.putAll(ScriptEnvironment.ofMapper(task, parts.getFirst().number()));
     return scripts.run(
-        "The mapper, reading " + reading + ",",
-        command,
-        variables,
-        feed,
-        Tolerance.ONE_LINE,
-        output);
+        "The mapper, reading " + reading + ",", command, told, feed, Tolerance.ONE_LINE, output);
   }
 
   private void copy(Portion part, LineWriter input) throws IOException {

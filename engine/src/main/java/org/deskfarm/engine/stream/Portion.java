@@ -19,10 +19,18 @@ import org.deskfarm.format.wire.Workload;
  *
  * @param skipped how many records come before them
  * @param start where in the file they begin, roughly; 0 only if they have its first record
+ * @param number what its mapper takes for its task's number, whichever task it is packed into
  */
-record Portion(Source source, long skipped, long records, long start, long length) {
+record Portion(Source source, long skipped, long records, long start, long length, long number) {
+  /** Above any split's number. It keeps apart the mappers of a split that has several. */
+  private static final long SPLIT_NUMBERS = 1_000_000_000;
+
   static Portion whole(Source source) {
-    return new Portion(source, 0, Long.MAX_VALUE, source.start(), source.size());
+    return new Portion(source, 0, Long.MAX_VALUE, source.start(), source.size(), 0);
+  }
+
+  Portion numbered(long newNumber) {
+    return new Portion(source, skipped, records, start, length, newNumber);
   }
 
   String path() {
@@ -45,18 +53,25 @@ record Portion(Source source, long skipped, long records, long start, long lengt
     }
     Iterator<Source> sources = Source.ofSplits(stored.build()).iterator();
     List<Portion> portions = new ArrayList<>();
-    for (Split split : splits) {
+    for (int place = 0; place < splits.size(); place++) {
+      Split split = splits.get(place);
+      // A leader of an earlier release sends no numbers.
+      long number =
+          place < map.getSplitNumbersCount() ? map.getSplitNumbers(place) : map.getIndex();
       Source source =
           split.getChunksCount() > 0
               ? sources.next()
               : Source.ofBytes(split.getPath(), new byte[0]);
       if (linesPerMap == 0) {
-        portions.add(whole(source));
+        portions.add(whole(source).numbered(number));
       } else {
         long first = (long) split.getSlice() * linesPerMap;
         long end = split.getSlice() + 1 < split.getSlices() ? first + linesPerMap : Long.MAX_VALUE;
         Program program = workload.getTask().getProgram();
-        portions.addAll(cut(source, program, linesPerMap, first, end, context));
+        for (Portion portion : cut(source, program, linesPerMap, first, end, context)) {
+          portions.add(portion.numbered(number));
+          number += SPLIT_NUMBERS;
+        }
       }
     }
     return portions;
@@ -88,7 +103,7 @@ record Portion(Source source, long skipped, long records, long start, long lengt
           break;
         }
         if (at >= first) {
-          portions.add(new Portion(source, at, records, start, offset - start));
+          portions.add(new Portion(source, at, records, start, offset - start, 0));
         }
         at += records;
       }

@@ -40,6 +40,8 @@ final class ScriptEnvironment {
     environment.put("PYTHONHASHSEED", "0");
     // Set for a service's own logs, this would cost a script a system call for each line.
     environment.remove("PYTHONUNBUFFERED");
+    // Shipped folders are shared, so nothing may be written beside a module.
+    environment.put("PYTHONDONTWRITEBYTECODE", "1");
     environment.put("TZ", "UTC");
     environment.put("PWD", workingFolder.toString());
     environment.put("TMPDIR", temporaryFolder.toString());
@@ -53,18 +55,33 @@ final class ScriptEnvironment {
   }
 
   private static void describe(Task task, Map<String, String> settings) {
-    int number = task.hasMap() ? task.getMap().getIndex() : task.getReduce().getPartition();
-    String job = "deskfarm_%04d".formatted(task.getJob());
-    String name = "%s_%s_%06d".formatted(job, task.hasMap() ? "m" : "r", number);
-    long attempt = Long.divideUnsigned(task.getAttempt(), ObjectIds.PER_ATTEMPT);
-    settings.put("mapreduce.job.id", "job_" + job);
+    settings.put("mapreduce.job.id", "job_" + jobName(task));
     settings.put("mapreduce.job.user.name", task.getUser());
     settings.put(HadoopNames.REDUCES, Integer.toString(task.getReducers()));
     settings.put(HadoopNames.TIMEOUT, Long.toString(task.getProgram().getTimeoutMillis()));
-    settings.put("mapreduce.task.id", "task_" + name);
-    settings.put("mapreduce.task.attempt.id", "attempt_" + name + "_" + attempt);
     settings.put("mapreduce.task.ismap", Boolean.toString(task.hasMap()));
-    settings.put("mapreduce.task.partition", Integer.toString(number));
+    int number = task.hasMap() ? task.getMap().getIndex() : task.getReduce().getPartition();
+    settings.putAll(names(task, number));
+  }
+
+  private static String jobName(Task task) {
+    return "deskfarm_%04d".formatted(task.getJob());
+  }
+
+  private static Map<String, String> names(Task task, long number) {
+    String name = "%s_%s_%06d".formatted(jobName(task), task.hasMap() ? "m" : "r", number);
+    long attempt = Long.divideUnsigned(task.getAttempt(), ObjectIds.PER_ATTEMPT);
+    return Map.of(
+        "mapreduce.task.id", "task_" + name,
+        "mapreduce.task.attempt.id", "attempt_" + name + "_" + attempt,
+        "mapreduce.task.partition", Long.toString(number));
+  }
+
+  /** Tells a mapper that it is a task of its own, with this number. */
+  static Map<String, String> ofMapper(Task task, long number) {
+    Map<String, String> variables = asVariables(names(task, number));
+    variables.keySet().removeAll(task.getProgram().getStreaming().getEnvironmentMap().keySet());
+    return variables;
   }
 
   static Map<String, String> ofInputFile(String path, long start, long length) {

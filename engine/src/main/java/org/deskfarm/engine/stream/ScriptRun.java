@@ -29,8 +29,8 @@ final class ScriptRun {
 
   private static final long TRICKLE_PAUSE_NANOS = 250_000;
 
-  /** "Command not found" from a shell and from cmd.exe, and Windows's "DLL not found". */
-  private static final Set<Integer> NOT_FOUND = Set.of(127, 9009, 0xC0000135);
+  /** "Can't execute" and "not found" from a shell, the same from cmd.exe, and "DLL not found". */
+  private static final Set<Integer> NOT_FOUND = Set.of(126, 127, 9009, 0xC0000135);
 
   private static final int KILLED_BY_SIGNAL = 128;
 
@@ -66,8 +66,8 @@ final class ScriptRun {
   long run(ScriptInput input, Scripts.Feed feed, LineSplitter output, LineSplitter errors)
       throws IOException, InterruptedException {
     try {
-      Thread reader = pumps.start(() -> drain(process.getInputStream(), output, true));
-      Thread errorReader = pumps.start(() -> drain(process.getErrorStream(), errors, false));
+      Thread reader = pumps.start(() -> drain(family.output(), output, true));
+      Thread errorReader = pumps.start(() -> drain(family.errors(), errors, false));
       // A script that had all its input could exit before its output is safe from the JDK.
       outputHeld.await();
       Thread feeder = pumps.start(() -> input.feed(feed));
@@ -151,7 +151,8 @@ final class ScriptRun {
     ProcessTree.allowForDeparture(status);
     String message = subject + " exited with status " + status;
     if (NOT_FOUND.contains(status)) {
-      return new TaskException(Blame.HOST, message + ": a program that it calls is missing here.");
+      return new TaskException(
+          Blame.HOST, message + ": a program that it calls is missing here, or can't be run.");
     }
     boolean signalled = status > KILLED_BY_SIGNAL && status < KILLED_BY_SIGNAL + 32;
     return new TaskException(
@@ -161,8 +162,8 @@ final class ScriptRun {
 
   private void drain(InputStream pipe, LineSplitter lines, boolean isOutput) throws IOException {
     byte[] buffer = new byte[LineWriter.BUFFER_BYTES];
-    // When the script exits, the JDK closes the pipe under this lock, and would lose what the
-    // script's own children have yet to write.
+    // Where the pipe is the JDK's, that closes it under this lock when the script exits, and would
+    // lose what the script's own children have yet to write.
     synchronized (pipe) {
       if (isOutput) {
         outputHeld.countDown();

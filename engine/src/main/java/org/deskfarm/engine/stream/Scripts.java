@@ -7,15 +7,19 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
-import org.deskfarm.engine.shipped.ShippedFiles;
+import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
-/** Runs one task's commands in its working folder, each as a filter from lines to lines. */
+/**
+ * Runs one task's commands, each as a filter from lines to lines. What Hadoop gives to a task, each
+ * process gets here: new folders, and its own copies of the shipped files.
+ */
 final class Scripts {
   /** Writes all of a script's input. */
   interface Feed {
@@ -28,8 +32,8 @@ final class Scripts {
   private final StreamingSettings settings;
   private final TaskContext context;
   private final LogTail log;
-  private final Path workingFolder;
-  private final Path temporaryFolder;
+  private final Path shipped;
+  private final Path scratch;
 
   Scripts(
       Task task,
@@ -37,15 +41,13 @@ final class Scripts {
       Path shipped,
       Path scratch,
       TaskContext context,
-      LogTail log)
-      throws IOException {
+      LogTail log) {
     this.task = task;
     this.settings = settings;
     this.context = context;
     this.log = log;
-    workingFolder = Files.createDirectory(scratch.resolve("work")).toAbsolutePath().normalize();
-    temporaryFolder = Files.createDirectory(scratch.resolve("tmp")).toAbsolutePath();
-    ShippedFiles.provide(shipped, workingFolder);
+    this.shipped = shipped;
+    this.scratch = scratch.toAbsolutePath().normalize();
   }
 
   /**
@@ -70,11 +72,26 @@ final class Scripts {
       input.flush();
       return input.lines();
     }
-    ProcessBuilder builder = describe(command, variables);
+    Path folder = Files.createTempDirectory(scratch, "script-");
+    try {
+      Path workingFolder = Files.createDirectory(folder.resolve("work"));
+      Path temporaryFolder = Files.createDirectory(folder.resolve("tmp"));
+      try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
+        ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
+        return runProcess(subject, builder, feed, tolerance, output);
+      }
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private long runProcess(
+      String subject, ProcessBuilder builder, Feed feed, Tolerance tolerance, LineSplitter output)
+      throws IOException {
     long memoryBytes = task.getProgram().getMemoryBytes();
     var errors = new LineSplitter(new StandardError(context, log), LogTail.CAPACITY);
-    try (InputPipe pipe = Platform.CURRENT.pipeInto(builder)) {
-      ProcessFamily family = start(subject, builder);
+    try (InputPipe pipe = Platform.CURRENT.pipeInto(builder);
+        ProcessFamily family = start(subject, builder)) {
       context.start();
       Tolerance ignorable = settings.unreadInputFails ? tolerance : Tolerance.ANY;
       var input = new ScriptInput(pipe, family.head(), ignorable, context);
@@ -108,7 +125,8 @@ final class Scripts {
     };
   }
 
-  private ProcessBuilder describe(List<String> command, Map<String, String> variables)
+  private ProcessBuilder describe(
+      List<String> command, Map<String, String> variables, Path workingFolder, Path temporaryFolder)
       throws IOException {
     ProcessBuilder builder = new ProcessBuilder().directory(workingFolder.toFile());
     Map<String, String> environment = builder.environment();

@@ -55,8 +55,7 @@ public final class StreamingTasks {
     return output.putAllCounters(context.counters()).build();
   }
 
-  StreamingTasks(Workload workload, Path shipped, TaskContext context, LogTail log)
-      throws IOException {
+  StreamingTasks(Workload workload, Path shipped, TaskContext context, LogTail log) {
     this.workload = workload;
     this.task = workload.getTask();
     this.context = context;

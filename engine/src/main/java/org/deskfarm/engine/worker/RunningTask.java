@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.Set;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.LogTail;
@@ -101,6 +102,10 @@ final class RunningTask {
 
   boolean cancelled() {
     return context.cancelled();
+  }
+
+  Set<String> changedCopies() {
+    return context.changedCopies();
   }
 
   WorkerReport.Builder report() {

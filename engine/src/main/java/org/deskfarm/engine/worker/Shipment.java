@@ -33,13 +33,16 @@ public final class Shipment {
   }
 
   public Shipment add(String name, byte[] content) throws IOException {
+    return add(ShippedFile.newBuilder().setName(name), content);
+  }
+
+  Shipment add(ShippedFile.Builder file, byte[] content) throws IOException {
     Manifest.Builder manifest = Manifest.newBuilder().setKey(ByteString.copyFrom(key));
     try (ChunkCutter cutter = new ChunkCutter(chunkSize, cut -> manifest.addChunks(store(cut)))) {
       cutter.write(content, 0, content.length);
     }
     String digest = HexFormat.of().formatHex(UnpackedCode.sha256().digest(content));
-    files.add(
-        ShippedFile.newBuilder().setName(name).setDigest(digest).setManifest(manifest).build());
+    files.add(file.setDigest(digest).setManifest(manifest).build());
     return this;
   }
 

@@ -7,6 +7,7 @@ import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.stream.StreamingTasks;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -28,9 +29,16 @@ final class TaskRunner {
 
   private TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)
       throws IOException {
+    if (!workload.getTask().getProgram().getJava().getSelfContained()) {
+      // It can start programs. They mustn't signal the peer, and are ended here if that is killed.
+      Platform.CURRENT.leaveProcessGroup();
+    }
     return workload.getTask().getProgram().hasJava()
         ? isolator.run(
-            workload.getTask(), shipped, loader -> JavaTasks.run(workload, loader, context))
+            workload.getTask(),
+            shipped,
+            context,
+            loader -> JavaTasks.run(workload, loader, context))
         : StreamingTasks.run(workload, shipped, context, log);
   }
 

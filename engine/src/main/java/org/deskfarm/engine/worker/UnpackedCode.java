@@ -79,7 +79,8 @@ final class UnpackedCode {
     Copy copy = take(code, workload, context);
     boolean intact = false;
     try {
-      intact = copy.inventory.changed(context).isEmpty() && !copy.inventory.hasAdditions();
+      intact =
+          copy.inventory.changed(context).isEmpty() && copy.inventory.writtenFolder().isEmpty();
       if (!intact) {
         retire(code, copy);
       }
@@ -96,6 +97,11 @@ final class UnpackedCode {
     if (changed.isPresent()) {
       retire(code, copy);
       throw ShippedFiles.changed(changed.get());
+    }
+    Optional<Path> written = copy.inventory.writtenFolder();
+    if (written.isPresent()) {
+      retire(code, copy);
+      throw ShippedFiles.writtenTo(written.get());
     }
   }
 
@@ -148,6 +154,7 @@ final class UnpackedCode {
         unseal(file, workload.getShippedList(), content, inventory, context);
         ShippedFiles.install(file, content, inventory, context);
       }
+      inventory.markComplete(inventory.folder());
       Optional<Path> changed = inventory.changed(context);
       if (changed.isPresent()) {
         throw ShippedFiles.changed(changed.get());

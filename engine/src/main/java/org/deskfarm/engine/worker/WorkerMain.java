@@ -107,6 +107,7 @@ public final class WorkerMain {
     TaskResult result = selfCheck.vouchFor(unchecked, job, System.nanoTime() - start);
     running.remove(attempt);
     var report = WorkerReport.newBuilder().setAttempt(attempt).setResult(result);
+    report.addAllChangedCopies(task.changedCopies());
     // The cause may be damage to the worker itself, which can look like any other failure.
     Blame blame = result.getFailure().getBlame();
     boolean suspect =

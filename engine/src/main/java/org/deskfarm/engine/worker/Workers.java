@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import org.deskfarm.engine.process.Folders;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A user's tasks share one worker, a thread each, so that the engine is compiled once; but a
  * Java task whose code could notice that has a worker to itself. If a shared worker dies nobody is
- * blamed: each of its tasks runs again in a worker of its own.
+ * blamed: each of its tasks runs again in a worker of its own. So does a task whose copy of a
+ * shipped file changed, unless that is one of its job's {@link Habits}.
  */
 public final class Workers implements AutoCloseable {
   /** Hears from a running task a few times a second, on the thread that called {@link #run}. */
@@ -46,6 +48,7 @@ public final class Workers implements AutoCloseable {
   private static final long STOP_MILLIS = 2000;
 
   private final WorkerPool pool;
+  private final Habits habits = new Habits();
   private volatile MemoryAllowance allowance;
 
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
@@ -82,13 +85,14 @@ public final class Workers implements AutoCloseable {
     }
     memory.take(task.getProgram());
     try {
-      TaskResult result = runIn(pool.acquire(task, runsAlone(task)), workload, listener);
-      if (result == null) {
+      WorkerReport first = runIn(pool.acquire(task, runsAlone(task)), workload, listener);
+      if (first == null) {
         suspectJob = task.getJob();
-        Folders.empty(Path.of(workload.getScratch()));
-        result = runIn(pool.acquire(task, true), secondRun(workload), listener);
+      } else if (first.getResult().getFailure().getBlame() == Blame.HOST
+          || habits.strange(task.getJob(), first.getChangedCopiesList()).isEmpty()) {
+        return first.getResult();
       }
-      return Objects.requireNonNull(result);
+      return runAgain(workload, listener, first == null ? List.of() : first.getChangedCopiesList());
     } catch (IOException e) {
       Blame blame = pool.isClosed() ? Blame.NOBODY : Blame.HOST;
       return failure(blame, "A worker could not be started: " + e.getMessage(), "");
@@ -97,14 +101,31 @@ public final class Workers implements AutoCloseable {
     }
   }
 
+  private TaskResult runAgain(Workload workload, Listener listener, List<String> changedBefore)
+      throws IOException, InterruptedException {
+    Task task = workload.getTask();
+    Folders.empty(Path.of(workload.getScratch()));
+    WorkerReport second =
+        Objects.requireNonNull(runIn(pool.acquire(task, true), secondRun(workload), listener));
+    habits.learn(task.getJob(), changedBefore, second.getChangedCopiesList());
+    List<String> strange = habits.strange(task.getJob(), second.getChangedCopiesList());
+    return strange.isEmpty()
+        ? second.getResult()
+        : failure(
+            Blame.HOST,
+            "The task's copy of the shipped file %s, perhaps by another program on this PC."
+                .formatted(strange.getFirst()),
+            second.getResult().getLog());
+  }
+
   private boolean runsAlone(Task task) {
     return Tenant.needsOwnWorker(task) || task.getJob() == suspectJob;
   }
 
-  /** Takes the upper half of the attempt's object ids: nothing is sealed twice under one id. */
+  /** Nothing is sealed twice under one id, and the upper half of an attempt's is for its fold. */
   private static Workload secondRun(Workload workload) {
     Workload.Builder again = workload.toBuilder();
-    again.getTaskBuilder().setAttempt(workload.getTask().getAttempt() + ObjectIds.PER_ATTEMPT / 2);
+    again.getTaskBuilder().setAttempt(workload.getTask().getAttempt() + ObjectIds.PER_ATTEMPT / 4);
     return again.build();
   }
 
@@ -142,7 +163,7 @@ public final class Workers implements AutoCloseable {
   }
 
   /** Null if the worker died and another task may have killed it. */
-  private @Nullable TaskResult runIn(Member worker, Workload workload, Listener listener)
+  private @Nullable WorkerReport runIn(Member worker, Workload workload, Listener listener)
       throws InterruptedException {
     Task task = workload.getTask();
     var silence = new Silence(task.getProgram().getTimeoutMillis());
@@ -158,8 +179,10 @@ public final class Workers implements AutoCloseable {
         switch (news) {
           case Report(WorkerReport report) when report.hasResult() -> {
             return Tenant.needsOwnWorker(task)
-                ? withOutput(report.getResult(), worker.process.takeOutput())
-                : report.getResult();
+                ? report.toBuilder()
+                    .setResult(withOutput(report.getResult(), worker.process.takeOutput()))
+                    .build()
+                : report;
           }
           case Report(WorkerReport report) -> {
             silence.heard(report);
@@ -168,17 +191,21 @@ public final class Workers implements AutoCloseable {
           }
           case Death death -> {
             ProcessTree.allowForDeparture(death.exitStatus());
-            return worker.wasShared() ? null : explain(death, task.getProgram(), log);
+            return worker.wasShared() ? null : lastReport(explain(death, task.getProgram(), log));
           }
           case null -> {}
         }
       }
-      return failure(Blame.PROGRAM, timedOut(task.getProgram()), log);
+      return lastReport(failure(Blame.PROGRAM, timedOut(task.getProgram()), log));
     } finally {
       last = last != null ? last : stop(worker.process, task.getAttempt(), inbox);
       worker.process.forget(task.getAttempt());
       pool.release(worker, last instanceof Report(WorkerReport report) && !report.getSpent());
     }
+  }
+
+  private static WorkerReport lastReport(TaskResult result) {
+    return WorkerReport.newBuilder().setResult(result).build();
   }
 
   /** Adds what the task's programs and native code printed. */

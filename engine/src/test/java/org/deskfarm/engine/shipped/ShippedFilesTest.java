@@ -1,6 +1,7 @@
 package org.deskfarm.engine.shipped;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,8 +31,9 @@ class ShippedFilesTest {
   @Test
   void zipsAndTarsUnpackUnderTheirNames() throws IOException {
     Path work = Files.createDirectory(folder.resolve("work"));
-    ShippedFiles.provide(install("zipped", zip("lib/a.txt")), work);
-    ShippedFiles.provide(install("tarred", tar("alias", "lib/a.txt", "./lib/a.txt")), work);
+    OwnCopies.provide(install("zipped", zip("lib/a.txt")), work, new TaskContext(0));
+    OwnCopies.provide(
+        install("tarred", tar("alias", "lib/a.txt", "./lib/a.txt")), work, new TaskContext(0));
 
     assertThat(work.resolve("zipped/lib/a.txt")).hasContent("rates");
     assertThat(work.resolve("tarred/alias")).hasContent("rates");
@@ -67,9 +69,11 @@ class ShippedFilesTest {
     var archive = ShippedFile.newBuilder().setName("lib").setArchive(true).build();
     ShippedFiles.install(archive, content, inventory, context);
     Path lib = inventory.folder().resolve("lib");
+    assertThat(Files.getPosixFilePermissions(lib)).doesNotContain(OWNER_WRITE);
+    lib.toFile().setWritable(true);
     Files.createFile(Files.createDirectory(lib.resolve("__pycache__")).resolve("a.pyc"));
     assertThat(inventory.changed(context)).isEmpty();
-    assertThat(inventory.hasAdditions()).isFalse();
+    assertThat(inventory.writtenFolder()).isEmpty();
 
     Files.delete(lib.resolve("a.txt"));
     Files.writeString(lib.resolve("a.txt"), "dates");

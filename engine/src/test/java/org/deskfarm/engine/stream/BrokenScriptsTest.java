@@ -143,17 +143,19 @@ class BrokenScriptsTest {
     assertThat(job.run(0)).containsExactly("x\t\nlate\t\n");
   }
 
-  @Test
-  void anIdleLeftoverThatMayStillWriteFailsTheTask() throws IOException {
-    job.input("x\n").mapper("sh -c '(sleep 600; echo late) & echo $! >&2; cat'");
+  @ParameterizedTest
+  @ValueSource(strings = {"(sleep 600; echo late)", "env -i sleep 600", "env -i setsid sleep 600"})
+  void anIdleLeftoverThatMayStillWriteFailsTheTask(String leftover) throws IOException {
+    job.input("x\n").mapper("sh -c '" + leftover + " & echo $! >&2; cat'");
     assertFails(0, Blame.PROGRAM, "may still write to its output");
     assertThat(ProcessHandle.of(Long.parseLong(job.log.text().strip()))).isEmpty();
   }
 
-  @Test
-  void anIdleLeftoverThatCannotWriteIsEnded() throws IOException {
-    String output =
-        job.input("x\n").mapper("sh -c 'sleep 600 >/dev/null & read x; echo $!'").run(0).getFirst();
+  @ParameterizedTest
+  @ValueSource(strings = {"sleep 600 >/dev/null", "env -i sleep 600 >/dev/null 2>&1"})
+  void anIdleLeftoverThatCannotWriteIsEnded(String leftover) throws IOException {
+    job.input("x\n").mapper("sh -c '" + leftover + " & read x; sleep 0.2; echo $!'");
+    String output = job.run(0).getFirst();
     assertThat(ProcessHandle.of(Long.parseLong(output.strip()))).isEmpty();
   }
 

@@ -143,23 +143,25 @@ class StreamingContractTest {
   }
 
   @Test
-  void eachFileOfAMapGetsAFreshProcessThatKnowsItsName() throws IOException {
+  void eachSplitOfAMapGetsAFreshProcessThatKnowsItsName() throws IOException {
     job.input("/in/a", "1\n2\n3\n", 4).input("/in/b", "4\n", 4).set("my.rate-x", "7");
     job.mapper(
         "sh -c 'echo $mapreduce_map_input_file $(wc -l) $my_rate_x $OWN $mapreduce_task_ismap'");
     job.program.getStreamingBuilder().putEnvironment("OWN", "mine");
 
-    assertThat(runAsOneMap()).isEqualTo("/in/a 3 7 mine true\t\n/in/b 1 7 mine true\t\n");
+    assertThat(runAsOneMap())
+        .isEqualTo("/in/a 2 7 mine true\t\n/in/a 1 7 mine true\t\n/in/b 1 7 mine true\t\n");
   }
 
   @Test
-  void combinedFilesShareAProcessOnlyIfTheyShareAHeader() throws IOException {
+  void combinedFilesShareAProcessOnlyWhileTheyShareAHeader() throws IOException {
     job.input("/in/a", "x\n1\n", 99).input("/in/b", "y\n2\n", 99).input("/in/c", "x\n3", 99);
     job.set(HadoopNames.INPUT_FORMAT, "org.apache.hadoop.mapred.lib.CombineTextInputFormat");
     job.mapper("sh -c 'echo $mapreduce_map_input_file $stream_csv_header $(cat)'");
     assertThat(runAsOneMap()).isEqualTo("x 1 y 2 x 3\t\n");
     job.program.setRecords(RecordKind.CSV_ROWS);
-    assertThat(runAsOneMap()).isEqualTo("x 1 3\t\ny 2\t\n");
+    job.input("/in/d", "x\n4", 99);
+    assertThat(runAsOneMap()).isEqualTo("x 1\t\ny 2\t\nx 3 4\t\n");
   }
 
   @Test

@@ -19,12 +19,15 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
@@ -109,14 +114,16 @@ class WorkersTest {
   }
 
   @Test
-  void aJobSeesItsFilesButNotOurLibrariesAndRunsAtLowPriorityInOurGroup() throws Exception {
+  void aJobSeesItsFilesButNotOurLibrariesAndRunsAtLowPriorityInOurSession() throws Exception {
     program.getJavaBuilder().setSelfContained(false);
     List<String> lines = output(run(antic(Antics.LOOK_AROUND))).lines().toList();
 
     assertThat(lines).startsWith("4%", "libraries false", "engine false");
-    List<String> worker = stat(Long.parseLong(lines.getLast()));
+    long process = new Running(antic(Antics.SLEEP)).processes.getFirst();
+    List<String> worker = stat(process);
     List<String> own = stat(ProcessHandle.current().pid());
-    assertThat(worker.get(2)).as("process group").isEqualTo(own.get(2));
+    assertThat(worker.get(2)).as("process group").isEqualTo(Long.toString(process));
+    assertThat(worker.get(3)).as("session").isEqualTo(own.get(3));
     assertThat(Integer.parseInt(worker.get(16))).as("niceness").isGreaterThanOrEqualTo(10);
   }
 
@@ -217,13 +224,22 @@ class WorkersTest {
   }
 
   @Test
-  void nothingOutlivesAKilledPeerNotEvenAScriptsDaemon() throws Exception {
+  void aSignalToAScriptsGroupReachesNeitherItsWorkerNorItsPeer() throws Exception {
+    Process peer = standInPeer(script("trap '' TERM; kill 0; sleep 0.5; echo done"));
+
+    assertThat(peer.inputReader().lines().toList()).endsWith("succeeded");
+    assertThat(peer.waitFor()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-"})
+  void nothingOutlivesAKilledPeerNotEvenAScriptsDaemon(String wholeGroup) throws Exception {
     String script =
         "daemon=$(sleep 600 >/dev/null & echo $!); echo reporter:status:$PPID $$ $daemon >&2; sleep"
             + " 600";
     Process peer = standInPeer(script(script));
     List<Long> processes = awaitStatus(peer, 3);
-    peer.destroyForcibly();
+    signal("KILL", Long.parseLong(wholeGroup + peer.pid()));
 
     for (long process : processes) {
       awaitEnd(process);
@@ -304,6 +320,47 @@ class WorkersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lib/rows", "lib/deep/rows", "lib/../rows"})
+  void aResultDoesNotCountIfAFileWasMadeInASharedFolderHoweverBriefly(String file)
+      throws Exception {
+    var folderOfOne = ShippedFile.newBuilder().setName("lib").setArchive(true);
+    var zipped = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(zipped)) {
+      zip.putNextEntry(new ZipEntry("deep/table"));
+    }
+    shipment.add(folderOfOne, zipped.toByteArray());
+
+    for (String tidying : List.of("true", "rm " + file)) {
+      String write = "chmod u+w lib/ lib/deep; echo 1 >%s; %s".formatted(file, tidying);
+      assertBlames(run(script(write)), Blame.PROGRAM, "which tasks share");
+    }
+    assertThat(output(run(script("echo $(ls lib lib/deep)"))))
+        .isEqualTo("lib: deep lib/deep: table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {": >rates.txt", "rm rates.txt", "echo 9% >rates.txt"})
+  void aTaskWhoseOwnCopyMetAnAccidentRunsAgain(String accident) throws Exception {
+    String once = "mkdir %s 2>/dev/null && %s".formatted(folder.resolve("happened"), accident);
+
+    assertThat(output(run(script(once + "; echo $(cat rates.txt)")))).isEqualTo("4%");
+  }
+
+  @Test
+  void aJobThatAlwaysChangesItsCopyRunsOnlyOneTaskTwiceAndIsStillGuarded() throws Exception {
+    Path runs = folder.resolve("runs");
+    String edit = "echo >>%s; echo ' more' >>rates.txt; cat rates.txt".formatted(runs);
+    for (int task = 0; task < 3; task++) {
+      assertThat(output(run(script(edit)))).isEqualTo("4% more");
+    }
+    assertThat(Files.readAllLines(runs)).hasSize(4);
+
+    String twoAccidents =
+        "mkdir %s 2>/dev/null && rm rates.txt || : >rates.txt".formatted(folder.resolve("first"));
+    assertBlames(run(script(twoAccidents)), Blame.HOST, "rates.txt was emptied");
+  }
+
   /** The worker's one copy. */
   private Path unpackedRates() throws IOException {
     try (var files = Files.walk(folder.resolve("workers"))) {
@@ -357,9 +414,11 @@ class WorkersTest {
     return bytes.toString(UTF_8).strip();
   }
 
+  /** It has a session of its own, so that no signal to a group reaches the tests. */
   private Process standInPeer(Workload workload) throws IOException {
     Process peer =
         new ProcessBuilder(
+                "setsid",
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-cp",
                 System.getProperty("java.class.path"),

@@ -9,7 +9,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.engine.process.Folders;
@@ -49,13 +48,8 @@ public final class LocalPeer {
   /** Crashes it and destroys its disk. */
   public void wipe() throws IOException, InterruptedException {
     crash();
-    if (Files.exists(layout.disk(number))) {
-      try (Stream<Path> files = Files.walk(layout.disk(number))) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
-    }
+    Folders.empty(layout.disk(number));
+    Files.deleteIfExists(layout.disk(number));
   }
 
   /** Copies a stopped peer's disk to a folder, in place of whatever was there. */
@@ -74,7 +68,12 @@ public final class LocalPeer {
     if (Files.exists(from)) {
       try (Stream<Path> files = Files.walk(from)) {
         for (Path file : files.toList()) {
-          Files.copy(file, to.resolve(from.relativize(file)), COPY_ATTRIBUTES, NOFOLLOW_LINKS);
+          Path target = to.resolve(from.relativize(file));
+          Files.copy(file, target, COPY_ATTRIBUTES, NOFOLLOW_LINKS);
+          if (Files.isDirectory(target, NOFOLLOW_LINKS)) {
+            // A shipped folder is read-only, and has yet to be filled.
+            target.toFile().setWritable(true);
+          }
         }
       }
     }

@@ -1,6 +1,6 @@
 package org.deskfarm.lab.local;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.File;
 import java.io.IOException;
@@ -10,14 +10,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.engine.process.LinuxProcess;
 import org.deskfarm.net.PrivateFiles;
 import org.deskfarm.peer.tasks.PieceMemory;
 
 /**
- * A local peer and its tasks, as Linux sees them. Process ids are reused, so the id on file counts
- * only while a member of that group works in one of the peer's folders.
+ * A local peer and its tasks, as Linux sees them: its session, and all that descends from that.
+ * Process ids are reused, so the id on file counts only while one of them works in one of the
+ * peer's folders.
  */
 final class ProcessGroup {
   /** What a group can be sent. */
@@ -66,29 +69,45 @@ final class ProcessGroup {
 
   /** Does nothing if no process of the peer is left. */
   void signal(Signal signal) throws IOException, InterruptedException {
-    long group = leader();
-    if (worksHere(group) || members(group).anyMatch(this::worksHere)) {
-      // Straight after a start, the process may not lead its group yet.
-      String script = "kill -s $0 -- -$1 || kill -s $0 $1";
-      new ProcessBuilder("sh", "-c", script, signal.name(), Long.toString(group))
-          .redirectError(Redirect.DISCARD)
-          .start()
-          .waitFor();
+    send(signal, members());
+    if (signal == Signal.STOP) {
+      // A script may have started meanwhile.
+      send(signal, members());
     }
   }
 
   /** Returns once no process of the peer holds a port or a file. */
   void kill() throws IOException, InterruptedException {
-    long group = leader();
-    boolean ours = worksHere(group) || members(group).anyMatch(this::worksHere);
-    if (ours) {
-      signal(Signal.KILL);
-      if (!await(() -> members(group).findAny().isEmpty(), DYING_TIME)) {
-        throw new IOException("peer " + peer + " (process group " + group + ") won't end");
+    List<LinuxProcess> left = members();
+    long leader = leader();
+    Set<Long> sessions =
+        left.stream().map(each -> each.pid() == leader ? leader : each.session()).collect(toSet());
+    long deadline = System.nanoTime() + DYING_TIME.toNanos();
+    while (!left.isEmpty()) {
+      if (System.nanoTime() - deadline >= 0) {
+        throw new IOException("peer " + peer + " (session " + leader + ") won't end");
       }
+      send(Signal.KILL, left);
+      left = all().filter(each -> sessions.contains(each.session())).toList();
     }
     PieceMemory.freeAbandoned();
     Files.deleteIfExists(layout.pid(peer));
+  }
+
+  private void send(Signal signal, List<LinuxProcess> members)
+      throws IOException, InterruptedException {
+    if (!members.isEmpty()) {
+      List<String> command =
+          new ArrayList<>(List.of("sh", "-c", "kill -s $0 -- $@", signal.name()));
+      long leader = leader();
+      members.stream()
+          // Straight after a start, the peer may still be in the group of whoever started it.
+          .map(each -> each.pid() == leader && each.group() != leader ? leader : -each.group())
+          .map(String::valueOf)
+          .distinct()
+          .forEach(command::add);
+      new ProcessBuilder(command).redirectError(Redirect.DISCARD).start().waitFor();
+    }
   }
 
   /** Whether the peer ended by itself in time. */
@@ -115,26 +134,28 @@ final class ProcessGroup {
     }
   }
 
-  private static LongStream members(long group) {
-    return group == 0
-        ? LongStream.empty()
-        : ProcessHandle.allProcesses()
-            .mapToLong(ProcessHandle::pid)
-            .filter(pid -> isIn(pid, group));
+  /** None if the id on file is no longer the peer's. */
+  private List<LinuxProcess> members() {
+    long leader = leader();
+    if (leader == 0) {
+      return List.of();
+    }
+    List<LinuxProcess> all = all().toList();
+    List<LinuxProcess> members = new ArrayList<>(all);
+    members.removeIf(each -> each.session() != leader && each.pid() != leader);
+    for (int next = 0; next < members.size(); next++) {
+      long parent = members.get(next).pid();
+      all.stream()
+          .filter(each -> each.parent() == parent && !members.contains(each))
+          .forEach(members::add);
+    }
+    return members.stream().anyMatch(each -> worksHere(each.pid())) ? members : List.of();
   }
 
-  /** A zombie is in no group, once its last thread has ended. */
-  private static boolean isIn(long pid, long group) {
-    try {
-      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
-      // After the name come the state, the parent and the group; the 18th field counts threads.
-      String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", 19);
-      return fields.length > 17
-          && Long.parseLong(fields[2]) == group
-          && !(fields[0].equals("Z") && Integer.parseInt(fields[17]) <= 1);
-    } catch (IOException _) {
-      return false;
-    }
+  private static Stream<LinuxProcess> all() {
+    return ProcessHandle.allProcesses()
+        .flatMap(process -> LinuxProcess.of(process.pid()).stream())
+        .filter(process -> !process.ended());
   }
 
   private static boolean await(BooleanSupplier condition, Duration patience)

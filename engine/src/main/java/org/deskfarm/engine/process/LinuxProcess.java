@@ -1,0 +1,36 @@
+package org.deskfarm.engine.process;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * What Linux says of a process.
+ *
+ * @param ended whether it is a zombie whose last thread has gone
+ */
+public record LinuxProcess(long pid, long parent, long group, long session, boolean ended) {
+  /** Empty if there is no such process. */
+  public static Optional<LinuxProcess> of(long pid) {
+    String stat;
+    try {
+      stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
+    } catch (IOException gone) {
+      return Optional.empty();
+    }
+    // After the name come the state, parent, group and session; the 18th field counts threads.
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", 19);
+    return fields.length < 18
+        ? Optional.empty()
+        : Optional.of(
+            new LinuxProcess(
+                pid,
+                Long.parseLong(fields[1]),
+                Long.parseLong(fields[2]),
+                Long.parseLong(fields[3]),
+                fields[0].equals("Z") && Integer.parseInt(fields[17]) <= 1));
+  }
+}

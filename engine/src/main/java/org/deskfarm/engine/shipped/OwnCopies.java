@@ -1,0 +1,102 @@
+package org.deskfarm.engine.shipped;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.deskfarm.engine.TaskContext;
+
+/**
+ * The shipped files as one script or Java task finds them in its working folder. It may change
+ * them, and so may a virus scanner: closing this tells the context what became of them.
+ */
+public final class OwnCopies implements AutoCloseable {
+  private record Copy(Path original, Path path, FileTime modified) {}
+
+  private final Path workingFolder;
+  private final TaskContext context;
+  private final List<Copy> copies = new ArrayList<>();
+
+  private OwnCopies(Path workingFolder, TaskContext context) {
+    this.workingFolder = workingFolder;
+    this.context = context;
+  }
+
+  /** Makes the installed files appear in a working folder. */
+  public static OwnCopies provide(Path installed, Path workingFolder, TaskContext context)
+      throws IOException {
+    var own = new OwnCopies(workingFolder, context);
+    try (Stream<Path> entries = Files.list(installed)) {
+      for (Path entry : entries.toList()) {
+        Path target = workingFolder.resolve(entry.getFileName());
+        if (Files.exists(target, NOFOLLOW_LINKS)) {
+          continue;
+        }
+        if (Files.isRegularFile(entry) && Files.size(entry) <= ShippedFiles.COPY_LIMIT) {
+          own.copy(entry, target);
+        } else {
+          own.link(entry, target);
+        }
+      }
+    }
+    return own;
+  }
+
+  @Override
+  public void close() {
+    for (Copy copy : copies) {
+      fate(copy)
+          .ifPresent(
+              fate -> context.copyChanged(workingFolder.relativize(copy.path) + " was " + fate));
+    }
+  }
+
+  private void copy(Path file, Path target) throws IOException {
+    Files.copy(file, target, COPY_ATTRIBUTES);
+    if (Files.isRegularFile(file)) {
+      note(file, target);
+      if (Files.mismatch(file, target) >= 0) {
+        throw ShippedFiles.changed(file.getFileName());
+      }
+    }
+  }
+
+  private void link(Path entry, Path target) throws IOException {
+    try {
+      Files.createSymbolicLink(target, entry);
+    } catch (FileSystemException windowsWantsAPrivilege) {
+      try (Stream<Path> paths = Files.walk(entry)) {
+        for (Path path : paths.toList()) {
+          copy(path, target.resolve(entry.relativize(path)));
+        }
+      }
+      return;
+    }
+    note(entry, target);
+  }
+
+  private void note(Path original, Path path) throws IOException {
+    copies.add(new Copy(original, path, Files.getLastModifiedTime(path, NOFOLLOW_LINKS)));
+  }
+
+  /** Empty if it is as it was provided. */
+  private static Optional<String> fate(Copy copy) {
+    try {
+      if (Files.getLastModifiedTime(copy.path, NOFOLLOW_LINKS).equals(copy.modified)
+          && Files.mismatch(copy.original, copy.path) < 0) {
+        return Optional.empty();
+      }
+      return Optional.of(Files.size(copy.path) == 0 ? "emptied" : "changed");
+    } catch (IOException goneOrLocked) {
+      return Optional.of("removed");
+    }
+  }
+}
