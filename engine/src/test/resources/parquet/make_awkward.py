@@ -46,3 +46,19 @@ patch(levels, b"\x04\x00\x00\x00\x40\x00\x40\x01", bytes(4) + b"\xff" * 4)
 
 # The page's header says that it has 62 bytes, where its column has room for 30.
 patch(write("overlong-page", {"claim": [1, 2, 3]}, **PLAIN), b"\x15\x3c\x15\x3c", b"\x15\x3c\x15\x7c")
+
+write("accents", {"broker": ["Zoë"]})
+write("one-column", {"paid": [10, None, 30]})
+# From 32,767 categories on, fastparquet gives each row's category in 32 bits.
+pd.DataFrame({"policy": pd.Categorical([5], range(33_000))}).to_parquet("many-categories.parquet", engine="fastparquet",
+                                                                        compression="zstd")
+
+# A page as Hadoop frames LZ4: two lengths, and a block as long as the 20 bytes that it unpacks to, which are 7, 7, 8, 9
+# and 5. It takes the place of a plain page of seven numbers, and the header and footer are then corrected.
+framed = write("lz4-framed", pa.table([[0x55555555] * 7], pa.schema([pa.field("digit", pa.int32(), False)])), **PLAIN)
+block = b"\x40\x07\0\0\0\x04\0" + b"\xc0\x08\0\0\0\x09\0\0\0\x05\0\0\0"
+patch(framed, b"\x55" * 28, b"\0\0\0\x14" * 2 + block)
+patch(framed, b"\x15\x38\x15\x38\x2c\x15\x0e", b"\x15\x28\x15\x38\x2c\x15\x0a")
+patch(framed, b"digit\x15\x00", b"digit\x15\x0a")
+framed.write_bytes(framed.read_bytes().replace(b"\x16\x0e", b"\x16\x0a"))
+assert pq.read_table(framed)["digit"].to_pylist() == [7, 7, 8, 9, 5]

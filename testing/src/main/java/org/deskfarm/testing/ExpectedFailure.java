@@ -25,6 +25,7 @@ final class ExpectedFailure
       ExtensionContext context)
       throws Throwable {
     KnownBug bug = bugOf(context);
+    Pattern expected = Pattern.compile(bug.failsWith(), Pattern.DOTALL);
     Throwable failure = failureOf(test, bug);
     if (failure instanceof TestAbortedException) {
       throw failure;
@@ -32,7 +33,7 @@ final class ExpectedFailure
     if (failure == null) {
       throw surprise(context, "did not show. If it is fixed, delete the annotation", null);
     }
-    if (!matches(failure, Pattern.compile(bug.failsWith(), Pattern.DOTALL))) {
+    if (!matches(failure, expected)) {
       throw surprise(context, "was not reached, as its test failed with " + failure, failure);
     }
     throw new TestAbortedException(

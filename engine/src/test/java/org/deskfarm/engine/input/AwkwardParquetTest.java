@@ -1,7 +1,9 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.function.Function;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
@@ -165,6 +168,62 @@ class AwkwardParquetTest {
                 content.capacity(),
                 100))
         .isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_many_categories_read_as_first",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A pandas categorical of 32,767 categories or more, saved by fastparquet, is read as its"
+              + " first category in every row.",
+      failsWith = "but was: ..0")
+  void categoriesThatAreNumberedIn32BitsAreTold() throws IOException {
+    assertReadOrRefused(() -> texts(file("many-categories"), "policy"), "[5]", "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_lz4_page_read_as_stored",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A sound Parquet file with LZ4 pages, as Spark and Hive write it, can give garbage"
+              + " numbers.",
+      failsWith = "but was: ..1856")
+  void anLz4BlockAsLongAsItsContentIsUnpacked() throws IOException {
+    assertReadOrRefused(() -> texts(file("lz4-framed"), "digit"), "[7, 7, 8, 9, 5]", "in.parquet");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_hides_mixed_encodings",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A job over a Parquet file and a windows-1252 CSV file makes two keys of one accented"
+              + " word.",
+      failsWith = "Expecting code to raise a throwable")
+  void parquetCountsAsUtf8BesideAFileThatIsNot() throws IOException {
+    Source parquet = Source.ofBytes("in.parquet", file("accents"));
+    Source excel = Source.ofBytes("in.csv", "broker\nZoë\n".getBytes(ISO_8859_1));
+
+    assertThatThrownBy(() -> Records.plainRows(Records.DEFAULTS, parquet, excel))
+        .hasMessageContaining("UTF-8");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "table_writes_empty_value_as_blank_line",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "`get --table` of one column writes each null as a blank line, which CSV readers skip.",
+      failsWith = "to contain exactly")
+  void aNullAloneInItsRowIsNoBlankLine() throws IOException {
+    var table = new ByteArrayOutputStream();
+    var export = new CsvExport(Records.DEFAULTS, table);
+    export.add(Source.ofBytes("in.parquet", file("one-column")));
+    export.finish();
+
+    assertThat(table.toString(UTF_8).lines()).containsExactly("paid", "10", "\"\"", "30");
   }
 
   private interface Reading {

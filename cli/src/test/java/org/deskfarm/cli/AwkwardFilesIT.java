@@ -1,0 +1,234 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** Files and folders of input that are sound but unusual, or not what they seem. */
+final class AwkwardFilesIT extends OnOneFarm {
+  private static final Path PARQUET =
+      Deskfarm.LAUNCHER.resolveSibling("engine/src/test/resources/parquet");
+
+  @Test
+  @KnownBug(
+      slug = "parquet_page_past_column_spins",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "A Parquet page that runs past its column's end keeps `get --table` or a job spinning for"
+              + " ever.",
+      failsWith = "the command has ended")
+  void aPageThatOverrunsItsColumnIsReadOrRefused() throws Exception {
+    farm.ok("put", PARQUET.resolve("overlong-page.parquet"), "/overlong.parquet");
+
+    Deskfarm get = begin("get", "--table", "/overlong.parquet", "overlong.csv");
+
+    assertThat(get.process.waitFor(Duration.ofSeconds(15))).as("the command has ended").isTrue();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_empty_row_group_fails_when_cut",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A sound Parquet file with an empty row group fails its job if it is larger than a"
+              + " chunk.",
+      failsWith = "points outside its row groups")
+  void anEmptyRowGroupIsPassedOverInAFileOfSeveralChunks() throws Exception {
+    farm.ok("put", PARQUET.resolve("empty-group.parquet"), "/batches.parquet", "--chunk-size=200");
+
+    claimsIn("/batches.parquet").expect(0);
+
+    assertThat(farm.lines("/batches.parquet.out")).hasSize(16).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "table_refuses_trailing_delimiter",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "`get --table` refuses two files with the same columns if one ends each line with a"
+              + " delimiter.",
+      failsWith = "one table needs the same columns")
+  void aDelimiterAtTheEndOfEachLineMakesNoOtherTable() throws Exception {
+    write("months/may.csv", "claim,paid\n7,70\n");
+    write("months/june.csv", "claim,paid,\n8,80,\n");
+    farm.ok("put", "months", "/months");
+
+    farm.ok("get", "--table", "/months", "months.csv");
+
+    assertThat(Files.readAllLines(folder.resolve("months.csv"))).endsWith("8,80", "7,70");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "unfinished_downloads_are_read",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A job reads the unfinished downloads of Firefox, Edge and Safari beside the whole file,"
+              + " so rows count twice.",
+      failsWith = "Expected size: 2 but was")
+  void everyBrowsersUnfinishedDownloadIsLeftOut() throws Exception {
+    write("downloads/may.csv", "claim\n1\n2\n");
+    for (String name :
+        List.of("may.a1B2c3D4.csv.part", "may.csv.q8w7e6r.partial", "may.csv.download/may.csv")) {
+      write("downloads/" + name, "claim\n1\n");
+    }
+    farm.ok("put", "downloads", "/downloads");
+
+    claimsIn("/downloads").expect(0);
+
+    assertThat(farm.lines("/downloads.out")).hasSize(2);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "hive_folder_columns_dropped",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "`get --table` drops, without a word, a column that a partitioned table keeps in its"
+              + " folders' names, such as `year=2025`.",
+      failsWith = "to contain:.*2025")
+  void aColumnInTheFoldersNamesIsInTheTable() throws Throwable {
+    write("parted/year=2025/part-0.csv", "claim\n1\n");
+    write("parted/year=2026/part-0.csv", "claim\n1\n");
+    farm.ok("put", "parted", "/parted");
+
+    assertDoneOrRefused(
+        farm.run("get", "--table", "/parted", "parted.csv"),
+        "year",
+        () -> assertThat(Files.readString(folder.resolve("parted.csv"))).contains("2025", "2026"));
+  }
+
+  @Test
+  @KnownBug(
+      slug = "table_with_own_log_read_whole",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A folder that is a Delta table is read whole, so rows that its log has replaced count"
+              + " too.",
+      failsWith = "Expected size: 16 but was: 32")
+  void aFileThatATablesLogHasRemovedIsNotRead() throws Throwable {
+    write("delta/_delta_log/00000000000000000000.json", "{\"add\":{\"path\":\"old.parquet\"}}\n");
+    write(
+        "delta/_delta_log/00000000000000000001.json",
+        "{\"remove\":{\"path\":\"old.parquet\"}}\n{\"add\":{\"path\":\"new.parquet\"}}\n");
+    for (String name : List.of("old.parquet", "new.parquet")) {
+      Files.copy(PARQUET.resolve("empty-group.parquet"), folder.resolve("delta").resolve(name));
+    }
+    farm.ok("put", "delta", "/delta");
+
+    assertDoneOrRefused(
+        claimsIn("/delta"), "_delta_log", () -> assertThat(farm.lines("/delta.out")).hasSize(16));
+  }
+
+  @Test
+  @KnownBug(
+      slug = "folder_with_icon_file_refused",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A folder with macOS's `Icon` file, whose name ends in a carriage return, can't be put.",
+      failsWith = "exit status.*Icon")
+  void aFolderWithACustomIconIsStored() throws Exception {
+    write("mac/Icon\r", "");
+    write("mac/may.csv", "claim\n");
+
+    farm.ok("put", "mac", "/mac");
+
+    assertThat(farm.lines("/mac/may.csv")).containsExactly("claim");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "links_skip_drops_real_file",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "`put --links skip` can store a file under the link that it says it skipped, and not in"
+              + " its real folder.",
+      failsWith = "/linked/real/old.csv")
+  void aSkippedLinkTakesNoFileFromItsFolder() throws Exception {
+    Path real = write("linked/real/new.csv", "new\n").getParent();
+    Files.createSymbolicLink(real.resolve("old.csv"), write("elsewhere/old.csv", "old\n"));
+    Files.createSymbolicLink(real.resolveSibling("alias"), real.getFileName());
+
+    farm.ok("put", "linked", "/linked", "--links=skip");
+
+    assertThat(farm.lines("/linked/real/old.csv")).containsExactly("old");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "put_acks_mix_of_mapped_file",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "`put` can store a mix of two versions of a file that a program is changing through a"
+              + " memory map.",
+      failsWith = "the end's version less the start's")
+  void aFileThatChangesThroughAMapIsRefusedOrOfOneVersion() throws Throwable {
+    int size = 30_000_000;
+    try (var file =
+        FileChannel.open(
+            Samples.random(folder.resolve("mapped"), size),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE)) {
+      ByteBuffer map = file.map(FileChannel.MapMode.READ_WRITE, 0, size);
+      Deskfarm put = begin("put", "mapped", "/mapped", "--chunk-size=1MB");
+      for (long version = 0; put.process.isAlive(); version++) {
+        map.putLong(size - Long.BYTES, version).putLong(0, version);
+        Thread.sleep(1);
+      }
+
+      assertDoneOrRefused(
+          put.await(),
+          "mapped",
+          () -> {
+            var stored = ByteBuffer.wrap(Files.readAllBytes(farm.ok("cat", "/mapped").outFile()));
+            assertThat(stored.getLong(size - Long.BYTES) - stored.getLong(0))
+                .as("the end's version less the start's")
+                .isBetween(0L, 1L);
+          });
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "put_commit_over_256mb_times_out",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "A put of very many files with a long `--columns` sends all its data and then times out,"
+              + " at every try.",
+      failsWith = "did not answer within",
+      seconds = 120)
+  void aPutWhoseFilesAllHaveLongColumnsIsStoredOrRefused() throws Exception {
+    for (int file = 0; file < 2_800; file++) {
+      write("wide/" + file + ".csv", "1\n");
+    }
+    String columns =
+        IntStream.range(0, 1_000).mapToObj("c%099d"::formatted).collect(Collectors.joining(","));
+
+    Deskfarm.Result put = farm.run("put", "wide", "/wide", "--timeout=10s", "--columns", columns);
+
+    assertThat(put.status()).as(put.err()).isIn(0, 1);
+  }
+
+  private static Deskfarm.Result claimsIn(String input) throws Exception {
+    return farm.run(
+        "stream",
+        "--mapper=cat",
+        "--csv-columns=claim",
+        "--input",
+        input,
+        "--output",
+        input + ".out");
+  }
+}

@@ -1,0 +1,181 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** Commands in surroundings that are a little wrong, and at the edges of what they accept. */
+final class CommandEdgesIT extends OnOneFarm {
+  @Test
+  @KnownBug(
+      slug = "missing_locale_garbles_arguments",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "If one LC_* variable names a locale that isn't installed, every accented argument is"
+              + " garbled, and commands still exit 0.",
+      failsWith = "to contain:.*Zo")
+  void anAccentSurvivesALocaleThatIsNotInstalled() throws Throwable {
+    write("zoe", "a\n");
+
+    assertDoneOrRefused(
+        bash(
+            "env -u LC_ALL -u LC_CTYPE LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8 deskfarm put zoe"
+                + " $'/staff/Zo\\xc3\\xab'"),
+        "locale",
+        () -> assertThat(farm.ok("ls", "/staff").out()).contains("Zoë"));
+  }
+
+  @Test
+  @KnownBug(
+      slug = "non_utf8_store_names_collide",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "Two store names that are typed in Latin-1 can become one, so `put --replace` replaces"
+              + " the wrong file.",
+      failsWith = "to contain:.*first")
+  void twoNamesInAnotherEncodingDoNotBecomeOne() throws Exception {
+    write("first", "first\n");
+    write("second", "second\n");
+
+    Deskfarm.Result puts =
+        bash(
+            "deskfarm put first $'/Ren\\xe9' && deskfarm put --replace second $'/Ren\\xe8' &&"
+                + " deskfarm cat $'/Ren\\xe9'");
+
+    assertThat(puts.out() + puts.err()).contains(puts.status() == 0 ? "first\n" : "UTF-8");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "put_from_closed_stdin_stores_runtime",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "`put -` with standard input closed can store a file of the Java runtime, or crash.",
+      failsWith = "the status|the size")
+  void aClosedStandardInputIsEmptyOrRefused() throws Exception {
+    farm.ok("put", write("rates", "old\n"), "/rates");
+
+    Deskfarm.Result put = bash("deskfarm put --replace - /rates <&-");
+
+    assertThat(put.status()).as("the status").isIn(0, 1, 2);
+    assertThat(Files.size(farm.ok("cat", "/rates").outFile())).as("the size").isLessThan(5);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "trash_empty_succeeds_without_discarding",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "`trash empty` of a pattern, or of a file in a removed folder, exits 0 and discards"
+              + " nothing.",
+      failsWith = "the file that was said to be discarded")
+  void whatTrashEmptyAcceptsCannotBeRestored() throws Throwable {
+    farm.ok("put", write("private", "private\n"), "/cases/private");
+    farm.ok("rm", "-r", "/cases");
+
+    assertDoneOrRefused(
+        farm.run("trash", "empty", "/cases/private"),
+        "/cases",
+        () -> {
+          farm.run("trash", "restore", "/cases");
+          assertThat(farm.run("cat", "/cases/private").out())
+              .as("the file that was said to be discarded")
+              .isEmpty();
+        });
+  }
+
+  @Test
+  @KnownBug(
+      slug = "get_interrupted_leaves_hidden_folder",
+      rank = Rank.BROKEN_PROMISE,
+      summary = "Ctrl-C during the `get` of many files can leave its hidden folder behind.",
+      failsWith = ".deskfarm-get-")
+  void anInterruptedGetOfManyFilesLeavesNothing() throws Exception {
+    for (int file = 0; file < 4_000; file++) {
+      write("many/%02d/%d/claim".formatted(file / 100, file), "x");
+    }
+    farm.ok("put", "many", "/many");
+
+    for (int turn = 1; turn <= 4; turn++) {
+      assertThat(afterInterruptedGet("/many", "0" + turn).toFile().list()).isSubsetOf("copy");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "get_interrupted_shows_partial_tree",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "Ctrl-C during the `get` of a tree with many empty folders can leave a part of it under"
+              + " the final name.",
+      failsWith = "entries under the final name")
+  void anInterruptedGetOfManyFoldersIsWholeOrAbsent() throws Exception {
+    for (int leaf = 0; leaf < 10_000; leaf++) {
+      Files.createDirectories(folder.resolve("bare/%02d/%d".formatted(leaf / 100, leaf)));
+    }
+    farm.ok("put", "bare", "/bare");
+
+    for (int turn = 0; turn < 4; turn++) {
+      Path copy = afterInterruptedGet("/bare", "9" + turn).resolve("copy");
+      if (Files.exists(copy)) {
+        assertThat(Samples.contents(copy).size())
+            .as("entries under the final name")
+            .isEqualTo(10_101);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "output_at_path_limit_cannot_be_restored",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "An `--output` at the limit of 64 names commits parts beyond it, which `trash restore`"
+              + " then refuses.",
+      failsWith = "trash, restore")
+  void anOutputThatIsAcceptedCanBeRestored() throws Throwable {
+    farm.ok("put", write("line", "a\n"), "/line");
+    String output = "/d".repeat(64);
+
+    assertDoneOrRefused(
+        farm.run("stream", "--mapper=cat", "--input=/line", "--output", output),
+        "/d/d",
+        () -> {
+          farm.ok("rm", "-r", output);
+          farm.ok("trash", "restore", output);
+        });
+  }
+
+  @Test
+  @KnownBug(
+      slug = "user_add_onto_full_disk_uses_up_name",
+      rank = Rank.BROKEN_PROMISE,
+      summary = "`user add` onto a full disk fails, and yet uses up the name.",
+      failsWith = "is taken")
+  void aProfileThatCannotBeWrittenLeavesTheNameFree() throws Exception {
+    // No file may grow past half a kilobyte.
+    bash("prlimit --fsize=512 deskfarm user add carla 2>/dev/null").expect(1);
+
+    farm.ok("user", "add", "carla");
+  }
+
+  /** Ends a get as soon as its draft has a folder of this name, and returns the target's parent. */
+  private Path afterInterruptedGet(String remote, String name) throws Exception {
+    Path parent = Files.createTempDirectory(folder, "get");
+    Process get = begin("get", remote, parent.resolve("copy")).process;
+    while (get.isAlive()
+        && Stream.of(parent.toFile().listFiles())
+            .noneMatch(hidden -> new File(hidden, "draft/" + name).exists())) {
+      Thread.sleep(1);
+    }
+    get.destroy();
+    get.waitFor();
+    return parent;
+  }
+}

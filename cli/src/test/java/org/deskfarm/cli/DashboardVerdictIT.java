@@ -1,0 +1,66 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.nio.file.Path;
+import org.deskfarm.cli.dashboard.Browser;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the dashboard says of tonight's input. */
+final class DashboardVerdictIT extends OnOneFarm {
+  @Test
+  @KnownBug(
+      slug = "dashboard_green_for_input_job_refuses",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "The dashboard calls a folder \"In reach\" that has only an unfinished download, which a"
+              + " job refuses.",
+      failsWith = "not to contain:.*In reach")
+  void aFolderWithNothingThatAJobReadsIsNotInReach(@TempDir Path profile) throws Exception {
+    farm.ok("put", write("may.csv.crdownload", "a\n"), "/downloads/");
+    try (var browser = new Browser(profile)) {
+      open(browser, "/downloads");
+
+      assertThat(browser.text("tonight")).doesNotContain("In reach");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "dashboard_selection_freezes_verdict",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "The dashboard's \"In reach\" stays green for as long as it is selected, even after the"
+              + " input has gone.",
+      failsWith = "the wait until the verdict changes",
+      seconds = 120)
+  void aSelectedVerdictStillChanges(@TempDir Path profile) throws Exception {
+    farm.ok("put", write("may.csv", "a\n"), "/claims/");
+    try (var browser = new Browser(profile)) {
+      open(browser, "/claims");
+      browser.awaitText("tonight", "In reach");
+      browser.evaluate(
+          "getSelection().selectAllChildren(document.querySelector('#tonight .headline')), 1");
+
+      farm.ok("rm", "-r", "--purge", "/claims");
+
+      for (int second = 0; second < 35 && browser.text("tonight").contains("In reach"); second++) {
+        Thread.sleep(1_000);
+      }
+      assertThat(browser.text("tonight"))
+          .as("the wait until the verdict changes")
+          .doesNotContain("In reach");
+    }
+  }
+
+  private void open(Browser browser, String input) throws Exception {
+    Deskfarm dashboard = begin("dashboard", "--input", input);
+    Farm.eventually("there is a link", () -> dashboard.out().endsWith("/\n"));
+    browser.open(URI.create(dashboard.out().strip()));
+    browser.awaitText("tonight", input);
+  }
+}

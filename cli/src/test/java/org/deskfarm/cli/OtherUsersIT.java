@@ -1,0 +1,72 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** What one user's job can do to another user. */
+final class OtherUsersIT extends OnOneFarm {
+  @Test
+  @KnownBug(
+      slug = "job_commits_into_anothers_new_folder",
+      rank = Rank.SECURITY,
+      summary =
+          "One user's job commits into another user's folder if that folder was made while the job"
+              + " ran.",
+      failsWith = "belongs to bob")
+  void aFolderMadeAboveAnothersRunningJobStaysItsMakersAlone() throws Exception {
+    farm.ok("user", "add", "ann");
+    farm.ok("user", "add", "bob");
+    farm.ok("put", write("in", "a\n"), "/in");
+    write("wait.sh", "until [ -e '%s/go' ]; do sleep 0.1; done; cat\n".formatted(folder));
+    String job =
+        farm.ok(
+                "--profile=bob.profile",
+                "stream",
+                "--input=/in",
+                "--output=/claims/bobs",
+                "--files=wait.sh",
+                "--mapper=sh wait.sh",
+                "--detach")
+            .out()
+            .strip();
+
+    Deskfarm.Result put = farm.run("--profile=ann.profile", "put", "in", "/claims/anns");
+    write("go", "");
+    Deskfarm.Result end = farm.run("job", "wait", job);
+
+    assertThat(List.of(put.status(), end.status())).contains(0);
+    if (put.status() == 0) {
+      farm.ok("--profile=ann.profile", "rm", "-r", "/claims");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "metrics_prints_control_characters",
+      rank = Rank.SECURITY,
+      summary =
+          "`deskfarm metrics` prints a job's name raw, so another user's escape sequences reach the"
+              + " terminal.",
+      failsWith = "not to contain pattern")
+  void aJobsNameCannotSteerTheTerminalThroughTheMetrics() throws Throwable {
+    farm.ok("put", write("one", "a\n"), "/one");
+
+    assertDoneOrRefused(
+        farm.run(
+            "stream",
+            "--input=/one",
+            "--output=/named",
+            "--mapper=sleep 600",
+            "--detach",
+            "--name=a\033[2J\7\rb"),
+        "name",
+        () ->
+            assertThat(farm.ok("metrics").out())
+                .contains("deskfarm_job_seconds{")
+                .doesNotContainPattern("[\\x00-\\x09\\x0b-\\x1f]"));
+  }
+}

@@ -1,0 +1,370 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Row;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Text that invites a wrong reading. Where a refusal is right too, it must name the cause. */
+class MisleadingTextTest {
+  @TempDir Path folder;
+
+  @Test
+  @KnownBug(
+      slug = "decimal_mark_rewrites_only_thousands",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "With `--decimal-mark .`, amounts such as (950.00) reach a script as written, while"
+              + " (1,950.00) is made plain.",
+      failsWith = "to contain exactly")
+  void smallAmountsAreMadeAsPlainAsLargeOnes() throws IOException {
+    String file = "claim,paid\n1,\"(1,500.00)\"\n2,(500.00)\n3,$7.25\n4,40.00-\n";
+
+    assertThat(rows(file, options().setDecimalMark(".")))
+        .containsExactly("1|-1500.00", "2|-500.00", "3|7.25", "4|-40.00");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "headerless_semicolons_split_at_decimal_comma",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A file with no header, semicolons and decimal commas is split at its decimal commas.",
+      failsWith = "A;12")
+  void aDecimalCommaIsNotTakenForTheDelimiter() throws IOException {
+    var options = options().setDecimalMark(",").addColumns("policy").addColumns("paid");
+
+    assertReadOrRefused(
+        () -> rows("A;12,50\nB;7,25\n", options), List.of("A|12.50", "B|7.25"), "--delimiter");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "stored_dates_take_time_for_day",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Stored dates in a format such as `yyyyMMdd HH.mm` can be read with the hour as the day.",
+      failsWith = "rows with another day")
+  void datesStoredByColumnKeepTheirDay() throws IOException {
+    String pattern = "yyyyMMdd HH.mm";
+    var random = new Random(1);
+    LocalDateTime first = LocalDateTime.of(2025, 3, 9, 0, 0);
+    List<LocalDateTime> times =
+        IntStream.range(0, 40_000)
+            .mapToObj(_ -> first.plusMinutes(random.nextInt(20_000)))
+            .toList();
+    String file =
+        times.stream()
+            .map(DateTimeFormatter.ofPattern(pattern)::format)
+            .collect(Collectors.joining("\n1,", "id,at\n1,", "\n"));
+
+    List<LocalDate> read =
+        asAJavaJobReads(
+            file.getBytes(UTF_8),
+            options().setDateFormat(pattern),
+            row -> row.getDate(Column.named("at")));
+
+    assertThat(
+            IntStream.range(0, times.size())
+                .filter(row -> !read.get(row).equals(times.get(row).toLocalDate()))
+                .count())
+        .as("rows with another day")
+        .isZero();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "wide_encoding_swallows_ascii_file",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A job with `--encoding UTF-16` converts a plain ASCII file too, and so loses its rows.",
+      failsWith = "but was: .]")
+  void anAsciiFileIsNotConvertedFromUtf16() throws IOException {
+    assertReadOrRefused(
+        () -> rows("claim,paid\n1,10\n", options().setEncoding("UTF-16")),
+        List.of("1|10"),
+        "data.csv");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "skip_prefix_misses_quoted_rows",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "`--skip-prefix Total` does nothing in a file whose texts are in quotes, as R writes"
+              + " them.",
+      failsWith = "Total")
+  void aPrefixIsFoundInsideQuotes() throws IOException {
+    assertReadOrRefused(
+        () ->
+            rows(
+                "\"claim\",\"paid\"\n\"A\",10\n\"Total\",10\n", options().addSkipPrefixes("Total")),
+        List.of("A|10"),
+        "--skip-prefix");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "joined_header_with_renamed_column_is_data",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "In two joined exports, a second header with a renamed column is read as a row, and the"
+              + " rows after it in the wrong columns.",
+      failsWith = "Expecting code to raise a throwable")
+  void aSecondHeaderWithOtherColumnsIsRefused() {
+    String file =
+        "claim,paid,reserve,remark\n"
+            + "1,10,900,open\n".repeat(80)
+            + "claim,reserve,paid,comment\n2,900,10,open\n";
+
+    assertThatThrownBy(() -> rows(file, options())).hasMessageContaining("line 82");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "digit_dates_chosen_by_first_rows",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Under a `--date-format` of digits alone, a file's first rows decide which columns are"
+              + " dates, so an amount can become one.",
+      failsWith = "2000-05-12")
+  void anAmountIsNoDateWhereverItsRowStands() throws IOException {
+    String file = "loss,recovered\n" + "010225,0\n".repeat(80) + "010225,987654\n010225,120500\n";
+
+    assertReadOrRefused(
+        () -> List.of(rows(file, options().setDateFormat("ddMMyy")).getLast().split("\\|", -1)[1]),
+        List.of("120500"),
+        "recovered");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "skip_rows_stops_at_64",
+      rank = Rank.MISREAD_INPUT,
+      summary = "With `--columns`, `--skip-rows 100` leaves out only 64 rows.",
+      failsWith = "skipped")
+  void moreThan64RowsCanBeSkipped() throws IOException {
+    var options = options().setSkipRows(100).addColumns("kind").addColumns("number");
+
+    assertReadOrRefused(
+        () -> rows("skipped,1\n".repeat(100) + "kept,2\n", options),
+        List.of("kept|2"),
+        "--skip-rows");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "columns_differing_in_case_are_swapped",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Columns whose names differ only in case, such as dx and Dx, are swapped between files"
+              + " that order them differently.",
+      failsWith = "900.2")
+  void columnsThatDifferInCaseAreMatchedByName() throws IOException {
+    assertReadOrRefused(
+        () ->
+            Records.plainRows(
+                Records.DEFAULTS,
+                Records.fetched("/a.csv", "dx,Dx\n1,800\n"),
+                Records.fetched("/b.csv", "Dx,dx\n900,2\n")),
+        List.of("1|800", "2|900"),
+        "/b.csv");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "export_furniture_read_as_data",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A count of rows under one column, dashes under a second header, and Ctrl-Z or NULs after"
+              + " the last value are read as data.",
+      failsWith = "but was")
+  void whatAnExportAddsToItsRowsIsLeftOut() throws IOException {
+    String table = "id,paid\r\nA,1\r\n";
+    assertReadOrRefused(
+        () -> rows("id\n--\nA\nB\n(2 rows)\n", options()), List.of("A", "B"), "--skip-prefix");
+    for (String file :
+        List.of(
+            "id,paid\r\n--,----\r\nA,1\r\n".repeat(2),
+            table + "\u001a" + table,
+            table + "A,1\u001a",
+            table + "A,1\0\0\0")) {
+      assertReadOrRefused(() -> rows(file, options()), List.of("A|1", "A|1"), "data.csv");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "padding_rows_are_data_in_tables",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A row of Ctrl-Z and empty fields is data or not, depending on how the file was cut.",
+      failsWith = "rows of the stored file")
+  void aRowOfPaddingIsLeftOutOfATableToo() throws IOException {
+    var random = new Random(1);
+    String rows =
+        IntStream.range(0, 40_000)
+            .mapToObj(
+                row ->
+                    row % 2_000 == 1_999
+                        ? "\u001a,,\r\n"
+                        : "C%d-%d,%d,%d\r\n"
+                            .formatted(
+                                row / 2_000,
+                                row % 2_000,
+                                random.nextInt(1_000_000),
+                                random.nextInt(1_000_000)))
+            .collect(Collectors.joining());
+    byte[] file = ("claim,paid,reserve\r\n" + rows).getBytes(UTF_8);
+
+    assertThat(asAJavaJobReads(file, options(), _ -> 1).size())
+        .as("rows of the stored file")
+        .isEqualTo(39_980);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "dirty_log_hides_mixed_encodings",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A job doesn't notice that two files have different encodings if it first reads a dirty"
+              + " log that was cut into chunks.",
+      failsWith = "Expecting code to raise a throwable")
+  void twoEncodingsAreRefusedAfterADirtyLogInPieces() throws IOException {
+    var log = new ByteArrayOutputStream();
+    log.write(("é\n" + "plain\n".repeat(5_000)).getBytes(UTF_8));
+    log.write("é\n".getBytes(ISO_8859_1));
+    List<Source> sources = new ArrayList<>(stored(log.toByteArray(), 10_000, RecordKind.LINES));
+    sources.add(Source.ofBytes("/new.txt", "é\n".getBytes(UTF_8)));
+    sources.add(Source.ofBytes("/old.txt", "é\n".getBytes(ISO_8859_1)));
+    var readers = new Readers(RecordKind.LINES, Records.DEFAULTS);
+
+    assertThatThrownBy(
+            () -> {
+              for (Source source : sources) {
+                try (LineReader lines = readers.lines(source)) {
+                  while (lines.next()) {}
+                }
+              }
+            })
+        .hasMessageContaining("/old.txt");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "total_row_doubles_the_sum",
+      rank = Rank.MISREAD_INPUT,
+      summary = "A spreadsheet's last row, Total, is read as one more record, so a sum is doubled.",
+      failsWith = "Total.60")
+  void aLastRowThatTotalsTheOthersIsNoRecord() throws IOException {
+    assertReadOrRefused(
+        () -> rows("claim,paid\nA,10\nB,20\nC,30\nTotal,60\n", options()),
+        List.of("A|10", "B|20", "C|30"),
+        "--skip-prefix");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "joined_zips_read_to_first_end",
+      rank = Rank.MISREAD_INPUT,
+      summary = "Of two zips that were joined with `cat`, only the first is read.",
+      failsWith = "but was: ..1:may.]")
+  void aSecondZipAfterTheFirstIsNotPassedOver() throws IOException {
+    var joined = new ByteArrayOutputStream();
+    for (String month : List.of("may", "june")) {
+      try (var zip = new ZipOutputStream(joined)) {
+        zip.putNextEntry(new ZipEntry(month + ".txt"));
+        zip.write((month + "\n").getBytes(UTF_8));
+      }
+    }
+
+    assertReadOrRefused(
+        () -> Records.lines(Records.local(joined.toByteArray()), Records.DEFAULTS),
+        List.of("1:may", "2:june"),
+        "zip");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "skipped_row_with_quote_swallows_data",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A comment that `--skip-prefix` leaves out takes data rows with it, if it opens a quote.",
+      failsWith = "but was")
+  void aQuoteInASkippedRowOpensNothing() throws IOException {
+    String file = "claim,paid\nA,1\n# ditto,\"\nB,2\n# ditto,\"\nC,3\n";
+
+    assertReadOrRefused(
+        () -> rows(file, options().addSkipPrefixes("#")), List.of("A|1", "B|2", "C|3"), "quot");
+  }
+
+  private interface Reading {
+    List<String> get() throws IOException;
+  }
+
+  private static void assertReadOrRefused(Reading reading, List<String> expected, String named)
+      throws IOException {
+    try {
+      assertThat(reading.get()).isEqualTo(expected);
+    } catch (TaskException | BadRecordException refusal) {
+      assertThat(refusal).hasMessageContaining(named);
+    }
+  }
+
+  private static TextOptions.Builder options() {
+    return TextOptions.newBuilder();
+  }
+
+  private static List<String> rows(String file, TextOptions.Builder options) throws IOException {
+    return Records.plainRows(options.build(), Records.local(file).getFirst());
+  }
+
+  /** From tables, wherever the put has stored the rows by column. */
+  private <T> List<T> asAJavaJobReads(
+      byte[] file, TextOptions.Builder options, Function<Row, T> value) throws IOException {
+    List<T> values = new ArrayList<>();
+    try (var reader =
+        new RowReader(stored(file, 22_000_000, RecordKind.CSV_ROWS).getFirst(), options.build())) {
+      for (TableRows table = reader.nextTable();
+          table != null || reader.next();
+          table = reader.nextTable()) {
+        if (table == null) {
+          values.add(value.apply(reader));
+        }
+        while (table != null && table.next()) {
+          values.add(value.apply(table));
+        }
+      }
+    }
+    return values;
+  }
+
+  private List<Source> stored(byte[] file, int chunkSize, RecordKind kind) throws IOException {
+    return StoredFile.put(folder, file, chunkSize).sources(kind, 1);
+  }
+}
