@@ -22,15 +22,8 @@ final class NightlyIT {
 
   @Test
   void everyDayGetsItsOwnTotalsOfTheLatestFiles() throws Exception {
-    Path root = Deskfarm.LAUNCHER.resolveSibling(".");
-    String page = Files.readString(root.resolve("docs/nightly.md"));
-    Samples.text(folder.resolve("nightly.sh"), script(page, 1));
     try (Farm farm = Farm.start(folder, 3)) {
-      var environment =
-          Map.of(
-              "PATH", root + ":" + System.getenv("PATH"),
-              "DESKFARM_PROFILE", farm.profile().toString(),
-              "RISK_DATA", folder.toString());
+      Map<String, String> environment = install(farm);
       pay(FIRST, 1);
       assertThat(paidBy(FIRST, environment)).isEqualTo(1);
       assertThat(paidBy(FIRST, environment)).isEqualTo(1);
@@ -57,10 +50,10 @@ final class NightlyIT {
           .isEqualTo(1_113);
       assertThat(paidBy(THIRD, environment)).isEqualTo(113);
 
-      Samples.text(folder.resolve("stages.sh"), script(page, 2));
-      var stages = new Deskfarm(Path.of("/bin/sh"), folder, environment, "stages.sh", "all");
+      var stages = new Deskfarm(Path.of("/bin/sh"), folder, environment, "stages.sh", THIRD);
       farm.ok("job", "wait", stages.await().expect(0).out().strip());
-      assertThat(farm.lines("/totals/all")).map(String::strip).containsExactly("1113");
+      assertThat(farm.lines("/totals/" + THIRD)).map(String::strip).containsExactly("113");
+      farm.ok(words("run risk --input /claims --output /risk/all"));
       assertThat(report(farm, "/risk/all").get("output_digest").getAsString())
           .isEqualTo(report(farm, "/risk/" + FOURTH).get("output_digest").getAsString())
           .isNotEqualTo(report(farm, "/risk/" + THIRD).get("output_digest").getAsString());
@@ -69,6 +62,56 @@ final class NightlyIT {
       aSecondStageReadsTheVersionThatItNames(farm);
       priorityIsGranted(farm);
     }
+  }
+
+  @Test
+  void noDayIsDroppedOrLeftStaleInSilence() throws Exception {
+    try (Farm farm = Farm.start(folder, 3)) {
+      Map<String, String> environment = install(farm);
+      Path claims = folder.resolve("claims");
+      pay(FIRST, 2);
+      Path approved = Files.move(claims.resolve(FIRST), folder.resolve("approved"));
+      pay(FIRST, 1);
+      Path draft = Files.move(claims.resolve(FIRST), folder.resolve("draft"));
+      Files.createSymbolicLink(claims.resolve(FIRST), draft);
+      pay(SECOND, 20);
+      Files.move(claims.resolve(SECOND + "/claims.csv"), claims.resolve(SECOND + "/early.csv"));
+      pay(SECOND, 10);
+      pay(THIRD, 100);
+      assertThat(paidBy(THIRD, environment)).isEqualTo(131);
+
+      Files.delete(claims.resolve(FIRST));
+      Files.createSymbolicLink(claims.resolve(FIRST), approved);
+      farm.ok("rm", "/claims/" + SECOND + "/early.csv");
+      var repeat = new Deskfarm(Path.of("/bin/sh"), folder, environment, "nightly.sh", THIRD);
+      assertThat(paidBy(THIRD, environment))
+          .as("with a link to older files, a file gone from the store, and a second run beside it")
+          .isEqualTo(132);
+      repeat.await().expect(0);
+
+      Files.delete(claims.resolve(SECOND + "/early.csv"));
+      Samples.text(claims.resolve(SECOND + "/.DS_Store"), "litter");
+      assertThat(run(THIRD, environment).expect(1).err()).contains("early.csv was stored");
+      Files.delete(claims.resolve(SECOND + "/claims.csv"));
+      assertThat(paidBy(THIRD, environment)).as("with only litter left of a day").isEqualTo(132);
+      Samples.text(claims.resolve(FOURTH + "/Thumbs.db"), "litter");
+      assertThat(run(FOURTH, environment).expect(1).err()).contains("no claims for " + FOURTH);
+
+      farm.ok("rm", "-r", "/claims/" + SECOND);
+      assertThat(run(THIRD, environment).expect(1).err()).contains("no claims for " + SECOND);
+    }
+  }
+
+  /** Saves the page's scripts, and returns what they need of their surroundings. */
+  private Map<String, String> install(Farm farm) throws Exception {
+    Path root = Deskfarm.LAUNCHER.resolveSibling(".");
+    String page = Files.readString(root.resolve("docs/nightly.md"));
+    Samples.text(folder.resolve("nightly.sh"), script(page, 1));
+    Samples.text(folder.resolve("stages.sh"), script(page, 2));
+    return Map.of(
+        "PATH", root + ":" + System.getenv("PATH"),
+        "DESKFARM_PROFILE", farm.profile().toString(),
+        "RISK_DATA", folder.toString());
   }
 
   /** Each map notes that it ran. That of the last line fails for as long as a file exists. */
@@ -123,7 +166,7 @@ final class NightlyIT {
     String first =
         farm.ok(
                 words(
-                    "stream --input /totals/all --output /moved --replace --files slow.sh"
+                    "stream --input /totals/" + THIRD + " --output /moved --replace --files slow.sh"
                         + " --detach --mapper",
                     "sh slow.sh"))
             .out()
