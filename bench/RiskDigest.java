@@ -153,7 +153,8 @@ class RiskDigest {
     cells[at + 2] += row.getLong();
     cells[at + 3] += id;
     long reserve = row.getLong();
-    if (date > cells[at + 4] || (date == cells[at + 4] && id > cells[at + 5])) {
+    boolean later = id != cells[at + 5] ? id > cells[at + 5] : reserve > cells[at + 6];
+    if (date != cells[at + 4] ? date > cells[at + 4] : later) {
       cells[at + 4] = date;
       cells[at + 5] = id;
       cells[at + 6] = reserve;

@@ -1,9 +1,9 @@
 -- The risk job's answer in DuckDB's SQL, one line a row. The parameter is a glob of CSV files.
--- The tests and the benchmarks both use it, and DuckDB is timed on it, so it is written for speed.
+-- The tests and the benchmarks both use it, and DuckDB is timed on it.
 WITH claims AS (
   SELECT policy_id, year(loss_date) AS loss_year, count(*) AS transactions,
          sum(paid_cents) AS paid, sum(txn_id) AS ids,
-         arg_max(reserve_cents, (txn_date - DATE '0001-01-01')::HUGEINT * 18446744073709551616 + txn_id) AS reserve
+         max((txn_date, txn_id, reserve_cents))[3] AS reserve
   FROM read_csv(?, header = true, auto_detect = false, quote = '"', escape = '"',
     columns = {txn_id: 'BIGINT', policy_id: 'VARCHAR', claim_id: 'BIGINT', loss_date: 'DATE',
       txn_date: 'DATE', line: 'VARCHAR', region: 'VARCHAR', peril: 'VARCHAR',

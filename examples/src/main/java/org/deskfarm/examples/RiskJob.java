@@ -22,7 +22,7 @@ import org.deskfarm.api.Tuple;
 /**
  * The nightly risk job. From claim transactions, it writes one line for each policy and loss year.
  *
- * <p>A claim's reserve is that of its latest transaction, by date and then by id. Its incurred
+ * <p>A claim's reserve is that of its latest transaction, by date and then by id, and the larger one if a transaction was restated. Its incurred
  * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
  */
 public final class RiskJob extends BatchJob implements Combiner, IndependentKeys, PureMap {
@@ -98,7 +98,7 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
     total.set(paid, sum + next.get(paid));
     total.set(earlier, total.get(earlier) + next.get(earlier) + 1);
     long earlierId = next.get(transaction);
-    if (isLater(next.epochDay(date), earlierId, total.epochDay(date), total.get(transaction))) {
+    if (isLater(next.epochDay(date), earlierId, next.get(reserve), total.epochDay(date), total.get(transaction), total.get(reserve))) {
       earlierId = total.get(transaction);
       total.setEpochDay(date, next.epochDay(date));
       total.set(transaction, next.get(transaction));
@@ -138,10 +138,11 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
     do {
       long day = group.epochDay(date);
       long id = group.get(transaction);
-      if (isLater(day, id, latestDay, latestId)) {
+      long reserved = group.get(reserve);
+      if (isLater(day, id, reserved, latestDay, latestId, latestReserve)) {
         latestDay = day;
         latestId = id;
-        latestReserve = group.get(reserve);
+        latestReserve = reserved;
       }
       long cents = group.get(paid);
       claimIncurred.add(cents);
@@ -170,8 +171,12 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
     totalPaid.addWraps(folded.get(paidWraps));
   }
 
-  private static boolean isLater(long day, long id, long otherDay, long otherId) {
-    return day > otherDay || (day == otherDay && id > otherId);
+  /** Folding changes the order in which records arrive, so no tie may be left to that order. */
+  private static boolean isLater(long day, long id, long reserve, long otherDay, long otherId, long otherReserve) {
+    if (day != otherDay) {
+      return day > otherDay;
+    }
+    return id != otherId ? id > otherId : reserve > otherReserve;
   }
 
   private void writeTotals(Group group, Output out) {

@@ -1,5 +1,6 @@
 package org.deskfarm.cli.lab;
 
+import java.util.Arrays;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
@@ -66,10 +67,11 @@ final class PlainRisk {
       transactions++;
       paid += number(row, "paid_cents");
       idSum += id;
-      if (day > latestDay || (day == latestDay && id > latestId)) {
+      long reserved = number(row, "reserve_cents");
+      if (Arrays.compare(new long[] {day, id, reserved}, new long[] {latestDay, latestId, reserve}) > 0) {
         latestDay = day;
         latestId = id;
-        reserve = number(row, "reserve_cents");
+        reserve = reserved;
       }
     }
 
