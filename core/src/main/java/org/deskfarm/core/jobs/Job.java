@@ -248,7 +248,12 @@ final class Job {
     return winners.complete() && !kept.unchecked() && winners.parts().stream().allMatch(this::safe);
   }
 
-  boolean safe(Winner part) {
+  /** Only the leader knows whether the parts' holders are present. */
+  boolean awaitsCommitOrder() {
+    return storage.rules().atLeast(2) && !winners.parts().isEmpty();
+  }
+
+  private boolean safe(Winner part) {
     return Tasks.objects(part.getOutput()).stream().allMatch(id -> storage.copies(id) >= COPIES);
   }
 

@@ -21,6 +21,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapOutputs;
@@ -123,9 +124,10 @@ final class JobExecution implements Winners.Listener {
       throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
     }
     MapOutputFeed feed = feeds.get(request.getBand());
-    feed.noteWanted(request).forEach(winner -> losses.needed(winner, context.now()));
+    feed.noteWanted(request)
+        .forEach(winner -> losses.needed(winner, request.getBand(), context.now()));
     if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
-      losses.allNeeded(context.now());
+      losses.allNeeded(request.getBand(), context.now());
     }
     feed.ask(request, losses.any(), answer);
   }
@@ -306,7 +308,7 @@ final class JobExecution implements Winners.Listener {
   void left(WorkerState worker) {
     informed.remove(worker);
     if (planner.left(worker)) {
-      losses.allNeeded(context.now());
+      losses.neededByOpenRanges(context.now());
     }
     for (Attempt attempt : List.copyOf(worker.attempts)) {
       if (attempt.job == job.id() && !attempt.reported) {
@@ -320,7 +322,7 @@ final class JobExecution implements Winners.Listener {
   void tick() {
     long now = context.now();
     if (job.winners.complete()) {
-      job.winners.parts().stream().filter(p -> !job.safe(p)).forEach(p -> losses.needed(p, now));
+      job.winners.parts().forEach(part -> losses.needed(part, 0, now));
     }
     headway.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
     if (!context.sessionManager.settled()) {
@@ -328,14 +330,8 @@ final class JobExecution implements Winners.Listener {
     }
     losses.review(now);
     long slack = planner.slackMillis();
-    long reduced =
-        planner.reducedMillis()
-            + attempts.values().stream()
-                .filter(each -> each.task.hasRange() && each.stage == Stage.COMPUTING)
-                .mapToLong(each -> now - each.stageSince)
-                .sum();
-    List<TaskName> due = losses.due(now, appliedAsOf, slack, reduced);
-    boolean lossAwaitsLog = losses.due(now, now, slack, reduced).size() > due.size();
+    List<TaskName> due = losses.due(now, appliedAsOf, slack);
+    boolean lossAwaitsLog = losses.due(now, now, slack).size() > due.size();
     // Holders may still be on their way to a leader that is new.
     List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
     planner.review(attempts.values(), lost, losses.anyNeeded(now));
@@ -345,12 +341,17 @@ final class JobExecution implements Winners.Listener {
     }
     tickedAt = now;
     reviewKeptRuns();
+    commitIfDue();
     if (awaitingLog) {
       return;
     }
     BandMove move = planner.dueMove();
     if (job.shuffle.legacy()) {
       awaitingLog = true;
+      // That release read its input by other rules, so not even a finished part may stand.
+      var all =
+          Ousting.newBuilder().addAllAttempts(job.winners.all().map(Winner::getAttempt).toList());
+      append(JobRecord.newBuilder().setRevoke(all), () -> {});
       append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
     } else if (move != null) {
       awaitingLog = true;
@@ -368,11 +369,21 @@ final class JobExecution implements Winners.Listener {
             awaitingLog = false;
             nextAttempt = ObjectIds.first(job.leaseOf(context.mark));
           });
-    } else if (job.ready()
-        || lossAwaitsLog
-        || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
+    } else if (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
       awaitingLog = true;
       append(JobRecord.newBuilder(), () -> awaitingLog = false);
+    }
+  }
+
+  /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
+  private void commitIfDue() {
+    if (!awaitingLog
+        && job.history.state() == JobState.RUNNING
+        && !job.shuffle.legacy()
+        && job.ready()
+        && job.winners.parts().stream().allMatch(losses::readable)) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder().setCommit(true), () -> awaitingLog = false);
     }
   }
 
@@ -475,6 +486,7 @@ final class JobExecution implements Winners.Listener {
           settleDispute(done, peer);
           remove(attempt);
           feeds.forEach(MapOutputFeed::publishIfDue);
+          commitIfDue();
         });
   }
 

@@ -2,14 +2,15 @@ package org.deskfarm.core.jobs;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.wire.JobImage;
 import org.jspecify.annotations.Nullable;
 
@@ -51,15 +52,20 @@ final class JobHistories {
   }
 
   /** To be called once for each new job. */
-  void forgetOldest(LongPredicate inUse, Supplier<LongSet> storedOutputs) {
+  void forgetOldest(LongPredicate inUse, JobStorage storage) {
     List<Long> ended = recent.keySet().stream().filter(job -> !inUse.test(job)).toList();
     if (ended.size() > ENDED_KEPT) {
-      JobHistory oldest = requireNonNull(recent.remove(ended.getFirst()));
+      long first =
+          storage.rules().atLeast(2)
+              ? Collections.min(
+                  ended, Comparator.comparingLong(job -> requireNonNull(recent.get(job)).endedAt()))
+              : ended.getFirst();
+      JobHistory oldest = requireNonNull(recent.remove(first));
       oldest.logs().clear();
       archived.put(oldest.id(), oldest);
     }
     if (!archived.isEmpty() && recent.lastKey() % JOBS_PER_SWEEP == 0) {
-      archived.keySet().retainAll(storedOutputs.get());
+      archived.keySet().retainAll(storage.storedOutputs());
     }
   }
 }

@@ -252,6 +252,11 @@ final class JobHistory {
             .build());
   }
 
+  /** The time of day at which it ended. */
+  long endedAt() {
+    return status.getSubmittedMillis() + status.getElapsedMillis();
+  }
+
   void ended(JobState state, String failure, long time) {
     status.setState(state).setFailure(failure).setElapsedMillis(time - status.getSubmittedMillis());
     status.clearWaiting();

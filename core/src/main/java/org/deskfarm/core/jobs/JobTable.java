@@ -196,9 +196,11 @@ public final class JobTable {
       case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case PRIORITY -> setPriority(job, record.getPriority());
-      case SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
+      case COMMIT, SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
-    if (job.history.state() == JobState.RUNNING && job.ready()) {
+    if (job.history.state() == JobState.RUNNING
+        && job.ready()
+        && (record.hasCommit() || !job.awaitsCommitOrder())) {
       job.commit(time);
     }
     if (job.history.state() != JobState.RUNNING) {
@@ -374,7 +376,7 @@ public final class JobTable {
 
   /** Gives out the next job's number, once that job is in place. */
   private long numbered() {
-    histories.forgetOldest(this::inUse, storage::storedOutputs);
+    histories.forgetOldest(this::inUse, storage);
     return ++lastJob;
   }
 

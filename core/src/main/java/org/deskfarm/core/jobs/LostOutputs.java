@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -7,9 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.ObjectLocations;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
 
 /**
@@ -31,7 +35,7 @@ final class LostOutputs {
   private static final class Loss {
     final Winner winner;
     long since;
-    long neededUntil = Long.MIN_VALUE;
+    final Int2LongMap neededUntil = needs();
 
     /** A kept map's runs are being rebuilt from parity. */
     boolean restoring;
@@ -48,10 +52,12 @@ final class LostOutputs {
   /** The outputs that are out of reach, needed or not, by winning attempt. */
   private final Map<Long, Loss> losses = new LinkedHashMap<>();
 
-  /** The peers that last left by falling silent, as one that sleeps or is cut off does. */
-  private final Set<String> sleepers = new HashSet<>();
+  /**
+   * The peers that last left by saying so, or closing their connection. Any other may be asleep.
+   */
+  private final Set<String> gone = new HashSet<>();
 
-  private long allNeededUntil = Long.MIN_VALUE;
+  private final Int2LongMap bandNeededUntil = needs();
   private boolean surveyDue = true;
   private final Deque<Winner> unsurveyed = new ArrayDeque<>();
 
@@ -63,9 +69,9 @@ final class LostOutputs {
   /** An output is often gone for seconds before a reducer's new home asks for it. */
   void peerLeft(String peer, boolean silently) {
     if (silently) {
-      sleepers.add(peer);
+      gone.remove(peer);
     } else {
-      sleepers.remove(peer);
+      gone.add(peer);
     }
     surveyDue = true;
   }
@@ -75,14 +81,27 @@ final class LostOutputs {
     losses.values().forEach(loss -> loss.since = now);
   }
 
-  /** A range is about to be gathered afresh, so it needs every output, and has yet to say so. */
-  void allNeeded(long now) {
-    allNeededUntil = now + NEED_LASTS_MILLIS;
+  /**
+   * A range is about to be gathered afresh, so it needs every run of its band, and has yet to say
+   * so.
+   */
+  void allNeeded(int band, long now) {
+    bandNeededUntil.put(band, now + NEED_LASTS_MILLIS);
   }
 
-  void needed(Winner winner, long now) {
+  /** The same, for every range that has yet to be reduced. */
+  void neededByOpenRanges(long now) {
+    IntStream.range(0, job.winners.reduceTasks())
+        .filter(range -> job.winners.open(Tasks.reduce(range)))
+        .forEach(range -> allNeeded(job.shuffle.bandOf(range).getNumber(), now));
+  }
+
+  /**
+   * A reduce needs the map's run for this band, or the commit needs the part, which is of band 0.
+   */
+  void needed(Winner winner, int band, long now) {
     if (!readable(winner)) {
-      lose(winner, now).neededUntil = now + NEED_LASTS_MILLIS;
+      lose(winner, now).neededUntil.put(band, now + NEED_LASTS_MILLIS);
     }
   }
 
@@ -93,14 +112,14 @@ final class LostOutputs {
   /** The absent holders of the outputs that the job is waiting for. */
   List<String> awaitedHolders(long now) {
     return losses.values().stream()
-        .filter(loss -> isNeeded(loss, now) && now - loss.since > NEED_LASTS_MILLIS)
-        .flatMap(loss -> awayHolders(loss.winner))
+        .filter(loss -> now - loss.since > NEED_LASTS_MILLIS)
+        .flatMap(loss -> awayHolders(missed(loss, now)))
         .distinct()
         .toList();
   }
 
   boolean anyNeeded(long now) {
-    return losses.values().stream().anyMatch(loss -> isNeeded(loss, now));
+    return losses.values().stream().anyMatch(loss -> !missed(loss, now).isEmpty());
   }
 
   void review(long now) {
@@ -127,41 +146,58 @@ final class LostOutputs {
    * The tasks whose output is needed now, and whose grace had ended by {@code asOf}.
    *
    * @param slackMillis how long the job's other maps have yet to run
-   * @param reducedMillis the work of its reduces so far
    */
-  List<TaskName> due(long now, long asOf, long slackMillis, long reducedMillis) {
+  List<TaskName> due(long now, long asOf, long slackMillis) {
     return losses.values().stream()
-        .filter(loss -> isNeeded(loss, now) && !loss.restoring)
-        .filter(loss -> asOf - loss.since >= grace(loss.winner, slackMillis, reducedMillis))
+        .filter(loss -> !loss.restoring)
+        .filter(
+            loss -> {
+              List<Long> missed = missed(loss, now);
+              return !missed.isEmpty()
+                  && asOf - loss.since >= grace(loss.winner, missed, slackMillis);
+            })
         .map(loss -> loss.winner.getTask())
         .toList();
   }
 
   /**
-   * While a holder may be back, waiting is free until the other maps end. A map that isn't known to
-   * be pure may cost the reduces too, which are worth sparing if a holder seems only to sleep.
+   * A map of this job is not run again over a nap: only once each holder of a run has left, or been
+   * silent for long. While a holder may be back, waiting is also free until the other maps end.
    */
-  private long grace(Winner winner, long slackMillis, long reducedMillis) {
+  private long grace(Winner winner, List<Long> missed, long slackMillis) {
     long grace = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
     if (winner.getTask().hasRange()
-        || Tasks.objects(winner.getOutput()).stream()
-            .anyMatch(id -> !store.readable(id) && store.awayHolders(id).isEmpty())) {
+        || missed.stream().anyMatch(id -> store.awayHolders(id).isEmpty())) {
       return grace;
     }
-    boolean spareReduces =
-        !job.spec.getPureMap() && awayHolders(winner).anyMatch(sleepers::contains);
-    long affordable = slackMillis > 2 * grace ? NAP_MILLIS : spareReduces ? reducedMillis : 0;
-    return Math.max(grace, Math.min(affordable, NAP_MILLIS));
+    boolean napping =
+        winner.getKeptFrom() == 0
+            && missed.stream().allMatch(id -> !gone.containsAll(store.awayHolders(id)));
+    return napping || slackMillis > 2 * grace ? Math.max(grace, NAP_MILLIS) : grace;
   }
 
-  private Stream<String> awayHolders(Winner winner) {
-    return Tasks.objects(winner.getOutput()).stream()
-        .filter(id -> !store.readable(id))
-        .flatMap(id -> store.awayHolders(id).stream());
+  private Stream<String> awayHolders(List<Long> objects) {
+    return objects.stream().flatMap(id -> store.awayHolders(id).stream());
   }
 
-  private boolean isNeeded(Loss loss, long now) {
-    return now < Math.max(loss.neededUntil, allNeededUntil);
+  /** Those of its objects that are needed now, and out of reach. */
+  private List<Long> missed(Loss loss, long now) {
+    TaskOutput output = loss.winner.getOutput();
+    Stream<Long> needed;
+    if (output.getRunsCount() == 0) {
+      needed = now < loss.neededUntil.get(0) ? Tasks.objects(output).stream() : Stream.empty();
+    } else {
+      needed =
+          output.getRunsList().stream()
+              .filter(
+                  run ->
+                      now
+                          < Math.max(
+                              loss.neededUntil.get(run.getBand()),
+                              bandNeededUntil.get(run.getBand())))
+              .map(run -> run.getObject().getId());
+    }
+    return needed.filter(id -> outOfReach(loss.winner, id)).toList();
   }
 
   private Loss lose(Winner winner, long now) {
@@ -172,17 +208,25 @@ final class LostOutputs {
     return !winner.equals(job.winners.of(winner.getTask()));
   }
 
-  private boolean readable(Winner winner) {
+  boolean readable(Winner winner) {
     return unreadable(winner).findAny().isEmpty();
   }
 
-  /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
   private Stream<Long> unreadable(Winner winner) {
-    return Tasks.objects(winner.getOutput()).stream()
-        .filter(
-            id ->
-                winner.getKeptFrom() == 0
-                    ? !store.readable(id)
-                    : store.presentHolders(id).isEmpty());
+    return Tasks.objects(winner.getOutput()).stream().filter(id -> outOfReach(winner, id));
+  }
+
+  /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
+  private boolean outOfReach(Winner winner, long object) {
+    return winner.getKeptFrom() == 0
+        ? !store.readable(object)
+        : store.presentHolders(object).isEmpty();
+  }
+
+  /** By band, until when something is needed. */
+  private static Int2LongMap needs() {
+    var needs = new Int2LongArrayMap();
+    needs.defaultReturnValue(Long.MIN_VALUE);
+    return needs;
   }
 }

@@ -24,7 +24,7 @@ import org.deskfarm.format.wire.Winner;
  * Tells the peers that gather one band where its runs are, and which of their holders have left.
  * The news comes in editions, each encoded once for all readers, and a reader only keeps a cursor.
  * The more readers there are, the rarer the editions, so that each fetches many pieces from a
- * holder at once. A new leader starts a new feed.
+ * holder at once. A new leader, or a retry, starts a new feed.
  */
 final class MapOutputFeed {
   private static final long EDITION_MILLIS_PER_READER = 2;
@@ -47,6 +47,10 @@ final class MapOutputFeed {
   private final Job job;
   private final SchedulerContext context;
   private final int band;
+
+  /** A retry has a new lease, so a reader that slept through it doesn't keep its old cursor. */
+  private final long name;
+
   private final List<ByteString> editions = new ArrayList<>();
   private final Map<Long, Listing> listings = new HashMap<>();
   private final Set<Long> unpublished = new LinkedHashSet<>();
@@ -64,6 +68,7 @@ final class MapOutputFeed {
     this.job = job;
     this.context = context;
     this.band = band;
+    name = context.mark + job.leaseOf(context.mark);
     job.winners.maps().forEach(this::entered);
   }
 
@@ -198,12 +203,11 @@ final class MapOutputFeed {
 
   private boolean answered(Reader reader) {
     ListMapOutputs request = reader.request;
-    int next =
-        request.getFeed() == context.mark ? Math.clamp(request.getFrom(), 0, editions.size()) : 0;
+    int next = request.getFeed() == name ? Math.clamp(request.getFrom(), 0, editions.size()) : 0;
     if (next == editions.size() && context.now() < reader.deadline) {
       return false;
     }
-    var answer = MapOutputs.newBuilder().setFeed(context.mark);
+    var answer = MapOutputs.newBuilder().setFeed(name);
     for (long bytes = 0; next < editions.size() && bytes < MOST_ANSWER_BYTES; next++) {
       answer.addEditions(editions.get(next));
       bytes += editions.get(next).size();

@@ -164,10 +164,6 @@ final class Planner {
             .sum();
   }
 
-  long reducedMillis() {
-    return speculator.reduces.totalMillis();
-  }
-
   /** Whether the job's output should get all its first copies on its writers' floors. */
   boolean outputStays() {
     long bytes = job.spec.getReducers() > 0 ? job.history.shuffleBytes() : job.history.inputBytes();
@@ -248,10 +244,7 @@ final class Planner {
         return map;
       }
     }
-    long attempts =
-        worker.attempts.stream()
-            .filter(each -> each.job == job.id() && (reducing() || !each.task.hasRange()))
-            .count();
+    long attempts = worker.attempts.stream().filter(this::keepsOut).count();
     if (attempts >= (long) perSlot * worker.slots() || !trusted(worker, now)) {
       return null;
     }
@@ -472,9 +465,16 @@ final class Planner {
     return attempt.task.hasRange() ? sizes.bytes(attempt.task.getRange()) : attempt.weight;
   }
 
+  /**
+   * Whether it counts against its peer's room for the next task. A reduce never keeps a map out.
+   */
+  private boolean keepsOut(Attempt attempt) {
+    return attempt.job == job.id() && (reducing() || !attempt.task.hasRange());
+  }
+
   private long fetchingBytes(WorkerState worker) {
     return worker.attempts.stream()
-        .filter(each -> each.job == job.id() && each.stage == Stage.FETCHING)
+        .filter(each -> keepsOut(each) && each.stage == Stage.FETCHING)
         .mapToLong(each -> bytes(each) - each.localBytes)
         .sum();
   }

@@ -23,6 +23,7 @@ final class PurityCheck {
   private static final int USUAL_SPLITS = 16;
   private static final int MOST_SPLITS = 256;
   private static final int SLOTS_PER_SPLIT = 4;
+  private static final int MOST_DRAWS = 3;
 
   /** The splits come to this much, or to this part of what is reused. */
   private static final long LEAST_BYTES = 32_000_000;
@@ -32,10 +33,10 @@ final class PurityCheck {
   /** For so long a split is offered only to its holders. */
   private static final long LOCAL_MILLIS = 500;
 
-  /** Once all else is done, checks get as long as the job has run, within these limits. */
-  private static final long LEAST_WAIT_MILLIS = 10_000;
-
-  private static final long MOST_WAIT_MILLIS = 60_000;
+  /**
+   * Once all else is done, a check that takes this long gets a backup, and so on ever more rarely.
+   */
+  private static final long FIRST_BACKUP_MILLIS = 10_000;
 
   private final Job job;
   private final SchedulerContext context;
@@ -50,8 +51,10 @@ final class PurityCheck {
   private final Map<Integer, Map<String, Boolean>> failures = new HashMap<>();
 
   private long drawnAt = Long.MAX_VALUE;
-  private long deadline = Long.MAX_VALUE;
+  private long backupAt = Long.MAX_VALUE;
   private String differing = "";
+  private boolean compared;
+  private int draws;
 
   PurityCheck(Job job, SchedulerContext context, SplitIndex index) {
     this.job = job;
@@ -93,8 +96,8 @@ final class PurityCheck {
     int split = done.getTask().getSplits(0);
     TaskResult result = done.getResult();
     boolean differs = false;
-    boolean settled = result.hasOutput() || !index.readable(split);
     if (result.hasOutput()) {
+      compared = true;
       differs =
           !result.getOutput().getSplitHashesList().stream()
               .allMatch(hash -> job.kept.emitsAsBefore(split, hash));
@@ -105,13 +108,13 @@ final class PurityCheck {
       differs =
           Collections.frequency(failed.values(), true)
               >= Math.clamp(context.workers().size(), 1, 2);
-      settled |= failed.size() >= context.workers().size();
     }
     if (differs) {
       differing = job.splits.path(split);
     }
-    if (differs || settled) {
+    if (differs || result.hasOutput()) {
       open.remove(split);
+      waiting.remove(split);
     }
   }
 
@@ -120,14 +123,32 @@ final class PurityCheck {
       return null;
     }
     long now = context.now();
-    if (job.winners.complete() && deadline == Long.MAX_VALUE) {
-      deadline =
-          now + Math.clamp(now - Math.min(now, drawnAt), LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS);
+    if (now >= backupAt) {
+      waiting.addAll(open);
+      backupAt = Long.MAX_VALUE;
+    }
+    if (job.winners.complete() && backupAt == Long.MAX_VALUE) {
+      backupAt = now + Math.max(now - Math.min(now, drawnAt), FIRST_BACKUP_MILLIS);
+    }
+    if (context.sessionManager.settled() && open.removeIf(this::beyondChecking)) {
+      waiting.retainAll(open);
+      if (open.isEmpty() && !compared && ++draws < MOST_DRAWS) {
+        drawnAt = Long.MAX_VALUE;
+      }
     }
     boolean done = drawnAt <= now && open.isEmpty();
-    return done || !differing.isEmpty() || now >= deadline
+    return done || !differing.isEmpty()
         ? PurityVerdict.newBuilder().setDifferingFile(differing).build()
         : null;
+  }
+
+  /** Whether its input has gone out of reach, or no PC that is present can map it. */
+  private boolean beyondChecking(int split) {
+    Set<String> tried = failures.getOrDefault(split, Map.of()).keySet();
+    return !index.readable(split)
+        || (!tried.isEmpty()
+            && !context.workers().isEmpty()
+            && context.workers().stream().allMatch(any -> tried.contains(any.name())));
   }
 
   /** Leaves out what is not in reach: the point of kept state is not to need the old input. */

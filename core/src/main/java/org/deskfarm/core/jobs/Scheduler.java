@@ -347,13 +347,13 @@ final class Scheduler {
             .filter(run -> run.planner.yielding())
             .mapToLong(JobExecution::demand)
             .sum();
-    Stream<JobExecution> owed =
-        hungry.stream()
-            .filter(
-                run ->
-                    run.planner.yielding() && yielded < context.slots() / Crossings.YIELDED_PART);
+    // In a small office their part is less than a slot, and they get one that nobody else wants.
+    boolean isOwed = yielded < context.slots() / Crossings.YIELDED_PART;
+    Stream<JobExecution> yielding =
+        hungry.stream().filter(run -> run.planner.yielding() && (isOwed || yielded == 0));
     Stream<JobExecution> others = hungry.stream().filter(run -> !run.planner.yielding());
-    if (Stream.concat(owed, others).noneMatch(run -> deal(worker, run, searches))) {
+    if ((isOwed ? Stream.concat(yielding, others) : Stream.concat(others, yielding))
+        .noneMatch(run -> deal(worker, run, searches))) {
       return false;
     }
     hungry.sort(FAIR);

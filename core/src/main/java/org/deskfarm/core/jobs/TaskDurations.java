@@ -42,10 +42,6 @@ final class TaskDurations {
     return tasks > 0 && (running <= FEW_ATTEMPTS || tasks >= FINISHED_PER_RUNNING * running);
   }
 
-  long totalMillis() {
-    return millis;
-  }
-
   long meanMillis() {
     return millis / Math.max(1, tasks);
   }

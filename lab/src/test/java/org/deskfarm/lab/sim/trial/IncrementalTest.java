@@ -48,6 +48,16 @@ class IncrementalTest {
   }
 
   @EverySeed
+  void aSlowCheckIsWaitedFor(long seed) {
+    var scene = new Scene(seed, new Office.Plan(5, 1, 2, 0), 1);
+    run(scene, job(scene, Code.Kind.RANDOM, 100_000));
+
+    JobStatus second = run(scene, job(scene, Code.Kind.RANDOM, 100_000));
+
+    assertThat(reused(second)).isZero();
+  }
+
+  @EverySeed
   void theBaseNamesEveryPcThatMappedForIt(long seed) {
     var scene = new Scene(seed, 8);
     long job = scene.submit(job(scene, Code.Kind.NAMED));
@@ -117,7 +127,11 @@ class IncrementalTest {
   }
 
   private static SubmitJob.Builder job(Scene scene, Code.Kind kind) {
-    SubmitJob.Builder job = scene.job(kind, 1_000, 1).setPureMap(true);
+    return job(scene, kind, 1_000);
+  }
+
+  private static SubmitJob.Builder job(Scene scene, Code.Kind kind, long taskMillis) {
+    SubmitJob.Builder job = scene.job(kind, taskMillis, 1).setPureMap(true);
     job.getIncrementalBuilder().setState(STATE).setKey(User.KEY).setFolds(true);
     return job;
   }
