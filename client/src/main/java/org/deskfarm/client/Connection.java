@@ -57,6 +57,7 @@ public final class Connection implements AutoCloseable {
     memory = file == null ? new DirectoryFile(null) : memoryOf(file);
     directory = new Directory(loop, transport, memory, profile.peers());
     caller = new Caller(loop, transport, directory);
+    caller.checkOfficeFirst();
     transport.receiveWith(new Network.InTurn(directory, caller));
     var revoked = new Refused(Refusal.Reason.FORBIDDEN, "these credentials have been revoked");
     transport.whenRevoked(() -> caller.refuseAll(revoked));

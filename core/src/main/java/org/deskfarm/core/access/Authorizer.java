@@ -89,6 +89,7 @@ public final class Authorizer {
   public void screen(Identity caller, Request request) {
     requireUnrevoked(caller);
     level.checkRequest(request.getFeatureLevel());
+    level.checkClient(request.getKnownLevel());
     boolean allowed =
         switch (caller.role()) {
           case GUEST -> request.getAccess().hasEnrol() || request.getAccess().hasShowPolicy();

@@ -68,6 +68,20 @@ public final class FeatureLevel {
     }
   }
 
+  /** A client from before level 2 would misread what the cluster now stores and answers. */
+  void checkClient(int known) {
+    if (known == 0 && level > FIRST) {
+      throw outdatedClient();
+    }
+  }
+
+  public static Refused outdatedClient() {
+    return new Refused(
+        Reason.INVALID,
+        "this deskfarm is older than the office's, and would misread its answers; install deskfarm "
+            + Releases.own().getVersion());
+  }
+
   private static String tooOld(Release release, int level) {
     return "this PC has deskfarm %s, which knows feature level %d at most, and the cluster is at %d; upgrade it"
         .formatted(release.getVersion(), release.getHighestFeatureLevel(), level);

@@ -1,71 +1,101 @@
 package org.deskfarm.core.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.store.Rules;
 import org.deskfarm.format.wire.CallerImage;
+import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.RequestId;
 
 /**
  * The answers to recent changes, so that a repeated request changes nothing twice. They are dropped
- * by count and never by age: a caller may wait all night for a quorum.
+ * by count and never by age: a caller may wait all night for a quorum. A request whose answer may
+ * have been dropped is not applied, and is not called refused either.
  */
 final class Answers {
-  private static final int CALLERS = 10_000;
-  private static final int PER_CALLER = 256;
+  static final int CALLERS = 10_000;
 
-  private static final class Caller {
+  private static final class Asker {
     final NavigableMap<Long, Reply> answers = new TreeMap<>();
+    final long horizon;
     long forgotten = -1;
+    long last;
+
+    Asker(long horizon) {
+      this.horizon = horizon;
+    }
   }
 
-  private final SequencedMap<Long, Caller> callers = new LinkedHashMap<>();
+  private final SequencedMap<Long, Asker> callers = new LinkedHashMap<>();
+  private long changes;
+  private long horizon;
 
-  Answers(List<CallerImage> images) {
-    for (CallerImage image : images) {
-      var caller = new Caller();
+  Answers(CoordinatorImage saved) {
+    changes = saved.getChanges();
+    horizon = saved.getHorizon();
+    for (CallerImage image : saved.getCallersList()) {
+      var caller = new Asker(image.getHorizon());
       caller.forgotten = image.getForgotten();
+      caller.last = image.getLast();
       image.getAnswersList().forEach(reply -> caller.answers.put(reply.getId().getSerial(), reply));
       callers.put(image.getCaller(), caller);
     }
   }
 
-  List<CallerImage> images() {
-    return callers.entrySet().stream()
-        .map(
-            entry ->
-                CallerImage.newBuilder()
-                    .setCaller(entry.getKey())
-                    .setForgotten(entry.getValue().forgotten)
-                    .addAllAnswers(entry.getValue().answers.values())
-                    .build())
-        .toList();
+  void save(CoordinatorImage.Builder image) {
+    image.setChanges(changes).setHorizon(horizon);
+    callers.forEach(
+        (id, caller) ->
+            image
+                .addCallersBuilder()
+                .setCaller(id)
+                .setForgotten(caller.forgotten)
+                .setLast(caller.last)
+                .setHorizon(caller.horizon)
+                .addAllAnswers(caller.answers.values()));
+  }
+
+  /** The number of the next change. */
+  long stamp() {
+    return changes + 1;
   }
 
   /** Makes the change, unless it has been made: then gives the answer that it gave. */
-  Reply once(RequestId id, Supplier<Reply.Builder> change) {
-    Caller caller = callers.computeIfAbsent(id.getCaller(), _ -> new Caller());
+  Reply once(LogRecord record, Rules rules, Supplier<Reply.Builder> change) {
+    RequestId id = record.getRequest();
+    Asker caller = callers.computeIfAbsent(id.getCaller(), _ -> new Asker(horizon));
     callers.putLast(id.getCaller(), caller);
+    if (rules.atLeast(2)) {
+      caller.last = ++changes;
+    }
     if (callers.size() > CALLERS) {
-      callers.pollFirstEntry();
+      horizon = requireNonNull(callers.pollFirstEntry()).getValue().last;
     }
     Reply known = caller.answers.get(id.getSerial());
     if (known != null) {
       return known;
     }
-    if (id.getSerial() <= caller.forgotten) {
+    if (id.getSerial() <= caller.forgotten && record.getStamp() == 0) {
       var refused = new Refused(Reason.UNAVAILABLE, "the request is too old to be repeated safely");
       return Reply.newBuilder().setRefusal(refused.toMessage()).build();
     }
+    if (id.getSerial() <= caller.forgotten
+        || (record.getStamp() != 0 && record.getStamp() <= caller.horizon)) {
+      return Reply.newBuilder().setForgotten(true).build();
+    }
     Reply reply = change.get().setId(id).build();
     caller.answers.put(id.getSerial(), reply);
-    if (caller.answers.size() > PER_CALLER) {
+    if (caller.answers.size() > Caller.REMEMBERED_CHANGES) {
       caller.forgotten = caller.answers.pollFirstEntry().getKey();
     }
     return reply;

@@ -45,7 +45,7 @@ public final class Coordinator implements Replica {
   private final Release release;
   private Catalogue catalogue = new Catalogue();
   private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
-  private Answers answers = new Answers(List.of());
+  private Answers answers = new Answers(CoordinatorImage.getDefaultInstance());
   private PrincipalRegistry register =
       new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
@@ -76,7 +76,7 @@ public final class Coordinator implements Replica {
     }
     time = wasAhead ? record.getTimeMillis() : Math.max(time, record.getTimeMillis());
     return record.hasRequest()
-        ? answers.once(record.getRequest(), () -> recordedChange(record))
+        ? answers.once(record, catalogue.rules(), () -> recordedChange(record))
         : change(record).build();
   }
 
@@ -84,7 +84,8 @@ public final class Coordinator implements Replica {
   public List<ByteString> snapshot() {
     List<ByteString> store = catalogue.snapshot();
     var head = SnapshotHead.newBuilder().setVersion(SNAPSHOT_VERSION).setStoreParts(store.size());
-    var image = CoordinatorImage.newBuilder().setTimeMillis(time).addAllCallers(answers.images());
+    var image = CoordinatorImage.newBuilder().setTimeMillis(time);
+    answers.save(image);
     jobs.save(image);
     register.save(image.getAccessBuilder());
     level.save(image.getAccessBuilder());
@@ -122,7 +123,7 @@ public final class Coordinator implements Replica {
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
       catalogue.rules().follow(level.current());
       jobs = new JobTable(catalogue, image);
-      answers = new Answers(image.getCallersList());
+      answers = new Answers(image);
       register = new PrincipalRegistry(catalogue, image.getAccess());
       changes = new Changes(image.getAccess());
       policy = new LoggedPolicy(image.getAccess());
@@ -148,7 +149,8 @@ public final class Coordinator implements Replica {
         notary,
         new Authorizer.Books(register, changes, catalogue, level, policy),
         jobs,
-        quarantine);
+        quarantine,
+        answers);
   }
 
   private Reply.Builder recordedChange(LogRecord record) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.access.Authorizer;
+import org.deskfarm.core.access.FeatureLevel;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -32,6 +33,7 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.StoreRecord;
 
 /** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
 final class Leader implements Replica.Leadership, SessionManager.Listener {
@@ -44,6 +46,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   private final JobLeader jobs;
   private final Authorizer authorizer;
   private final QuarantineLeader quarantine;
+  private final Answers answers;
   private boolean deposed;
 
   Leader(
@@ -52,7 +55,9 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
       Notary notary,
       Authorizer.Books books,
       JobTable jobTable,
-      Quarantine quarantined) {
+      Quarantine quarantined,
+      Answers answers) {
+    this.answers = answers;
     this.loop = loop;
     this.log = log;
     sessionManager = new SessionManager(loop, log, this);
@@ -175,22 +180,19 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     }
 
     void handle() {
-      orRefuse(this::dispatch);
+      if (request.getGreeting()) {
+        answer(Reply.newBuilder());
+      } else {
+        orRefuse(this::dispatch);
+      }
     }
 
     @Override
     public void decide(Runnable decision) {
-      log.decide(
-          () ->
-              orRefuse(
-                  () -> {
-                    authorizer.screen(caller(), request);
-                    decision.run();
-                  }));
+      log.decide(() -> orRefuse(decision));
     }
 
     private void dispatch() {
-      authorizer.screen(caller(), request);
       switch (request.getKindCase()) {
         case STORE -> store.handle(request.getStore(), this);
         case JOB -> jobs.handle(request.getJob(), this);
@@ -200,11 +202,21 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
       }
     }
 
+    /** A change's refusal is logged, so that every copy of the request gets the same answer. */
     private void orRefuse(Runnable step) {
+      boolean heard = false;
       try {
+        authorizer.screen(caller(), request);
+        heard = true;
         step.run();
       } catch (Refused refused) {
-        answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+        if (heard && request.getStamp() != 0) {
+          change(
+              LogRecord.newBuilder()
+                  .setStore(StoreRecord.newBuilder().setRefusal(refused.toMessage())));
+        } else {
+          answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+        }
       }
     }
 
@@ -213,7 +225,15 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
           applied ->
               append(
                   LogRecord.newBuilder().setAccess(access),
-                  reply -> log.whenKept(() -> applied.accept(reply)));
+                  reply ->
+                      log.whenKept(
+                          () -> {
+                            if (reply.hasForgotten()) {
+                              answer(reply.toBuilder());
+                            } else {
+                              applied.accept(reply);
+                            }
+                          }));
       if (access.hasQuarantine()) {
         quarantine.handle(access.getQuarantine(), this, logged);
       } else {
@@ -228,7 +248,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
     @Override
     public void answer(Reply.Builder reply) {
-      reply.setId(request.getId()).setSeen(log.position());
+      if (reply.getStore().hasMore() && request.getKnownLevel() == 0) {
+        // The first release would take the page for the whole, and the next one looks the same.
+        reply.setRefusal(FeatureLevel.outdatedClient().toMessage());
+      }
+      reply.setId(request.getId()).setSeen(log.position()).setStamp(answers.stamp());
       link.send(Message.newBuilder().setReply(reply).build());
     }
 
@@ -274,6 +298,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
       record
           .setTimeMillis(loop.wallClock())
           .setRequest(request.getId())
+          .setStamp(request.getStamp())
           .setUser(caller().name())
           .setAdmin(caller().role() == Role.ADMIN);
       log.append(record.build(), applied);

@@ -1,9 +1,14 @@
 package org.deskfarm.core.seats;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -11,9 +16,11 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.StatusRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +36,34 @@ public final class Caller implements Network.Receiver {
    */
   private static final long REPEAT_MILLIS = 2_500;
 
+  /**
+   * The log remembers so many of a caller's answers, so no change gets further ahead of another.
+   */
+  public static final int REMEMBERED_CHANGES = 256;
+
+  /** An older stamp is as safe, but its change may be taken for one whose answer was dropped. */
+  private static final long STAMP_MILLIS = 10_000;
+
   private final Loop loop;
   private final Network network;
   private final Directory directory;
   private final long id;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
+
+  /** Those that have never been sent, in order. */
+  private final SequencedSet<Pending> held = new LinkedHashSet<>();
+
+  private final NavigableSet<Long> changesSent = new TreeSet<>();
+  private long stamp;
+  private long stampedAt = Long.MIN_VALUE / 2;
+  private boolean greeting;
+  private boolean greetFirst;
   private long serial;
   private boolean ticking;
   private @Nullable Reply verdict;
 
   private static final class Pending {
-    final Request request;
+    Request request;
     final Consumer<Reply> answered;
     final Runnable expired;
     long patience;
@@ -53,6 +77,10 @@ public final class Caller implements Network.Receiver {
       this.answered = answered;
       this.expired = expired;
     }
+
+    long serial() {
+      return request.getId().getSerial();
+    }
   }
 
   public Caller(Loop loop, Network network, Directory directory) {
@@ -64,10 +92,18 @@ public final class Caller implements Network.Receiver {
   }
 
   /**
+   * Sends nothing until the office is known not to be of the first release, which drops options.
+   */
+  public void checkOfficeFirst() {
+    greetFirst = true;
+  }
+
+  /**
    * Fills in the request's id and sends it. Exactly one of the callbacks is called.
    *
    * @param answered takes the leader's reply, which may be a refusal but is never a redirect
-   * @param expired no leader answered in time, so a change may or may not be made
+   * @param expired no leader answered in time, or the answer is forgotten, so a change may or may
+   *     not be made
    */
   public void ask(
       Request.Builder request, long patienceMillis, Consumer<Reply> answered, Runnable expired) {
@@ -75,23 +111,40 @@ public final class Caller implements Network.Receiver {
       answered.accept(verdict);
       return;
     }
-    request.setId(RequestId.newBuilder().setCaller(id).setSerial(++serial));
+    request
+        .setId(RequestId.newBuilder().setCaller(id).setSerial(++serial))
+        .setKnownLevel(Releases.own().getHighestFeatureLevel());
     var call = new Pending(request.build(), patienceMillis, answered, expired);
     pending.put(serial, call);
-    send(call);
+    if (RequestKinds.isChange(call.request) || (greetFirst && !call.request.getGreeting())) {
+      held.add(call);
+      sendHeld();
+    } else {
+      send(call);
+    }
     if (!ticking) {
       ticking = true;
       loop.after(TICK_MILLIS, this::tick);
     }
   }
 
-  /** Answers every request with this, now and from now on, since no leader will hear them. */
+  /**
+   * Answers every request with this from now on, since no leader will hear them. A change that has
+   * been sent expires.
+   */
   public void refuseAll(Refused refused) {
     Reply reply = Reply.newBuilder().setRefusal(refused.toMessage()).build();
     verdict = reply;
     List<Pending> calls = List.copyOf(pending.values());
     pending.clear();
-    calls.forEach(call -> call.answered.accept(reply));
+    held.clear();
+    for (Pending call : calls) {
+      if (call.request.getStamp() != 0) {
+        call.expired.run();
+      } else {
+        call.answered.accept(reply);
+      }
+    }
   }
 
   @Override
@@ -107,8 +160,17 @@ public final class Caller implements Network.Receiver {
       return;
     }
     if (!reply.hasRedirect()) {
-      pending.remove(reply.getId().getSerial());
-      call.answered.accept(reply);
+      if (reply.getStamp() != 0 || call.request.getGreeting()) {
+        stamp = Math.max(1, reply.getStamp());
+        stampedAt = loop.now();
+      }
+      drop(call);
+      if (reply.hasForgotten()) {
+        call.expired.run();
+      } else {
+        call.answered.accept(reply);
+      }
+      sendHeld();
     } else if (from.equals(call.sentOn)) {
       call.repeatAt = loop.now();
     }
@@ -136,9 +198,56 @@ public final class Caller implements Network.Receiver {
     }
   }
 
+  private void sendHeld() {
+    while (!held.isEmpty()) {
+      Pending call = held.getFirst();
+      if (greetFirst || loop.now() - stampedAt > STAMP_MILLIS) {
+        greet();
+        return;
+      }
+      if (RequestKinds.isChange(call.request)) {
+        if (!changesSent.isEmpty() && call.serial() - changesSent.first() >= REMEMBERED_CHANGES) {
+          return;
+        }
+        changesSent.add(call.serial());
+        call.request = call.request.toBuilder().setStamp(stamp).build();
+      }
+      held.remove(call);
+      send(call);
+    }
+  }
+
+  private void greet() {
+    if (greeting) {
+      return;
+    }
+    greeting = true;
+    ask(
+        Request.newBuilder().setGreeting(true).setStatus(StatusRequest.getDefaultInstance()),
+        held.getFirst().patience,
+        reply -> {
+          greeting = false;
+          greetFirst = false;
+          if (reply.hasStatus() && reply.getStatus().getFeatureLevel() == 0) {
+            refuseAll(
+                new Refused(
+                    Refusal.Reason.INVALID,
+                    "the office runs the first release of deskfarm, which would misread this one's"
+                        + " requests; upgrade the office first"));
+          }
+        },
+        () -> greeting = false);
+  }
+
+  private void drop(Pending call) {
+    pending.remove(call.serial());
+    changesSent.remove(call.serial());
+    held.remove(call);
+  }
+
   private void send(Pending call) {
     Contact leader = directory.leader();
-    if (leader != null) {
+    if (leader != null && !held.contains(call)) {
       Link link = network.to(leader);
       call.sentOn = link;
       call.sentInTerm = directory.published().getTerm();
@@ -153,12 +262,13 @@ public final class Caller implements Network.Receiver {
       // Counting ticks, not the clock, keeps this process's own sleep from using up its patience.
       call.patience -= TICK_MILLIS;
       if (call.patience < 0) {
-        pending.remove(call.request.getId().getSerial());
+        drop(call);
         call.expired.run();
       } else if (loop.now() >= call.repeatAt) {
         send(call);
       }
     }
+    sendHeld();
     ticking = !pending.isEmpty();
     if (ticking) {
       directory.check();

@@ -76,6 +76,7 @@ final class LoneSeat implements Replica.Log {
   Line send(Identity caller, Request.Builder request) {
     if (!request.hasId()) {
       request.setId(RequestId.newBuilder().setCaller(1).setSerial(++serial));
+      request.setKnownLevel(Releases.own().getHighestFeatureLevel());
     }
     var line = new Line(caller);
     leader.receive(line, Message.newBuilder().setRequest(request).build());

@@ -81,9 +81,13 @@ final class Ledger {
     states.applied(record);
   }
 
-  /** A client was told that its change was made. */
+  /** A client was told that its change was made, or refused. */
   void acknowledged(Reply reply) {
-    trace.require(answers.containsKey(reply.getId()), "the log lacks the acknowledged", reply);
+    Reply logged = answers.get(reply.getId());
+    trace.require(
+        logged != null && logged.hasRefusal() == reply.hasRefusal(),
+        "the log lacks the acknowledged",
+        reply);
   }
 
   /** Whether a file or a running job still needs the object. */
