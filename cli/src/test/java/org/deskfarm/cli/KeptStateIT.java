@@ -38,12 +38,30 @@ final class KeptStateIT {
       assertThat(farm.ok("job", "list").out()).containsPattern("committed.*nightly");
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
-      // The first release's map outputs have no checks of their records, so they are made again.
-      boolean first = archive.endsWith("deskfarm-0.1.0.tar.gz");
-      assertThat(resumed.number("finished_maps_rerun") > 0).isEqualTo(first);
+      // Earlier releases read some input by other rules, so their maps are made again.
+      assertThat(resumed.number("finished_maps_rerun")).isPositive();
       assertThat(farm.ok("cat", "/lines").out().strip()).isEqualTo(expected("lines"));
 
-      farm.ok("run", "risk", "--input", "/files/claims", "--output", "/again", "--reducers", 2);
+      if (Files.exists(folder.resolve("expected/failed-job"))) {
+        farm.ok("job", "retry", expected("failed-job"));
+        assertThat(farm.ok("cat", "/retried").out().strip()).isEqualTo(expected("lines"));
+        assertThat(farm.ok("ls", "/state").out()).startsWith("state");
+      }
+
+      Deskfarm.Result again =
+          farm.ok(
+              "run",
+              "risk",
+              "--input",
+              "/files/claims",
+              "--output",
+              "/again",
+              "--reducers",
+              2,
+              "--incremental",
+              "/state",
+              "--json");
+      assertThat(again.number("reused_input_bytes")).isZero();
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
     }
   }

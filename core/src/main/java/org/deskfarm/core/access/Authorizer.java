@@ -62,6 +62,7 @@ public final class Authorizer {
   private final Departures departures;
   private final FeatureLevel level;
   private final LoggedPolicy policy;
+  private final Rollout rollout;
   private long levelReviewAt;
   private boolean raising;
 
@@ -75,13 +76,14 @@ public final class Authorizer {
     changes = books.changes();
     level = books.level();
     policy = books.policy();
-    sessionManager.announce(policy.current());
+    rollout = new Rollout(loop, log, sessionManager);
+    sessionManager.announce(policy.current(), level.current());
     levelReviewAt = loop.now();
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
     publish();
     if (!departures.knowsAny()) {
-      raiseLevel(Releases.own().getHighestFeatureLevel());
+      raiseLevel(level.sharedWith(Stream.of(Releases.own())));
     }
   }
 
@@ -117,7 +119,8 @@ public final class Authorizer {
     if (holder != null && !holder.getMayHoldSeat()) {
       info.setMayHoldSeat(false);
     }
-    if (info.setDraining(departures.isDraining(peer.name())).getDraining()) {
+    if (info.setDraining(departures.isDraining(peer.name())).getDraining()
+        || !rollout.mayWork(hello.getInfo())) {
       info.setSlots(0);
     }
     return screened.build();
@@ -151,7 +154,8 @@ public final class Authorizer {
   }
 
   public void tick() {
-    sessionManager.announce(policy.current());
+    sessionManager.announce(policy.current(), level.current());
+    rollout.review();
     reviewLevel();
   }
 

@@ -28,6 +28,11 @@ public final class Releases {
         .build();
   }
 
+  /** Whether it is the release before this one, whose tasks follow other rules. */
+  public static boolean isOlder(Release other) {
+    return other.getHighestFeatureLevel() == LOWEST_LEVEL;
+  }
+
   /** Throws {@link Refused} if a peer of that release can't work with this one. */
   static void check(Release other) {
     if (other.getProtocol() != PROTOCOL) {

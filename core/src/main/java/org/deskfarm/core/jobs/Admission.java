@@ -142,7 +142,7 @@ final class Admission {
         .setReducers(reducers)
         .setSliceBytes(sizing.sliceBytes())
         .setWantedRanges(splittable ? sizing.ranges() : 0);
-    ReusePlanner.plan(job, user, files, admitted, storage.states());
+    ReusePlanner.plan(job, user, files, admitted, storage);
     return admitted;
   }
 

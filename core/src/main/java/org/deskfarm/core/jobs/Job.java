@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
@@ -203,9 +204,10 @@ final class Job {
       kept.impure("two floors' maps of one split gave different records");
       dropKeptRuns();
     }
+    Set<Long> named = Set.copyOf(ousting.getAttemptsList());
     revoke(
         winner ->
-            ousting.getAttemptsList().contains(winner.getAttempt())
+            named.contains(winner.getAttempt())
                 || (shuffle.mapsOnce() && winner.getTask().getBands() != 0));
   }
 

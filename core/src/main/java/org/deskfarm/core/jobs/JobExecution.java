@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
@@ -82,6 +83,7 @@ final class JobExecution implements Winners.Listener {
   private long appliedAsOf;
 
   private String taskStatus = "";
+  private @Nullable Boolean winnersByLevelTwo;
 
   /**
    * {@code changed} is called whenever one of the job's records has been applied, and {@code
@@ -470,9 +472,13 @@ final class JobExecution implements Winners.Listener {
       tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }
     String peer = attempt.worker.name();
+    boolean byLevelTwo = !Releases.isOlder(attempt.worker.session.info().getRelease());
+    oustOtherRelease(attempt, byLevelTwo);
+    AttemptDone.Builder logged = forLedger(done);
+    logged.getResultBuilder().getOutputBuilder().setByLevelTwo(byLevelTwo);
     var won =
         TaskWon.newBuilder()
-            .setAttempt(forLedger(done))
+            .setAttempt(logged)
             .setPeer(peer)
             .setReplaces(attempt.replaces)
             .setLocalInputBytes(attempt.localBytes);
@@ -488,6 +494,25 @@ final class JobExecution implements Winners.Listener {
           feeds.forEach(MapOutputFeed::publishIfDue);
           commitIfDue();
         });
+  }
+
+  /** Two releases read some input differently, so a job's winners are all of one. */
+  private void oustOtherRelease(Attempt next, boolean byLevelTwo) {
+    if (Boolean.valueOf(byLevelTwo).equals(winnersByLevelTwo)) {
+      return;
+    }
+    winnersByLevelTwo = byLevelTwo;
+    var ousting = Ousting.newBuilder();
+    job.winners
+        .all()
+        .filter(winner -> job.kept.byLevelTwo(winner) != byLevelTwo)
+        .forEach(winner -> ousting.addAttempts(winner.getAttempt()));
+    attempts.values().stream()
+        .filter(each -> each.reported && !each.equals(next))
+        .forEach(each -> ousting.addAttempts(each.id));
+    if (ousting.getAttemptsCount() > 0) {
+      append(JobRecord.newBuilder().setRevoke(ousting), roomMade);
+    }
   }
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {

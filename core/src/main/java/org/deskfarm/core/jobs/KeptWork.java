@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.JobStorage;
@@ -297,6 +298,13 @@ final class KeptWork {
   /** Says why the job reuses less than it meant to. */
   void note(String why) {
     job.history.keeps(plan().getPath(), why);
+  }
+
+  /** State is kept only once every PC has the release that names it. */
+  boolean byLevelTwo(Winner winner) {
+    return winner.getKeptFrom() == 0
+        ? winner.getOutput().getByLevelTwo()
+        : plan().getName().getRelease().equals(Releases.own().getVersion());
   }
 
   boolean isWorkOf(Winner winner, String peer) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.FileList;
+import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.KeptStates;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.Selection;
@@ -62,10 +63,11 @@ final class ReusePlanner {
    * Adds the plan to a job that has been sized, and gives it the state's sizes if it reuses any.
    */
   static void plan(
-      SubmitJob job, Identity user, FileList input, Admitted.Builder admitted, KeptStates states) {
+      SubmitJob job, Identity user, FileList input, Admitted.Builder admitted, JobStorage storage) {
     if (!job.hasIncremental()) {
       return;
     }
+    KeptStates states = storage.states();
     FileList files = admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles();
     var planner = new ReusePlanner(job, files, user.name());
     String path = planner.plan.getPath();
@@ -74,6 +76,9 @@ final class ReusePlanner {
     if (admitted.getReducers() == 0 || job.getInputsCount() == 0) {
       planner.plan.setKeepsNothing(true);
       planner.plan.setNote("only a job with input and reducers has sorted runs to keep");
+    } else if (!storage.rules().atLeast(2)) {
+      planner.plan.setKeepsNothing(true);
+      planner.plan.setNote("nothing is kept or reused until every PC has been upgraded");
     } else {
       planner.choose(states.find(path), admitted);
       planner.group();

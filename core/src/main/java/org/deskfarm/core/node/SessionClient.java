@@ -55,6 +55,7 @@ public final class SessionClient implements Network.Receiver {
   private boolean overdue;
   private boolean flushDue;
   private boolean gone;
+  private boolean leaderIsOlder;
 
   public SessionClient(
       Loop loop, Network network, Directory directory, PeerInfo self, Storage storage, Work work) {
@@ -80,8 +81,13 @@ public final class SessionClient implements Network.Receiver {
   /** The next session starts from the whole truth, so the leader needs no other word of it. */
   void resetSlots(int slots) {
     self = self.toBuilder().setSlots(slots).build();
-    taskSlots.reset(slots);
+    taskSlots.reset(offeredSlots());
     open();
+  }
+
+  /** The release before this one would mix this PC's results with its own, made by other rules. */
+  private int offeredSlots() {
+    return leaderIsOlder ? 0 : self.getSlots();
   }
 
   /** Without a session the event is dropped: the next one reconciles the disk anyway. */
@@ -132,7 +138,11 @@ public final class SessionClient implements Network.Receiver {
   private void obey(Orders orders) {
     if (orders.getNumber() > nextOrders) {
       open();
+    } else if (leaderIsOlder != (orders.getFeatureLevel() == 0)) {
+      leaderIsOlder = !leaderIsOlder;
+      resetSlots(self.getSlots());
     } else if (orders.getNumber() == nextOrders) {
+      storage.officeIsAt(orders.getFeatureLevel());
       nextOrders++;
       heardAt = loop.now();
       if (orders.hasPolicy()) {
@@ -229,7 +239,7 @@ public final class SessionClient implements Network.Receiver {
         Hello.newBuilder()
             .setBoot(boot)
             .setSession(session)
-            .setInfo(self)
+            .setInfo(self.toBuilder().setSlots(offeredSlots()))
             .setPolicyVersion(policyVersion)
             .setSeen(directory.seen())
             .setReport(takeReport());

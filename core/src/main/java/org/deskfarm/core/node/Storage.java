@@ -25,6 +25,9 @@ public interface Storage {
   /** Roughly how many peers there are, which sets how long transfers wait for one. */
   default void officeHas(int peers) {}
 
+  /** The feature level in force, or 0 if the leader doesn't say. */
+  default void officeIsAt(int featureLevel) {}
+
   /** Called at each heartbeat while the peer has attempts, so that background work yields. */
   default void tasksAreRunning() {}
 

@@ -116,6 +116,7 @@ public final class Session {
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
+            .setFeatureLevel(sessionManager.featureLevel)
             .setTrunkAllowance(sessionManager.trunkAllowances.getOrDefault(floor(), 0L));
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);

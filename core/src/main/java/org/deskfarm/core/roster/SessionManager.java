@@ -79,6 +79,7 @@ public final class SessionManager {
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
   double leniency = 1;
+  int featureLevel = 1;
   Policy policy = Policy.getDefaultInstance();
   final Map<String, Long> trunkAllowances = new HashMap<>();
 
@@ -215,8 +216,9 @@ public final class SessionManager {
     trunkAllowances.put(floor, bytesPerSecond);
   }
 
-  /** Each peer that has another is sent it once, with its next orders or heartbeat. */
-  public void announce(Policy current) {
+  /** Each peer that has another policy is sent it once, with its next orders or heartbeat. */
+  public void announce(Policy current, int level) {
+    featureLevel = level;
     policy = current;
   }
 

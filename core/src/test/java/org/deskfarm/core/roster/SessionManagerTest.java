@@ -102,7 +102,7 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
   @Test
   void eachPeerHearsAPolicyOnceWithItsHeartbeat() {
     Policy policy = Policy.newBuilder().setVersion(7).build();
-    sessionManager.announce(policy);
+    sessionManager.announce(policy, 1);
     var _ = new Pc(false);
     loop.run(5_000);
     assertThat(pcs).allSatisfy(pc -> assertThat(pc.policies).containsExactly(policy));

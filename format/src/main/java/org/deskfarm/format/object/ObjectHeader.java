@@ -1,6 +1,7 @@
 package org.deskfarm.format.object;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -33,6 +34,11 @@ public final class ObjectHeader {
       return true;
     }
     throw new DamagedObjectException(id, "it does not start with its header, of version 1 or 2");
+  }
+
+  /** Whether an object starts with a sound header that the first release doesn't know. */
+  public static boolean isCurrent(long id, InputStream object) throws IOException {
+    return Arrays.equals(object.readNBytes(BYTES), encode(id, false));
   }
 
   /** Parity keeps the first version, so that building it again gives the very same bytes. */

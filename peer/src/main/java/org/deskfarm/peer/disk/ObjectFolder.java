@@ -1,26 +1,26 @@
 package org.deskfarm.peer.disk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.deskfarm.net.BusyFiles.retrying;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ObjectHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
 final class ObjectFolder implements Closeable {
   private static final Logger log = LoggerFactory.getLogger(ObjectFolder.class);
 
-  private static final String LABEL = "deskfarm objects 1\ndisk ";
-  private static final Pattern LABEL_PATTERN = Pattern.compile(LABEL + "([0-9a-f]{16})\n");
+  private static final int NEWEST_OBJECTS = 100;
   private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
 
   private final Path root;
@@ -38,7 +37,7 @@ final class ObjectFolder implements Closeable {
   private final Path damaged;
   private final Volume volume;
   private final FileChannel lockFile;
-  private final long diskId;
+  private volatile DiskLabel label;
   private final AtomicLong temporaries = new AtomicLong();
   private final AtomicLong renames = new AtomicLong();
   private final AtomicLong failedSyncs = new AtomicLong();
@@ -59,7 +58,7 @@ final class ObjectFolder implements Closeable {
       try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(incoming)) {
         unfinished.forEach(this::discard);
       }
-      diskId = readOrWriteLabel();
+      label = openLabel();
       // The last process may have died between a rename and its sync.
       for (Path folder : List.of(objects, root, root.resolve(".."))) {
         volume.syncFolder(folder);
@@ -71,7 +70,7 @@ final class ObjectFolder implements Closeable {
   }
 
   long diskId() {
-    return diskId;
+    return label.disk();
   }
 
   /** From names alone: no file is opened. */
@@ -198,21 +197,52 @@ final class ObjectFolder implements Closeable {
     throw new IOException("another peer is running on " + root);
   }
 
-  private long readOrWriteLabel() throws IOException, InterruptedException {
+  /** Once the office has moved on, no earlier release may start here. This blocks. */
+  synchronized void shutOutEarlierReleases() throws IOException, InterruptedException {
+    if (label.version() < DiskLabel.VERSION) {
+      write(label.raised());
+      volume.syncFolder(root);
+      label = label.raised();
+    }
+  }
+
+  /**
+   * The first release destroys objects of version 2, and shares its label with the second. A folder
+   * that the second has written to keeps that label, so that its PC can go back to it.
+   */
+  private DiskLabel openLabel() throws IOException, InterruptedException {
     Path file = root.resolve("disk");
-    if (!Files.exists(file)) {
-      Path temporary = newTemporary();
-      String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-      Files.writeString(temporary, LABEL + id + "\n");
-      try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
-        volume.syncFile(channel);
-      }
-      retrying(() -> volume.rename(temporary, file));
+    boolean exists = Files.exists(file);
+    DiskLabel found = exists ? DiskLabel.read(file) : DiskLabel.fresh();
+    if (exists && (found.version() == DiskLabel.VERSION || holdsSecondVersion())) {
+      return found;
     }
-    Matcher label = LABEL_PATTERN.matcher(Files.readString(file, ISO_8859_1));
-    if (!label.matches()) {
-      throw new IOException(file + " is damaged, or was written by a newer version of deskfarm");
+    write(found.raised());
+    return found.raised();
+  }
+
+  /** Goes by the newest objects, of which only parity is still written in the first version. */
+  private boolean holdsSecondVersion() throws IOException {
+    return list().stream()
+        .sorted(Comparator.reverseOrder())
+        .limit(NEWEST_OBJECTS)
+        .anyMatch(this::isOfSecondVersion);
+  }
+
+  private boolean isOfSecondVersion(long id) {
+    try (InputStream object = Files.newInputStream(fileOf(id))) {
+      return ObjectHeader.isCurrent(id, object);
+    } catch (IOException _) {
+      return false;
     }
-    return HexFormat.fromHexDigitsToLong(label.group(1));
+  }
+
+  private void write(DiskLabel next) throws IOException, InterruptedException {
+    Path temporary = newTemporary();
+    Files.writeString(temporary, next.text());
+    try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
+      volume.syncFile(channel);
+    }
+    retrying(() -> volume.rename(temporary, root.resolve("disk")));
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
@@ -35,6 +36,7 @@ public final class PeerStorage implements Storage, Closeable {
   private final Holders holders;
   private final OrderExecutor orders;
   final Rechecker rechecker;
+  private final AtomicBoolean relabelling = new AtomicBoolean();
   private final ExecutorService background =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
@@ -114,6 +116,22 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public void tasksAreRunning() {
     store.noteUse();
+  }
+
+  @Override
+  public void officeIsAt(int featureLevel) {
+    if (featureLevel >= 2 && relabelling.compareAndSet(false, true)) {
+      var _ =
+          background.submit(
+              () -> {
+                try {
+                  folder.shutOutEarlierReleases();
+                } catch (IOException _) {
+                  relabelling.set(false);
+                }
+                return null;
+              });
+    }
   }
 
   @Override

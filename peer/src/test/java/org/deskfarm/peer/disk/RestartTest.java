@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,40 @@ class RestartTest extends OfficeTest {
         .isEqualTo(ObjectIds.hash(first.id()) + ObjectIds.hash(second.id()));
     assertThat(again.inventory()).containsExactlyInAnyOrder(first.id(), second.id());
     assertThat(again.root.resolve("incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void noEarlierReleaseMayStartOnAFolderThatItWouldDamage() throws Exception {
+    open("aaa");
+    Path label = peer(0).root.resolve("disk");
+    String current = Files.readString(label);
+    String earlier = current.replace("objects 2", "objects 1");
+    peer(0).close();
+    Files.writeString(label, earlier);
+    office.start(0, "a", Long.MAX_VALUE).close();
+    assertThat(label)
+        .as("with no object that the first release would destroy yet")
+        .hasContent(current);
+    assertThat(current).isNotEqualTo(earlier);
+  }
+
+  @Test
+  void aPcMayGoBackOneReleaseUntilTheOfficeHasMovedOn() throws Exception {
+    open("aaa");
+    office.put(Sample.of(10));
+    Path label = peer(0).root.resolve("disk");
+    String current = Files.readString(label);
+    String earlier = current.replace("objects 2", "objects 1");
+    peer(0).close();
+    Files.writeString(label, earlier);
+
+    TestPeer again = office.start(0, "a", Long.MAX_VALUE);
+    again.storage.officeIsAt(1);
+    assertThat(label).hasContent(earlier);
+    again.storage.officeIsAt(2);
+    while (!Files.readString(label).equals(current)) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.lab.sim.Timeline;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -53,7 +54,7 @@ final class Office {
               .setMachine(contact.getName())
               .setSwitchName("switch" + number / 4)
               .setSlots(plan.slots)
-              .setRelease(Upgrade.OLD)
+              .setRelease(plan.release)
               .setTrunkBitsPerSecond(plan.trunkBitsPerSecond)
               .setMayHoldSeat(true);
       var disk = new ObjectDisk(timeline.random().nextLong());
@@ -64,7 +65,11 @@ final class Office {
   }
 
   /** The size and shape of an office. A trunk of 0 is one whose speed is not stated. */
-  record Plan(int pcs, int floors, int slots, long trunkBitsPerSecond) {}
+  record Plan(int pcs, int floors, int slots, long trunkBitsPerSecond, Release release) {
+    Plan(int pcs, int floors, int slots, long trunkBitsPerSecond) {
+      this(pcs, floors, slots, trunkBitsPerSecond, Upgrade.OLD);
+    }
+  }
 
   long now() {
     return timeline.millis();

@@ -1,0 +1,57 @@
+package org.deskfarm.core.access;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.PeerInfo;
+
+/**
+ * Which PCs run tasks while two releases share an office. They read some input differently, and a
+ * leader of the older would mix their results in one job. So its PCs do the work for as long as one
+ * of them could come to lead, and the newer release's PCs do from then on.
+ */
+final class Rollout {
+  /** A seat or standby that has had no session for this long has gone. */
+  private static final long ABSENCE_MILLIS = 10_000;
+
+  private final Loop loop;
+  private final Replica.Log log;
+  private final SessionManager sessions;
+  private final Map<String, Long> olderMembersSeenAt = new HashMap<>();
+  private boolean olderWorks;
+
+  Rollout(Loop loop, Replica.Log log, SessionManager sessions) {
+    this.loop = loop;
+    this.log = log;
+    this.sessions = sessions;
+  }
+
+  boolean mayWork(PeerInfo peer) {
+    return Releases.isOlder(peer.getRelease()) == olderWorks;
+  }
+
+  /** On a change, every peer's session is ended, so that its next one is screened afresh. */
+  void review() {
+    Stream.concat(log.seating().getSeatsList().stream(), log.seating().getStandbysList().stream())
+        .map(member -> sessions.session(member.getName()))
+        .filter(Objects::nonNull)
+        .forEach(
+            member ->
+                olderMembersSeenAt.compute(
+                    member.name(),
+                    (_, _) -> Releases.isOlder(member.info().getRelease()) ? loop.now() : null));
+    olderMembersSeenAt.values().removeIf(seenAt -> loop.now() - seenAt > ABSENCE_MILLIS);
+    if (olderWorks == olderMembersSeenAt.isEmpty()) {
+      olderWorks = !olderWorks;
+      for (Session session : List.copyOf(sessions.present())) {
+        sessions.evict(session, "the other release now runs the tasks");
+      }
+    }
+  }
+}
