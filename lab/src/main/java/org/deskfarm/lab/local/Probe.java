@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -55,6 +56,7 @@ final class Probe implements Network.Receiver, AutoCloseable {
       var request =
           Request.newBuilder()
               .setId(RequestId.newBuilder().setCaller(caller).setSerial(round))
+              .setKnownLevel(Releases.own().getHighestFeatureLevel())
               .setStatus(StatusRequest.getDefaultInstance());
       transport.to(newest.getLeader()).send(Message.newBuilder().setRequest(request).build());
     }

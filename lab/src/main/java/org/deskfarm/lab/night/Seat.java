@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -116,7 +117,13 @@ final class Seat implements Replica.Log, Loop {
     var id = RequestId.newBuilder().setCaller(1).setSerial(timeline.micros());
     receive(
         client,
-        Message.newBuilder().setRequest(Request.newBuilder().setId(id).setJob(request)).build());
+        Message.newBuilder()
+            .setRequest(
+                Request.newBuilder()
+                    .setId(id)
+                    .setKnownLevel(Releases.own().getHighestFeatureLevel())
+                    .setJob(request))
+            .build());
     timeline.runUntil(() -> !replies.isEmpty(), Duration.ofMinutes(1).toMillis());
     return accepted(replies.getFirst()).getJob().getStatus();
   }

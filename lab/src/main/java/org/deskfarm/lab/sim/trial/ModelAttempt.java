@@ -32,6 +32,9 @@ final class ModelAttempt {
   Stage stage = Stage.FETCHING;
   BitFlip flip;
 
+  /** How many times longer than its PC's others it computes. */
+  int slowness = 1;
+
   private final ModelWork work;
   private final Office office;
   private final VirtualLoop loop;
@@ -122,9 +125,9 @@ final class ModelAttempt {
     ticket.ready(
         () -> {
           stage = Stage.COMPUTING;
-          int slowness = pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness;
+          int factor = slowness * (pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness);
           long millis =
-              slowness
+              factor
                   * (code.taskMillis() / 2 + loop.random().nextLong(code.taskMillis()))
                   / (name.getSample() ? SAMPLE_SPEEDUP : 1);
           done.getTimesBuilder().setRunMillis(millis);

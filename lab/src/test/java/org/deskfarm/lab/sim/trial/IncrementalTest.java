@@ -50,11 +50,21 @@ class IncrementalTest {
   @EverySeed
   void aSlowCheckIsWaitedFor(long seed) {
     var scene = new Scene(seed, new Office.Plan(5, 1, 2, 0), 1);
-    run(scene, job(scene, Code.Kind.RANDOM, 100_000));
+    run(scene, job(scene, Code.Kind.RANDOM));
+    long job = scene.submit(job(scene, Code.Kind.RANDOM));
 
-    JobStatus second = run(scene, job(scene, Code.Kind.RANDOM, 100_000));
+    scene.office.await(
+        "the job ends",
+        300_000,
+        () -> {
+          scene
+              .running()
+              .filter(attempt -> attempt.name.getCheck())
+              .forEach(check -> check.slowness = 1_000);
+          return scene.office.ledger.outcome(job) != null;
+        });
 
-    assertThat(reused(second)).isZero();
+    assertThat(reused(scene.status(job))).isZero();
   }
 
   @EverySeed
@@ -127,11 +137,7 @@ class IncrementalTest {
   }
 
   private static SubmitJob.Builder job(Scene scene, Code.Kind kind) {
-    return job(scene, kind, 1_000);
-  }
-
-  private static SubmitJob.Builder job(Scene scene, Code.Kind kind, long taskMillis) {
-    SubmitJob.Builder job = scene.job(kind, taskMillis, 1).setPureMap(true);
+    SubmitJob.Builder job = scene.job(kind, 1_000, 1).setPureMap(true);
     job.getIncrementalBuilder().setState(STATE).setKey(User.KEY).setFolds(true);
     return job;
   }

@@ -12,13 +12,6 @@ import org.junit.jupiter.api.Test;
 /** What one job may cost the others. */
 class ManyJobsTest {
   @Test
-  @KnownBug(
-      slug = "lower_priority_gets_no_slot",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "In an office with under 16 slots, a job gets no slot while one of higher priority runs,"
-              + " even if most are idle.",
-      failsWith = "in vain until the small job ends")
   void aLowerPriorityUsesSlotsThatAHigherOneLeavesIdle() {
     var scene = new Scene(1, new Office.Plan(3, 1, 4, 0), 1);
     scene.submit(scene.generator(600_000, 1).setReducers(12).setPriority(1));
@@ -31,13 +24,6 @@ class ManyJobsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "long_job_forgotten_as_it_ends",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A long job is forgotten soon after it ends, with its logs, if 500 short jobs ran"
-              + " meanwhile.",
-      failsWith = "there is no job 1")
   void theJobsThatEndedLastAreTheOnesRemembered() {
     var scene = new Scene(1, 3);
     long slow = scene.submit(scene.generator(60_000_000, 1));

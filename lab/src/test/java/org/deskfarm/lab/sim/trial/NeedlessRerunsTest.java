@@ -3,8 +3,6 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -12,13 +10,6 @@ import org.junit.jupiter.api.Test;
  */
 class NeedlessRerunsTest {
   @Test
-  @KnownBug(
-      slug = "napping_holders_rerun_finished_maps",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A finished map runs again when the three holders of its output sleep for 90 seconds,"
-              + " though every copy is intact.",
-      failsWith = "finished maps that ran again")
   void aNapOfAllThreeHoldersRerunsNothing() {
     var scene = new Scene(1, 20);
     Office office = scene.office;
@@ -42,12 +33,6 @@ class NeedlessRerunsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "lost_unneeded_run_reruns_map",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "Finished maps run again when PCs leave with output that only finished reduces needed.",
-      failsWith = "finished maps that ran again")
   void outputThatOnlyAFinishedBandNeededIsNotMadeAgain() {
     var scene = new Scene(1, new Office.Plan(12, 2, 1, 40_000_000), 96);
     Office office = scene.office;

@@ -18,11 +18,6 @@ import org.junit.jupiter.api.Test;
 /** Jobs that must end, and must free what they no longer need, once a fault is over. */
 class StuckJobsTest {
   @Test
-  @KnownBug(
-      slug = "retried_job_loops_on_stale_feed",
-      rank = Rank.HANG_OR_CRASH,
-      summary = "A retried job never ends if a PC slept through its failure and its retry.",
-      failsWith = "in vain until the job ends")
   void aRetriedJobEndsThoughAPcSleptThroughItsFailure() {
     for (long seed = 1; seed <= 5; seed++) {
       var scene = new Scene(seed, new Office.Plan(5, 1, 1, 0), 60);
@@ -44,13 +39,6 @@ class StuckJobsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "waiting_reduces_block_revoked_map",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "A job with a large shuffle can wait for ever if a PC is put in quarantine while the"
-              + " reduces fetch.",
-      failsWith = "in vain until the job ends")
   void aQuarantinedPcsMapsRunAgainWhileLargeReducesWaitForThem() {
     var scene = new Scene(1, new Office.Plan(10, 1, 1, 0), 400);
     List<Pc> pcs = scene.office.pcs;
