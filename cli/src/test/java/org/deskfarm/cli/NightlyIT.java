@@ -166,7 +166,9 @@ final class NightlyIT {
     String first =
         farm.ok(
                 words(
-                    "stream --input /totals/" + THIRD + " --output /moved --replace --files slow.sh"
+                    "stream --input /totals/"
+                        + THIRD
+                        + " --output /moved --replace --files slow.sh"
                         + " --detach --mapper",
                     "sh slow.sh"))
             .out()

@@ -22,8 +22,9 @@ import org.deskfarm.api.Tuple;
 /**
  * The nightly risk job. From claim transactions, it writes one line for each policy and loss year.
  *
- * <p>A claim's reserve is that of its latest transaction, by date and then by id, and the larger one if a transaction was restated. Its incurred
- * amount is all that was paid, plus that reserve. An excess-of-loss layer is ceded from it.
+ * <p>A claim's reserve is that of its latest transaction, by date and then by id, and the larger
+ * one if a transaction was restated. Its incurred amount is all that was paid, plus that reserve.
+ * An excess-of-loss layer is ceded from it.
  */
 public final class RiskJob extends BatchJob implements Combiner, IndependentKeys, PureMap {
   private static final long RETENTION_CENTS = 5_000_000;
@@ -98,7 +99,13 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
     total.set(paid, sum + next.get(paid));
     total.set(earlier, total.get(earlier) + next.get(earlier) + 1);
     long earlierId = next.get(transaction);
-    if (isLater(next.epochDay(date), earlierId, next.get(reserve), total.epochDay(date), total.get(transaction), total.get(reserve))) {
+    if (isLater(
+        next.epochDay(date),
+        earlierId,
+        next.get(reserve),
+        total.epochDay(date),
+        total.get(transaction),
+        total.get(reserve))) {
       earlierId = total.get(transaction);
       total.setEpochDay(date, next.epochDay(date));
       total.set(transaction, next.get(transaction));
@@ -172,7 +179,8 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
   }
 
   /** Folding changes the order in which records arrive, so no tie may be left to that order. */
-  private static boolean isLater(long day, long id, long reserve, long otherDay, long otherId, long otherReserve) {
+  private static boolean isLater(
+      long day, long id, long reserve, long otherDay, long otherId, long otherReserve) {
     if (day != otherDay) {
       return day > otherDay;
     }

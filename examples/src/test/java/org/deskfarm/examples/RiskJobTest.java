@@ -81,17 +81,25 @@ class RiskJobTest {
 
   @ParameterizedTest
   @CsvSource({"22000000, 64000000", "20000, 64000000", "1000000, 200000"})
-  void restatedTransactionsGiveOneAnswerHoweverTheyAreFolded(int chunkSize, long memory) throws Exception {
+  void restatedTransactionsGiveOneAnswerHoweverTheyAreFolded(int chunkSize, long memory)
+      throws Exception {
     SplittableRandom random = new SplittableRandom(6);
     StringBuilder csv = new StringBuilder(Claims.HEADER + "\n");
     for (int row = 0; row < 20_000; row++) {
       int claim = random.nextInt(1, 500);
       csv.append(
           "%d,P%010d,%d,2020-02-28,2021-01-0%d,a,b,c,%d,%d,\n"
-              .formatted(random.nextInt(1, 3), claim, claim, random.nextInt(1, 3), random.nextInt(-999, 999), random.nextInt(-999, 999)));
+              .formatted(
+                  random.nextInt(1, 3),
+                  claim,
+                  claim,
+                  random.nextInt(1, 3),
+                  random.nextInt(-999, 999),
+                  random.nextInt(-999, 999)));
     }
     Path file = Files.writeString(folder.resolve("restated.csv"), csv);
-    assertAgreesWithDuckDb(LocalJob.of(RiskJob.class).input(file).chunkSize(chunkSize).memory(memory));
+    assertAgreesWithDuckDb(
+        LocalJob.of(RiskJob.class).input(file).chunkSize(chunkSize).memory(memory));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package org.deskfarm.cli.lab;
 
-import java.util.Arrays;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,8 @@ final class PlainRisk {
       paid += number(row, "paid_cents");
       idSum += id;
       long reserved = number(row, "reserve_cents");
-      if (Arrays.compare(new long[] {day, id, reserved}, new long[] {latestDay, latestId, reserve}) > 0) {
+      if (Arrays.compare(new long[] {day, id, reserved}, new long[] {latestDay, latestId, reserve})
+          > 0) {
         latestDay = day;
         latestId = id;
         reserve = reserved;

@@ -49,6 +49,12 @@ class NeedlessRerunsTest {
         scene.winners(job, false).stream()
             .map(map -> office.contents.holders(Books.objects(map).getFirst()))
             .filter(pcs -> pcs.stream().noneMatch(pc -> floor(pc).equals(busyFloor)))
+            // A part that went with them would have to be made again, from those very runs.
+            .filter(
+                pcs ->
+                    scene.winners(job, true).stream()
+                        .flatMap(part -> Books.objects(part).stream())
+                        .noneMatch(chunk -> pcs.containsAll(office.contents.holders(chunk))))
             .findFirst()
             .orElseThrow();
 
