@@ -85,9 +85,14 @@ final class Ledger {
   void acknowledged(Reply reply) {
     Reply logged = answers.get(reply.getId());
     trace.require(
-        logged != null && logged.hasRefusal() == reply.hasRefusal(),
+        logged != null && (logged.hasRefusal() == reply.hasRefusal() || certifies(logged)),
         "the log lacks the acknowledged",
         reply);
+  }
+
+  /** The simulator has no notary, so the certificate that follows such a change is refused. */
+  private static boolean certifies(Reply logged) {
+    return logged.getAccess().hasHolder();
   }
 
   /** Whether a file or a running job still needs the object. */
