@@ -27,6 +27,8 @@ Both holes passed a test that only opened files. So the peer no longer trusts a 
 
 It has only rules that allow. To close one folder we allow every sibling of each step of its path. The price is that a job can't make files directly in those steps. That is harmless for `/var/lib/deskfarm`, but would break jobs on a local cluster under `/tmp`, so local clusters don't confine.
 
+Since then a job writes nowhere but in [its user's folders](bugs/confined_job_reaches_anothers_task.md), and the peer's folder is closed under [all its names](bugs/confined_job_opens_moved_folder.md).
+
 ## Where there is no Landlock
 
 At first such a peer logged a warning and ran jobs anyway, seat or not. Under Wine we saw a Windows PC do that, and then lead the cluster.

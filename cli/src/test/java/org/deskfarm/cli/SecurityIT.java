@@ -298,7 +298,9 @@ class SecurityIT {
   @Test
   void aJobCantOpenItsPeersKeySettingsOrSeat() throws Exception {
     assumeTrue(
-        Platform.CURRENT.confining(new Platform.Enclosure(folder, folder, List.of())).isPresent(),
+        Platform.CURRENT
+            .confining(new Platform.Enclosure(folder, List.of(), List.of()))
+            .isPresent(),
         "this kernel has Landlock");
     Files.writeString(
         folder.resolve("look.sh"),

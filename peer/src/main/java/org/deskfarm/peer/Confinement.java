@@ -10,10 +10,13 @@ import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
+import org.deskfarm.peer.tasks.Tools;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps jobs from the peer's key and settings, and from its seat's log. */
+/**
+ * Keeps jobs from the peer's key and settings, from its seat's log, and from other users' tasks.
+ */
 public final class Confinement {
   /** What the log and the commands say of a PC that must confine jobs and can't. */
   public static final String UNAVAILABLE =
@@ -58,7 +61,7 @@ public final class Confinement {
     var enclosure =
         new Platform.Enclosure(
             folder,
-            folder.resolve("store"),
+            List.of(folder.resolve("store"), Tools.sealedPart(folder.resolve("scratch"))),
             List.of(folder.resolve("workers"), folder.resolve("scratch")));
     Optional<Launcher> launcher = system.apply(enclosure);
     if (launcher.isPresent()) {

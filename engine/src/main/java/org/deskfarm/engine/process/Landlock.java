@@ -2,7 +2,6 @@ package org.deskfarm.engine.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.deskfarm.engine.process.CLibrary.CLOSE;
 import static org.deskfarm.engine.process.CLibrary.OPEN;
@@ -10,17 +9,18 @@ import static org.deskfarm.engine.process.CLibrary.PRCTL;
 import static org.deskfarm.engine.process.CLibrary.SYSCALL;
 import static org.deskfarm.engine.process.CLibrary.call;
 
-import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Linux's Landlock, which needs no root rights and no second account. It binds the thread that asks
@@ -50,6 +50,14 @@ final class Landlock {
   private static final int LEAST_VERSION = 3;
 
   private static final int VERSION_WITH_SCOPES = 6;
+
+  private static final Path ROOT = Path.of("/");
+
+  /** Files there may be written to, as /dev/null is, but none made. */
+  private static final List<Path> DEVICES = List.of(Path.of("/dev"), Path.of("/proc"));
+
+  /** The C library keeps semaphores there, without which Python has no pool of processes. */
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   private final Arena arena;
   private final int ruleset;
@@ -91,21 +99,52 @@ final class Landlock {
     for (Path folder : enclosure.writable()) {
       allow(Files.createDirectories(folder), ALL_RIGHTS);
     }
-    allow(enclosure.readable(), READ_FILE);
+    for (Path folder : enclosure.readable()) {
+      allow(Files.createDirectories(folder), READ_FILE);
+      entries(folder).stream().filter(Files::isSymbolicLink).forEach(to -> allow(to, READ_FILE));
+    }
+    Mounts mounts = Mounts.ofThisProcess();
     for (Path path : readOnly) {
       if (Files.exists(path)) {
         limit(path.toRealPath(), READ_FILE | EXECUTE);
       }
     }
-    Path closed = enclosure.closed().toRealPath();
-    limit(closed, 0);
-    Path root = requireNonNull(closed.getRoot());
-    allow(root, READ_FOLDER);
-    allowAround(root, ALL_RIGHTS);
+    for (Path place : placesOf(enclosure)) {
+      mounts.namesOf(place).forEach(name -> limit(name, 0));
+    }
+    allow(ROOT, READ_FOLDER);
+    allowAround(ROOT, READ_FILE | EXECUTE);
+    DEVICES.forEach(folder -> allowAround(folder, FILE_RIGHTS));
+    allowAround(SHARED_MEMORY, ALL_RIGHTS);
     if (call(PRCTL, PR_SET_NO_NEW_PRIVS, 1) < 0 || call(SYSCALL, RESTRICT_SELF, ruleset) < 0) {
       throw new IOException("the kernel refused to confine it");
     }
     call(CLOSE, ruleset);
+  }
+
+  /** Where the closed folder's files really are: parts of it may be links to another disk. */
+  private static List<Path> placesOf(Platform.Enclosure enclosure) throws IOException {
+    Path closed = enclosure.closed();
+    List<Path> places = new ArrayList<>(List.of(closed.toRealPath()));
+    for (Path entry : entries(closed)) {
+      List<Path> parts = new ArrayList<>(List.of(entry));
+      // What jobs and the peer's tasks make and remove is not looked into.
+      if (enclosure.writable().stream().noneMatch(folder -> folder.startsWith(entry))) {
+        parts.addAll(entries(entry));
+      }
+      for (Path part : parts) {
+        if (Files.isSymbolicLink(part) && Files.exists(part)) {
+          places.add(part.toRealPath());
+        }
+      }
+    }
+    return places;
+  }
+
+  private static List<Path> entries(Path folder) {
+    return Stream.of(requireNonNullElse(folder.toFile().list(), new String[0]))
+        .map(folder::resolve)
+        .toList();
   }
 
   private void limit(Path path, long rights) {
@@ -125,9 +164,9 @@ final class Landlock {
       allow(path, rights);
       return;
     }
-    for (File entry : requireNonNullElse(path.toFile().listFiles(), new File[0])) {
-      if (!Files.isSymbolicLink(entry.toPath())) {
-        allowAround(entry.toPath(), rights);
+    for (Path entry : entries(path)) {
+      if (!Files.isSymbolicLink(entry)) {
+        allowAround(entry, rights);
       }
     }
   }

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -18,38 +20,33 @@ public final class LandlockStarter {
 
   private LandlockStarter() {}
 
-  static Launcher launcher(Platform.Enclosure enclosure) {
-    List<String> starter = new ArrayList<>(HelperJvm.command(LandlockStarter.class));
-    starter.add(enclosure.closed().toAbsolutePath().toString());
-    starter.add(enclosure.readable().toAbsolutePath().toString());
-    enclosure.writable().forEach(folder -> starter.add(folder.toAbsolutePath().toString()));
-    starter.add(END_OF_FOLDERS);
-    return builder -> {
-      List<String> wanted = builder.command();
-      List<String> command = new ArrayList<>(starter);
-      command.addAll(wanted);
-      // The starter reads its arguments in the locale's encoding.
-      builder.environment().put("LC_ALL", "C.UTF-8");
-      try {
-        return builder.command(command).start();
-      } finally {
-        builder.command(wanted);
-      }
-    };
+  static List<String> command(Platform.Enclosure enclosure, List<String> wanted) {
+    List<String> command = new ArrayList<>(HelperJvm.command(LandlockStarter.class));
+    for (List<Path> folders :
+        List.of(List.of(enclosure.closed()), enclosure.readable(), enclosure.writable())) {
+      folders.forEach(folder -> command.add(folder.toAbsolutePath().toString()));
+      command.add(END_OF_FOLDERS);
+    }
+    command.addAll(wanted);
+    return command;
   }
 
-  /** Takes the closed folder, the readable one, the writable ones, "--" and a command. */
+  /** Takes the closed folder, the readable ones and the writable ones, then a command. */
   public static void main(String[] arguments) throws IOException {
-    int end = List.of(arguments).indexOf(END_OF_FOLDERS);
-    List<Path> writable = new ArrayList<>();
-    for (int index = 2; index < end; index++) {
-      writable.add(Path.of(arguments[index]));
-    }
+    Deque<String> words = new ArrayDeque<>(List.of(arguments));
+    var enclosure =
+        new Platform.Enclosure(folders(words).getFirst(), folders(words), folders(words));
     // The next starter runs from these files before it is confined.
-    Landlock.bindThisThread(
-        new Platform.Enclosure(Path.of(arguments[0]), Path.of(arguments[1]), writable),
-        HelperJvm.installation());
-    become(List.of(arguments).subList(end + 1, arguments.length));
+    Landlock.bindThisThread(enclosure, HelperJvm.installation());
+    become(List.copyOf(words));
+  }
+
+  private static List<Path> folders(Deque<String> words) {
+    List<Path> folders = new ArrayList<>();
+    for (String word = words.pop(); !word.equals(END_OF_FOLDERS); word = words.pop()) {
+      folders.add(Path.of(word));
+    }
+    return folders;
   }
 
   /** The JVM's other threads end here, and the program inherits this thread's confinement. */

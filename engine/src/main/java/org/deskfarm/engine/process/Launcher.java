@@ -1,6 +1,7 @@
 package org.deskfarm.engine.process;
 
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** Starts a process, perhaps with fewer rights than this one has. */
 public interface Launcher {
@@ -12,4 +13,18 @@ public interface Launcher {
       };
 
   Process start(ProcessBuilder command) throws IOException;
+
+  /** Whether a process must be started {@link #forUser for its user}, and can serve no other. */
+  default boolean keepsUsersApart() {
+    return false;
+  }
+
+  /** Starts processes that have only this user's {@link #partOf part} of each writable folder. */
+  default Launcher forUser(String user) {
+    return this;
+  }
+
+  default Path partOf(Path writable, String user) {
+    return writable;
+  }
 }

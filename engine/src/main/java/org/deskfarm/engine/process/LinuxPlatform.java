@@ -28,9 +28,7 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
-    return Landlock.isAvailable()
-        ? Optional.of(LandlockStarter.launcher(enclosure))
-        : Optional.empty();
+    return Landlock.isAvailable() ? Optional.of(new LandlockLauncher(enclosure)) : Optional.empty();
   }
 
   @Override

@@ -26,8 +26,8 @@ public interface Platform {
   /** A command that runs the given one, and whatever it starts, below the owner's programs. */
   List<String> atLowPriority(List<String> command);
 
-  /** A folder that is closed to a process, but for some parts of it. */
-  record Enclosure(Path closed, Path readable, List<Path> writable) {}
+  /** A folder that is closed to a process, but for some parts. It may change no other folder. */
+  record Enclosure(Path closed, List<Path> readable, List<Path> writable) {}
 
   /** Empty if this system can't keep a process out of a folder of its own account. */
   Optional<Launcher> confining(Enclosure enclosure);

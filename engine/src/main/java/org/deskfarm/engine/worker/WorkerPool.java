@@ -99,10 +99,10 @@ final class WorkerPool {
     sweep();
   }
 
-  /** Starts a spare, unless there is a worker of any kind. */
+  /** Starts a spare, unless there is a worker of any kind, or a worker must know its user. */
   synchronized void warm() throws IOException {
-    if (members.isEmpty()) {
-      start(slots, SPARE_TASK_BYTES);
+    if (members.isEmpty() && !launcher.keepsUsersApart()) {
+      start("", slots, SPARE_TASK_BYTES);
     }
     for (Member member : members) {
       if (member.tenant == null) {
@@ -140,17 +140,21 @@ final class WorkerPool {
         spare = member;
       }
     }
-    Member member = spare != null ? spare : start(alone ? 1 : slots, tenant.memoryBytes());
+    Member member =
+        spare != null ? spare : start(tenant.user(), alone ? 1 : slots, tenant.memoryBytes());
     member.tenant = tenant;
     member.exclusive = alone;
     return member;
   }
 
-  private Member start(int tasks, long taskBytes) throws IOException {
+  private Member start(String user, int tasks, long taskBytes) throws IOException {
     if (closed) {
       throw new IOException("the peer is stopping");
     }
-    Member member = new Member(WorkerProcess.start(launcher, folder, tasks, taskBytes));
+    Member member =
+        new Member(
+            WorkerProcess.start(
+                launcher.forUser(user), launcher.partOf(folder, user), tasks, taskBytes));
     members.add(member);
     return member;
   }

@@ -47,6 +47,7 @@ public final class Workers implements AutoCloseable {
   /** How long a cancelled task has to stop before its worker is given up. */
   private static final long STOP_MILLIS = 2000;
 
+  private final Launcher launcher;
   private final WorkerPool pool;
   private final Habits habits = new Habits();
   private volatile MemoryAllowance allowance;
@@ -61,9 +62,15 @@ public final class Workers implements AutoCloseable {
 
   Workers(
       Launcher launcher, Path folder, int slots, long memoryAllowanceBytes, Duration idleLimit) {
+    this.launcher = launcher;
     allowance = new MemoryAllowance(memoryAllowanceBytes);
     Folders.delete(folder);
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
+  }
+
+  /** Where in the peer's scratch space a user's tasks can write. */
+  public Path partOf(Path scratch, String user) {
+    return launcher.partOf(scratch, user);
   }
 
   /** For the tasks that start from now on. Those that run don't count against it: stop them. */

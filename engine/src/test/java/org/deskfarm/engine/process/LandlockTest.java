@@ -22,7 +22,7 @@ class LandlockTest {
     enclosure =
         new Platform.Enclosure(
             folder,
-            Files.createDirectory(folder.resolve("store")),
+            List.of(Files.createDirectory(folder.resolve("store"))),
             List.of(folder.resolve("work")));
     var confining = Platform.CURRENT.confining(enclosure);
     assumeTrue(confining.isPresent(), "this kernel has Landlock");
@@ -65,6 +65,43 @@ class LandlockTest {
         .containsExactly("read store/object", "wrote its own");
     assertThat(folder.resolve("key")).hasContent("secret");
     assertThat(folder.resolve("store/object")).hasContent("sealed");
+  }
+
+  @Test
+  void oneUsersChildReachesNoFileOfAnothersAndNoPlaceThatBothCouldWrite(@TempDir Path elsewhere)
+      throws IOException {
+    Path anns = Files.createDirectories(launcher.partOf(folder.resolve("work"), "ann"));
+    Path bobs = launcher.partOf(folder.resolve("work"), "bob");
+    Files.writeString(anns.resolve("rows"), "hers");
+    launcher = launcher.forUser("bob");
+    String script =
+        """
+        exec 2>/dev/null
+        cat $1/rows; rm $1/rows; echo his >$1/more
+        echo his >$3/rows
+        echo his >$2/rows && cat $2/rows >/dev/stdout
+        python3 -c 'import multiprocessing; multiprocessing.Lock(); print("a lock")'
+        """;
+
+    assertThat(run("sh", "-c", script, "sh", anns + "", bobs + "", elsewhere + "").lines())
+        .containsExactly("his", "a lock");
+    assertThat(anns.toFile().list()).containsExactly("rows");
+    assertThat(elsewhere).isEmptyDirectory();
+  }
+
+  @Test
+  void partsThatWereMovedAndLinkedToAreClosedWhereTheyLieNow(@TempDir Path disk)
+      throws IOException {
+    for (String part : List.of("seat", "store/objects")) {
+      Path moved = Files.createDirectories(disk.resolve(part));
+      Files.writeString(moved.resolve("file"), "of " + part + "\n");
+      Files.createSymbolicLink(folder.resolve(part), moved);
+    }
+    Files.writeString(disk.resolve("unrelated"), "unrelated\n");
+    String script = "cd $0; cat seat/file store/objects/file unrelated 2>/dev/null";
+
+    assertThat(run("sh", "-c", script, disk + "").lines())
+        .containsExactly("of store/objects", "unrelated");
   }
 
   /** A child can open the memory of a thread that shares its confinement, so none may. */

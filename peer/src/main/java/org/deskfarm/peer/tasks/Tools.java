@@ -29,8 +29,18 @@ public record Tools(
     return new ChunkFetcher(transfers);
   }
 
-  /** A name in the scratch space that this process has not used. */
+  /** The part of a scratch space with encrypted objects, which any user's tasks may read. */
+  public static Path sealedPart(Path scratch) {
+    return scratch.resolve("sealed");
+  }
+
+  /** A name there that this process has not used. */
   Path newFolder(String kind) {
-    return scratch.resolve(kind + "-" + FOLDERS.incrementAndGet());
+    return sealedPart(scratch).resolve(kind + "-" + FOLDERS.incrementAndGet());
+  }
+
+  /** The same in the part that is this user's alone. */
+  Path newAttemptFolder(String user) {
+    return workers.partOf(scratch, user).resolve("attempt-" + FOLDERS.incrementAndGet());
   }
 }

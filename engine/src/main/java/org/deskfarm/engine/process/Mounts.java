@@ -1,0 +1,70 @@
+package org.deskfarm.engine.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Linux's table of mounts, by which one file can have several paths with no link in them. */
+final class Mounts {
+  private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+  /** The folder {@code root} of a device, as seen at {@code point}. */
+  private record Mount(String device, Path root, Path point) {}
+
+  private final List<Mount> mounts;
+
+  /** Takes the text of /proc/self/mountinfo. */
+  Mounts(String table) {
+    mounts =
+        table
+            .lines()
+            .map(line -> line.split(" ", 6))
+            .map(fields -> new Mount(fields[2], path(fields[3]), path(fields[4])))
+            .toList();
+  }
+
+  static Mounts ofThisProcess() throws IOException {
+    return new Mounts(new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), UTF_8));
+  }
+
+  /** A real path, and every other place that shows it or anything under it. */
+  Set<Path> namesOf(Path real) {
+    Set<Path> names = new HashSet<>(List.of(real));
+    // One that another covers counts too: the peer's folder may once have been what it hides.
+    for (Mount mount : mounts) {
+      if (mount.point.startsWith(real)) {
+        addNames(mount.device, mount.root, names);
+      } else if (real.startsWith(mount.point)) {
+        addNames(mount.device, mount.root.resolve(mount.point.relativize(real)), names);
+      }
+    }
+    return names;
+  }
+
+  private void addNames(String device, Path onDevice, Set<Path> names) {
+    for (Mount mount : mounts) {
+      if (mount.device.equals(device) && onDevice.startsWith(mount.root)) {
+        names.add(mount.point.resolve(mount.root.relativize(onDevice)));
+      } else if (mount.device.equals(device) && mount.root.startsWith(onDevice)) {
+        names.add(mount.point);
+      }
+    }
+  }
+
+  private static Path path(String field) {
+    return Path.of(
+        ESCAPE
+            .matcher(field)
+            .replaceAll(
+                octal ->
+                    Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(octal.group(1), 8)))));
+  }
+}
