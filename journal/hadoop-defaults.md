@@ -37,7 +37,8 @@ lists of scenarios, not large files.
 
 With `--key-fields 2 --partition-fields 1`, a reducer keeps state across the keys of one policy, and its author
 would still call the policies independent. So under `--independent-keys` the partition's fields become a leading
-sort field, which no range divides. Other jobs don't pay for that field.
+sort field, which no range divides. Other jobs don't pay for that field. That changed the order, so the field is now
+[the start of the job's own order](bugs/independent_keys_change_sort_order.md).
 
 ## Windows's pipes
 

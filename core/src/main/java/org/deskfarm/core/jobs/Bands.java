@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
 /** Which floors can work for a job just now, and which of its bands each of them reads. */
@@ -39,9 +40,18 @@ final class Bands {
     return workingFloors;
   }
 
+  /**
+   * Whether two floors give a split's records to the same bands. A script that combines may choose
+   * keys by what else it was given, and each floor packs splits into maps in its own way.
+   */
+  static boolean mapsAlikeEverywhere(SubmitJob spec) {
+    List<String> combiner = spec.getProgram().getStreaming().getCombinerList();
+    return spec.getPureMap() && (combiner.isEmpty() || combiner.equals(List.of("aggregate")));
+  }
+
   /** Whether a pure map may cover only some bands. */
   boolean divisible() {
-    return job.spec.getPureMap() && !job.shuffle.mapsOnce() && job.splits.generators() == 0;
+    return mapsAlikeEverywhere(job.spec) && !job.shuffle.mapsOnce() && job.splits.generators() == 0;
   }
 
   /** The bands whose readers are on any of these floors, which are given as bits. */

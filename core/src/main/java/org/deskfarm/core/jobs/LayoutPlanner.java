@@ -41,7 +41,12 @@ final class LayoutPlanner {
     double orphans = index.count(reach -> reach == 0) / Math.max(1.0, index.count(_ -> true));
     var model =
         new BandShares(
-            floors, job.history.inputBytes(), shuffleBytes, orphans, trunk, job.spec.getPureMap());
+            floors,
+            job.history.inputBytes(),
+            shuffleBytes,
+            orphans,
+            trunk,
+            Bands.mapsAlikeEverywhere(job.spec));
     if (byFloor.size() < 2
         || floors.isEmpty()
         || (floors.size() == byFloor.size() && model.oneBandWillDo())) {

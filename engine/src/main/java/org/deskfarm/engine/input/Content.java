@@ -22,10 +22,13 @@ import org.deskfarm.format.wire.TextOptions;
  * A span of a file as plain UTF-8: unpacked, converted, and with no byte order mark.
  *
  * @param head the file's first rows, likewise
+ * @param markBytes how many bytes of a byte order mark were left out
+ * @param stored what the bytes were converted from, as far as that says how long they were
  * @param passesThrough whether the bytes to come are just those that the span has yet to give
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
+record Content(
+    InputStream bytes, byte[] head, int markBytes, Charset stored, BooleanSupplier passesThrough) {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   /** An archive can be made to hold itself. */
@@ -49,7 +52,8 @@ record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
             ? null
             : toUtf8(new ByteArrayInputStream(storedHead), charset, true).readAllBytes();
     if (head != null && !span.startsFile()) {
-      return new Content(toUtf8(stored, charset, ownOptions), withoutMark(head), () -> verbatim);
+      return new Content(
+          toUtf8(stored, charset, ownOptions), withoutMark(head), 0, charset, () -> verbatim);
     }
     InputStream text = decode(stored, span.wholeFile(), options, ownOptions, MOST_LAYERS);
     byte[] start = text.readNBytes(Head.LOOKAHEAD);
@@ -57,11 +61,13 @@ record Content(InputStream bytes, byte[] head, BooleanSupplier passesThrough) {
     return new Content(
         new SequenceInputStream(readAhead, text),
         withoutMark(head != null ? head : Head.of(start, start.length)),
+        markLength(start),
+        markLength(start) > 0 ? UTF_8 : charset,
         () -> verbatim && readAhead.available() == 0);
   }
 
   Content withoutTrailingTabs() {
-    return new Content(new TrailingTabs(bytes), head, () -> false);
+    return new Content(new TrailingTabs(bytes), head, markBytes, stored, () -> false);
   }
 
   /** Reads from a file's start, whose first bytes say what it is. */

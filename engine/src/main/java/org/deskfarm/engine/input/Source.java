@@ -30,6 +30,7 @@ public final class Source {
    * The bytes of a source's records and no others, as the file stores them.
    *
    * @param tables another way to read on in the same bytes
+   * @param offset where in the file they begin
    * @param line the number of the first line
    * @param head the file's first rows, or null if the bytes start with them
    */
@@ -37,12 +38,13 @@ public final class Source {
   record Span(
       InputStream bytes,
       TableSource tables,
+      long offset,
       long line,
       byte @Nullable [] head,
       boolean startsFile,
       boolean wholeFile) {
     static Span ofWholeFile(InputStream bytes) {
-      return new Span(bytes, TableSource.NONE, 1, null, true, true);
+      return new Span(bytes, TableSource.NONE, 0, 1, null, true, true);
     }
   }
 

@@ -36,12 +36,17 @@ public final class ProcessTree {
     }
   }
 
+  /** Whether a process that ended so was told to by the system. */
+  public static boolean wasTerminated(int exitStatus) {
+    return TERMINATED.contains(exitStatus);
+  }
+
   /**
    * A leaving PC sends SIGTERM to the peer and its tasks at once, and that is no failure of theirs.
    * So before a terminated process is blamed, the peer gets time to go, or to cancel the task.
    */
   public static void allowForDeparture(int exitStatus) throws InterruptedException {
-    if (TERMINATED.contains(exitStatus)) {
+    if (wasTerminated(exitStatus)) {
       Thread.sleep(DEPARTURE_MILLIS);
     }
   }

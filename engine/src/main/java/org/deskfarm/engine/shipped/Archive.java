@@ -12,8 +12,11 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
@@ -66,18 +69,36 @@ final class Archive {
 
   private void unzip(Path file) throws IOException {
     try (ZipFile zip = ZipFile.builder().setPath(file).get()) {
-      for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
+      List<ZipArchiveEntry> listed = Collections.list(zip.getEntries());
+      ZipDirectory.check(file, listed);
+      for (ZipArchiveEntry entry : listed) {
         Path path = place(entry.getName());
         if (entry.isDirectory()) {
           makeFolder(path);
         } else if (entry.isUnixSymlink()) {
+          requireSound(entry, checked(zip, entry));
           makeLink(path, zip.getUnixSymlink(entry));
         } else {
-          try (InputStream content = zip.getInputStream(entry)) {
+          try (CheckedInputStream content = checked(zip, entry)) {
             makeFile(path, content);
+            requireSound(entry, content);
           }
         }
       }
+    }
+  }
+
+  private static CheckedInputStream checked(ZipFile zip, ZipArchiveEntry entry) throws IOException {
+    return new CheckedInputStream(zip.getInputStream(entry), new CRC32());
+  }
+
+  /** Reads what is left of an entry. The library compares no checksum. */
+  private void requireSound(ZipArchiveEntry entry, CheckedInputStream content) throws IOException {
+    try (content) {
+      content.transferTo(OutputStream.nullOutputStream());
+    }
+    if (content.getChecksum().getValue() != entry.getCrc()) {
+      throw refusal("its entry '" + entry.getName() + "' is damaged");
     }
   }
 
@@ -86,7 +107,7 @@ final class Archive {
     if (!TarArchiveInputStream.matches(start, start.length)) {
       throw refusal("it is not a zip, jar, tar or tar.gz file");
     }
-    TarArchiveInputStream tar = new TarArchiveInputStream(in, "UTF-8");
+    var tar = new WholeTar(in);
     for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
       Path path = place(entry.getName());
       if (entry.isDirectory()) {
@@ -156,6 +177,7 @@ final class Archive {
       }
     }
     inventory.addFile(path, bytes - bytesBefore, checksum.getValue());
+    onDisk(() -> ShippedFiles.mendWindowsScript(name, path, inventory));
     path.toFile().setExecutable(true);
     path.toFile().setReadOnly();
   }

@@ -74,7 +74,9 @@ public final class Inventory {
 
   /** Takes a file off the list, and says whether it was still as it was written. */
   boolean remove(Path file) {
-    return holds(file, requireNonNull(written.remove(file)), true);
+    boolean intact = holds(file, requireNonNull(written.remove(file)), true);
+    stamps.remove(file);
+    return intact;
   }
 
   void addLink(Path link, Path target) {

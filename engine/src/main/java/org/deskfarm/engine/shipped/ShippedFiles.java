@@ -108,9 +108,10 @@ public final class ShippedFiles {
     Files.delete(archive);
   }
 
-  /** Neither the kernel nor a shell can run a script as Windows editors save it. */
-  private static void mendWindowsScript(String name, Path file, Inventory inventory)
-      throws IOException {
+  /**
+   * Neither the kernel nor a shell can run a script as Windows editors save it. Returns the file.
+   */
+  static Path mendWindowsScript(String name, Path file, Inventory inventory) throws IOException {
     String start;
     try (InputStream in = Files.newInputStream(file)) {
       start = new String(in.readNBytes(256), ISO_8859_1);
@@ -126,5 +127,6 @@ public final class ShippedFiles {
       checksum.update(mended);
       inventory.addFile(Files.write(file, mended), mended.length, checksum.getValue());
     }
+    return file;
   }
 }

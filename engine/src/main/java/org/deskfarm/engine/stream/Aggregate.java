@@ -55,9 +55,20 @@ final class Aggregate {
         emit(key, value);
       }
     } else if (aggregator != null) {
-      emit(key.substring(key.indexOf(':') + 1), aggregator.report());
+      emit(key.substring(key.indexOf(':') + 1), report(aggregator));
     }
     aggregator = null;
+  }
+
+  private String report(Aggregator finished) {
+    try {
+      return finished.report();
+    } catch (ArithmeticException e) {
+      throw new TaskException(
+          Blame.PROGRAM,
+          "aggregate can't take the key '%.100s': %.200s"
+              .formatted(new String(key.getBytes(ISO_8859_1), UTF_8), e.getMessage()));
+    }
   }
 
   private void emit(String name, String value) throws IOException {

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.stream;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +27,7 @@ interface Aggregator {
 
   static Aggregator named(String function) {
     return switch (function.toLowerCase(Locale.ROOT)) {
-      case "longvaluesum" -> new Fold<Long>(Long::valueOf, Math::addExact);
+      case "longvaluesum" -> new LongSum();
       case "longvaluemax" -> new Fold<Long>(Long::valueOf, Math::max);
       case "longvaluemin" -> new Fold<Long>(Long::valueOf, Math::min);
       case "stringvaluemax" -> new Fold<>(text -> text, BinaryOperator.maxBy(String::compareTo));
@@ -63,22 +64,66 @@ interface Aggregator {
     }
   }
 
-  /** Rounds once, at the end, so that the sum doesn't depend on how the input was shared out. */
-  final class ExactSum implements Aggregator {
-    private BigDecimal sum = BigDecimal.ZERO;
+  /** Only the whole sum must fit in a long, whatever the order and the shares of its terms. */
+  final class LongSum implements Aggregator {
+    private static final BigInteger LEAST = BigInteger.valueOf(Long.MIN_VALUE);
+    private static final BigInteger MOST = BigInteger.valueOf(Long.MAX_VALUE);
+
+    private BigInteger sum = BigInteger.ZERO;
 
     @Override
     public void add(String value) {
-      sum = sum.add(new BigDecimal(Double.parseDouble(value)));
+      sum = sum.add(BigInteger.valueOf(Long.parseLong(value)));
     }
 
     @Override
     public String report() {
-      return Double.toString(sum.doubleValue());
+      if (sum.bitLength() >= Long.SIZE) {
+        throw new ArithmeticException("long overflow, at a sum of " + sum);
+      }
+      return sum.toString();
     }
 
     @Override
     public List<String> partial() {
+      List<String> terms = new ArrayList<>();
+      BigInteger rest = sum;
+      do {
+        BigInteger term = rest.max(LEAST).min(MOST);
+        terms.add(term.toString());
+        rest = rest.subtract(term);
+      } while (rest.signum() != 0);
+      return terms;
+    }
+  }
+
+  /** Rounds once, at the end, so that the sum doesn't depend on how the input was shared out. */
+  final class ExactSum implements Aggregator {
+    private BigDecimal sum = BigDecimal.ZERO;
+
+    /** The sum of the terms that are infinite or no number. It is 0 only if there are none. */
+    private double unbounded;
+
+    @Override
+    public void add(String value) {
+      double term = Double.parseDouble(value);
+      if (Double.isFinite(term)) {
+        sum = sum.add(new BigDecimal(term));
+      } else {
+        unbounded += term;
+      }
+    }
+
+    @Override
+    public String report() {
+      return Double.toString(unbounded != 0 ? unbounded : sum.doubleValue());
+    }
+
+    @Override
+    public List<String> partial() {
+      if (unbounded != 0) {
+        return List.of(report());
+      }
       List<String> terms = new ArrayList<>();
       BigDecimal rest = sum;
       do {

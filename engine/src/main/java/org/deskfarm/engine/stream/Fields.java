@@ -12,6 +12,19 @@ final class Fields {
     this.separator = separator.getBytes(UTF_8);
   }
 
+  byte[] separator() {
+    return separator;
+  }
+
+  boolean isLike(Fields other) {
+    return Arrays.equals(separator, other.separator);
+  }
+
+  /** Where a line's last field ends if an empty one follows it, or else {@code end}. */
+  int beforeTrailingSeparator(byte[] line, int start, int end) {
+    return next(line, Math.max(start, end - separator.length), end);
+  }
+
   /** Where the first {@code count} fields end: at a separator, or at {@code end} if too few. */
   int endOf(int count, byte[] line, int start, int end) {
     int found = next(line, start, end);

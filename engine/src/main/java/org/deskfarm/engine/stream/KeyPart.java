@@ -2,15 +2,15 @@ package org.deskfarm.engine.stream;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of a key, as sort(1) and Hadoop write it: {@code -k2,3}, {@code -k1.1,1.4}, {@code
  * -k2,2nr}. Fields and characters count from 1; a last field or character of 0 is "to the end".
+ *
+ * @param limit a part whose end is also this one's, if it comes first
  */
 record KeyPart(
     int firstField,
@@ -18,7 +18,10 @@ record KeyPart(
     int lastField,
     int lastCharacter,
     boolean numeric,
-    boolean reversed) {
+    boolean reversed,
+    @Nullable KeyPart limit) {
+  static final KeyPart WHOLE_KEY = new KeyPart(1, 1, 0, 0, false, false, null);
+
   private static final String NUMBER = "([1-9]\\d{0,5})";
   private static final Pattern OPTION =
       Pattern.compile(
@@ -44,7 +47,7 @@ record KeyPart(
     }
     String common = commonFlags.toString();
     if (keys.isEmpty() && !common.isEmpty()) {
-      return List.of(new KeyPart(1, 1, 0, 0, common.contains("n"), common.contains("r")));
+      return List.of(new KeyPart(1, 1, 0, 0, common.contains("n"), common.contains("r"), null));
     }
     return keys.stream().map(key -> of(key, common)).toList();
   }
@@ -58,34 +61,22 @@ record KeyPart(
         number(key, 5, 0),
         number(key, 6, 0),
         flags.contains("n"),
-        flags.contains("r"));
+        flags.contains("r"),
+        null);
   }
 
   private static int number(Matcher key, int group, int otherwise) {
     return key.group(group) == null ? otherwise : Integer.parseInt(key.group(group));
   }
 
-  /** This part field by field, each in the order that {@code sortBy} gives that field. */
-  Stream<KeyPart> orderedAs(List<KeyPart> sortBy) {
-    int last = Math.max(firstField, lastField);
-    return IntStream.rangeClosed(firstField, last)
-        .mapToObj(
-            field -> {
-              Optional<KeyPart> order =
-                  sortBy.stream().filter(part -> part.covers(field)).findFirst();
-              return new KeyPart(
-                  field,
-                  field == firstField ? firstCharacter : 1,
-                  field == last ? lastField : field,
-                  field == last ? lastCharacter : 0,
-                  order.filter(part -> part.numeric && part.firstField == field).isPresent(),
-                  order.filter(KeyPart::reversed).isPresent());
-            });
+  KeyPart noFurtherThan(KeyPart other) {
+    return new KeyPart(
+        firstField, firstCharacter, lastField, lastCharacter, numeric, reversed, other);
   }
 
-  private boolean covers(int field) {
-    return field == firstField
-        || (!numeric && field > firstField && (lastField == 0 || field <= lastField));
+  /** Whether its limit leaves out a separator, which has a say in the order of whole keys. */
+  boolean stopsAtSeparator() {
+    return limit != null && limit.lastCharacter == 0;
   }
 
   /** Where this part of a key starts; the key's end if it has no such part. */
@@ -96,6 +87,11 @@ record KeyPart(
 
   /** Where it ends, which may be before it starts. */
   int end(Fields fields, byte[] key, int keyStart, int keyEnd) {
+    int end = ownEnd(fields, key, keyStart, keyEnd);
+    return limit == null ? end : Math.min(end, limit.end(fields, key, keyStart, keyEnd));
+  }
+
+  private int ownEnd(Fields fields, byte[] key, int keyStart, int keyEnd) {
     if (lastField == 0) {
       return keyEnd;
     }

@@ -142,7 +142,7 @@ public final class LocalStreaming {
       throws IOException {
     var settings = new StreamingSettings(program);
     SplitRule rule = SplitRule.of(settings.given, program.getRecords(), job.getMaps());
-    long sample = Math.ceilDiv(sampleRecords, Math.max(1, sources.size()));
+    long sample = recordsOfEach(sources, sampleRecords);
     List<List<Portion>> maps = new ArrayList<>();
     List<Portion> combined = new ArrayList<>();
     for (Source source : sources) {
@@ -157,6 +157,29 @@ public final class LocalStreaming {
       maps.add(combined);
     }
     return maps;
+  }
+
+  /** What a short file leaves of its share of the sample goes to the longer ones. */
+  private long recordsOfEach(List<Source> sources, long sampleRecords) throws IOException {
+    List<Source> longer = sources;
+    long left = sampleRecords;
+    while (longer.size() > 1) {
+      long share = Math.ceilDiv(left, longer.size());
+      List<Source> stillLonger = new ArrayList<>();
+      for (Source source : longer) {
+        long records = Portion.count(source, program, share, context);
+        if (records < share) {
+          left -= records;
+        } else {
+          stillLonger.add(source);
+        }
+      }
+      if (stillLonger.isEmpty() || stillLonger.size() == longer.size()) {
+        return share;
+      }
+      longer = stillLonger;
+    }
+    return left;
   }
 
   private List<Portion> cut(Source source, SplitRule rule, long sample, long splits)

@@ -36,6 +36,7 @@ final class MapperInput {
   private final Program program;
   private final List<String> command;
   private final boolean combinesFiles;
+  private final Tolerance tolerance;
   private final CsvLines csv;
   private final Readers readers;
   private final boolean keepsPortionsApart;
@@ -45,7 +46,6 @@ final class MapperInput {
   private final TaskContext context;
   private final long totalBytes;
   private long bytesDone;
-  private long offset;
 
   MapperInput(
       Task task,
@@ -60,6 +60,7 @@ final class MapperInput {
     this.program = task.getProgram();
     this.command = settings.mapper;
     this.combinesFiles = settings.combinesFiles;
+    this.tolerance = settings.mapperTolerance();
     this.csv =
         new CsvLines(
             settings.csvColumns,
@@ -160,7 +161,7 @@ final class MapperInput {
     Map<String, String> told = new HashMap<>(variables);
     told.putAll(ScriptEnvironment.ofMapper(task, parts.getFirst().number()));
     return scripts.run(
-        "The mapper, reading " + reading + ",", command, told, feed, Tolerance.ONE_LINE, output);
+        "The mapper, reading " + reading + ",", command, told, feed, tolerance, output);
   }
 
   private void copy(Portion part, LineWriter input) throws IOException {
@@ -170,10 +171,12 @@ final class MapperInput {
         program.getRecords() == RecordKind.CSV_ROWS
             ? csv.open(readers, source)
             : readers.lines(source)) {
+      if (!format.isPlain() && reader instanceof LineReader lines) {
+        lines.countOffsets();
+      }
       for (long skipped = 0; skipped < part.skipped() && reader.next(); skipped++) {
         context.alive();
       }
-      offset = part.start();
       for (long records = 0;
           records < part.records() && share.wantsMore() && reader.next();
           records++) {
@@ -196,17 +199,17 @@ final class MapperInput {
         throw reader.blame(e);
       }
     } else if (reader instanceof LineReader lines) {
-      copyLine(lines.text(), input);
+      copyLine(lines, input);
     }
     input.endLine();
   }
 
-  private void copyLine(Text line, LineWriter input) throws IOException {
+  private void copyLine(LineReader lines, LineWriter input) throws IOException {
+    Text line = lines.text();
     if (format.isPlain()) {
       input.write(line.bytes(), line.offset(), line.length());
     } else {
-      format.write(line, offset, input);
-      offset += MapperFormat.savedLength(line);
+      format.write(line, lines.offset(), input);
     }
   }
 }

@@ -34,6 +34,9 @@ final class ScriptRun {
 
   private static final int KILLED_BY_SIGNAL = 128;
 
+  /** What a shell makes of {@code sort | head}, under pipefail. */
+  private static final int BROKEN_PIPE = KILLED_BY_SIGNAL + 13;
+
   private final String subject;
   private final ProcessFamily family;
   private final Process process;
@@ -74,7 +77,7 @@ final class ScriptRun {
       while (!process.waitFor(WATCH_MILLIS, MILLISECONDS)) {
         watch();
       }
-      boolean failed = process.exitValue() != 0 && settings.badExitFails;
+      boolean failed = isFailure(process.exitValue());
       if (!failed) {
         awaitEndOfOutput(reader);
       }
@@ -147,6 +150,19 @@ final class ScriptRun {
     }
   }
 
+  /** A job may excuse what its script says, but not a script that was killed or could not run. */
+  private boolean isFailure(int status) {
+    return settings.badExitFails
+        ? status != 0
+        : NOT_FOUND.contains(status)
+            || ProcessTree.wasTerminated(status)
+            || (isSignal(status) && status != BROKEN_PIPE);
+  }
+
+  private static boolean isSignal(int status) {
+    return status > KILLED_BY_SIGNAL && status < KILLED_BY_SIGNAL + 32;
+  }
+
   private TaskException badExit(int status) throws InterruptedException {
     ProcessTree.allowForDeparture(status);
     String message = subject + " exited with status " + status;
@@ -154,10 +170,9 @@ final class ScriptRun {
       return new TaskException(
           Blame.HOST, message + ": a program that it calls is missing here, or can't be run.");
     }
-    boolean signalled = status > KILLED_BY_SIGNAL && status < KILLED_BY_SIGNAL + 32;
     return new TaskException(
         Blame.PROGRAM,
-        message + (signalled ? " (signal " + (status - KILLED_BY_SIGNAL) + ")." : "."));
+        message + (isSignal(status) ? " (signal " + (status - KILLED_BY_SIGNAL) + ")." : "."));
   }
 
   private void drain(InputStream pipe, LineSplitter lines, boolean isOutput) throws IOException {

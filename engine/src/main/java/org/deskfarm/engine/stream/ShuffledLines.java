@@ -1,19 +1,26 @@
 package org.deskfarm.engine.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
 
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.deskfarm.engine.shuffle.Layout;
 import org.deskfarm.engine.shuffle.RecordCursor;
 import org.deskfarm.engine.shuffle.RecordSink;
 import org.deskfarm.engine.stream.StreamingSettings.KeyValueSplit;
 
-/** Lines into the shuffle and out of it. A record is a key and a value, after any sort keys. */
+/**
+ * Lines into the shuffle and out of it. A record is a key and a value, after any sort keys. Where
+ * the output is to be plain, a last field is empty if the line had no separator.
+ */
 final class ShuffledLines {
+  private static final byte[] SEPARATED = {1};
+
   private final StreamingSettings settings;
 
   /** The parts of the key that each leading field is made of. */
@@ -35,7 +42,8 @@ final class ShuffledLines {
 
   Layout layout() {
     int groupFields = settings.groupBy.isEmpty() ? valueField : 1;
-    return new Layout(Collections.nCopies(valueField + 1, TEXT), 0, groupFields, valueField);
+    int fields = valueField + (settings.plainOutput ? 2 : 1);
+    return new Layout(Collections.nCopies(fields, TEXT), 0, groupFields, valueField);
   }
 
   /** Takes a mapper's lines. */
@@ -44,30 +52,51 @@ final class ShuffledLines {
     return (line, start, end) -> emitter.split(settings.mapOutput, line, start, end);
   }
 
-  /**
-   * Takes a combiner's lines, which are split as a reducer's. One that lacks that separator is
-   * split as a mapper's: were it all key, its value would choose its partition.
-   */
+  /** Takes a combiner's lines. One that fits none of its forms is split as a mapper's. */
   LineSplitter.Receiver fromCombiner(RecordSink sink) {
     var emitter = new Emitter(sink);
-    KeyValueSplit usual = settings.combinerOutput;
     return (line, start, end) -> {
-      boolean fits = usual.keyEnd(line, start, end) < end;
-      emitter.split(fits ? usual : settings.mapOutput, line, start, end);
+      for (KeyValueSplit form : settings.combinerOutput) {
+        int keyEnd = form.keyEnd(line, start, end);
+        if (keyEnd == end && form.hasValue()) {
+          // A key with too few fields was fed with a separator after it, which is not its own.
+          keyEnd = form.fields().beforeTrailingSeparator(line, start, end);
+        }
+        if (keyEnd < end) {
+          int valueStart = form.fields().after(keyEnd, end);
+          emitter.emit(line, start, keyEnd, line, valueStart, end, valueStart < end);
+          return;
+        }
+      }
+      emitter.split(settings.mapOutput, line, start, end);
     };
   }
 
   Aggregate.Pairs pairsInto(RecordSink sink) {
     var emitter = new Emitter(sink);
-    return (key, value) -> emitter.emit(key, 0, key.length, value, 0, value.length);
+    return (key, value) -> emitter.emit(key, 0, key.length, value, 0, value.length, true);
   }
 
   /** Writes each record as a line: its key and, if wanted, a separator and its value. */
   Scripts.Feed lines(RecordCursor records, boolean withValues, byte[] separator) {
+    return lines(records, () -> withValues, separator);
+  }
+
+  /** Writes the records as the output of a job that has no reducer. */
+  Scripts.Feed output(RecordCursor records) {
+    return lines(
+        records,
+        () ->
+            settings.mapOutput.hasValue()
+                && !(settings.plainOutput && records.length(valueField + 1) == 0),
+        settings.outputSeparator);
+  }
+
+  private Scripts.Feed lines(RecordCursor records, BooleanSupplier withValue, byte[] separator) {
     return input -> {
       while (records.next()) {
         input.write(records.bytes(), records.offset(keyField), records.length(keyField));
-        if (withValues) {
+        if (withValue.getAsBoolean()) {
           input.write(separator);
           input.write(records.bytes(), records.offset(valueField), records.length(valueField));
         }
@@ -101,10 +130,17 @@ final class ShuffledLines {
 
     void split(KeyValueSplit split, byte[] line, int start, int end) throws IOException {
       int keyEnd = split.keyEnd(line, start, end);
-      emit(line, start, keyEnd, line, split.fields().after(keyEnd, end), end);
+      emit(line, start, keyEnd, line, split.fields().after(keyEnd, end), end, keyEnd < end);
     }
 
-    void emit(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd)
+    void emit(
+        byte[] key,
+        int keyStart,
+        int keyEnd,
+        byte[] value,
+        int valueStart,
+        int valueEnd,
+        boolean separated)
         throws IOException {
       for (int field = 0; field < sortKeys.length; field++) {
         SortKey sortKey = sortKeys[field];
@@ -113,6 +149,9 @@ final class ShuffledLines {
       }
       sink.setText(keyField, key, keyStart, keyEnd - keyStart);
       sink.setText(valueField, value, valueStart, valueEnd - valueStart);
+      if (settings.plainOutput) {
+        sink.setText(valueField + 1, SEPARATED, 0, separated ? 1 : 0);
+      }
       sink.emit(partitionHash(key, keyStart, keyEnd));
     }
   }
@@ -120,7 +159,9 @@ final class ShuffledLines {
   /** Hadoop's own hashes, so that each key lands in the part file where Hadoop would put it. */
   private int partitionHash(byte[] key, int start, int end) {
     if (settings.partitionBy.isEmpty()) {
-      return hash(1, key, start, end);
+      return settings.hashesCharacters
+          ? new String(key, start, end - start, UTF_8).hashCode()
+          : hash(1, key, start, end);
     }
     int hash = 0;
     for (KeyPart part : settings.partitionBy) {

@@ -28,7 +28,9 @@ final class SortKey {
       if (part.numeric()) {
         addNumber(key, start, end);
       } else {
-        addText(key, start, end);
+        addBytes(key, start, end);
+        addBytes(fields.separator(), 0, part.stopsAtSeparator() ? fields.separator().length : 0);
+        endText();
       }
       if (part.reversed()) {
         invert(from);
@@ -44,14 +46,17 @@ final class SortKey {
     return length;
   }
 
-  /** Ends with two zeros, and a zero inside is followed by 255, so a prefix sorts first. */
-  private void addText(byte[] key, int start, int end) {
+  /** A zero is followed by 255, and a text ends with two zeros, so a prefix sorts first. */
+  private void addBytes(byte[] key, int start, int end) {
     for (int at = start; at < end; at++) {
       add(key[at]);
       if (key[at] == 0) {
         add(255);
       }
     }
+  }
+
+  private void endText() {
     add(0);
     add(0);
   }
@@ -77,7 +82,8 @@ final class SortKey {
     for (int shift = 24; shift >= 0; shift -= 8) {
       add((point - whole) >>> shift);
     }
-    addText(key, whole, last);
+    addBytes(key, whole, last);
+    endText();
     if (negative) {
       invert(from);
     }

@@ -36,7 +36,10 @@ public final class StreamingSettings {
   final List<String> reducer;
   final MapperFormat mapInput;
   final KeyValueSplit mapOutput;
-  final KeyValueSplit combinerOutput;
+
+  /** How a combiner's lines may be split: the first that fits counts. */
+  final List<KeyValueSplit> combinerOutput;
+
   final KeyValueSplit reduceOutput;
   final boolean reducerReadsValues;
   final byte[] reduceInputSeparator;
@@ -45,6 +48,9 @@ public final class StreamingSettings {
 
   /** Empty for the whole key. */
   final List<KeyPart> partitionBy;
+
+  /** Whether the partitioner is KeyFieldBasedPartitioner, which has its own hash of a whole key. */
+  final boolean hashesCharacters;
 
   /** Empty for plain byte order. */
   final List<KeyPart> sortBy;
@@ -100,19 +106,20 @@ public final class StreamingSettings {
     ScriptEnvironment.assignments(given, true).forEach(StreamingSettings::checkVariable);
     ScriptEnvironment.assignments(given, false).forEach(StreamingSettings::checkVariable);
     mapInput = new MapperFormat(given);
-    mapOutput = split("map", 1);
-    reduceOutput = split("reduce", 1);
-    combinerOutput = split("reduce", reducerIsFedMapOutputAsWritten() ? mapOutput.keyFields() : 1);
+    mapOutput = split("map");
+    reduceOutput = split("reduce");
     reducerReadsValues = !given.is("stream.reduce.input", "keyonlytext");
     reduceInputSeparator = given.separator("stream.reduce.input.field.separator").getBytes(UTF_8);
+    combinerOutput = combinerOutput();
     plainOutput = given.flag(PLAIN_OUTPUT, false);
     outputSeparator = given.separator(HadoopNames.OUTPUT_SEPARATOR).getBytes(UTF_8);
     keyFields = new Fields(given.separator(HadoopNames.KEY_FIELD_SEPARATOR));
     int leadingFields = given.number("num.key.fields.for.partition", 0, 0);
     partitionBy =
         leadingFields > 0
-            ? List.of(new KeyPart(1, 1, leadingFields, 0, false, false))
+            ? List.of(new KeyPart(1, 1, leadingFields, 0, false, false, null))
             : parts(HadoopNames.PARTITIONER_OPTIONS);
+    hashesCharacters = given.is(HadoopNames.PARTITIONER, "KeyFieldBasedPartitioner");
     sortBy = parts(HadoopNames.COMPARATOR_OPTIONS);
     groupBy = given.flag(INDEPENDENT_KEYS, false) ? groupParts() : List.of();
     // Hadoop would ignore the options, which can't be what was meant.
@@ -137,7 +144,12 @@ public final class StreamingSettings {
     combinesFiles = given.is(HadoopNames.INPUT_FORMAT, "CombineTextInputFormat");
     linesPerMap = SplitRule.linesPerMap(given);
     badExitFails = given.flag("stream.non.zero.exit.is.failure", true);
-    unreadInputFails = given.flag(UNREAD_INPUT_FAILS, true) && badExitFails;
+    unreadInputFails = given.flag(UNREAD_INPUT_FAILS, true);
+  }
+
+  /** How much input a mapper may leave unread. */
+  Tolerance mapperTolerance() {
+    return given.has(UNREAD_INPUT_FAILS) ? Tolerance.NONE : Tolerance.ONE_LINE;
   }
 
   /** How much input a reducer may leave unread. To stop early is the very purpose of head. */
@@ -166,28 +178,46 @@ public final class StreamingSettings {
         "'" + name + "' can't be an environment variable.");
   }
 
-  private KeyValueSplit split(String stage, int usualKeyFields) {
+  private KeyValueSplit split(String stage) {
     return new KeyValueSplit(
         new Fields(given.separator("stream." + stage + ".output.field.separator")),
-        given.number("stream.num." + stage + ".output.key.fields", usualKeyFields, 1),
+        given.number("stream.num." + stage + ".output.key.fields", 1, 1),
         !given.is("stream." + stage + ".output", "keyonlytext"));
   }
 
   /**
-   * Hadoop splits a combiner's lines as a reducer's, which by default cuts a key of several fields
-   * short and undoes its sort. Where one separator serves throughout, the key is kept whole.
+   * A combiner writes as it was fed, or as a reducer writes. Either way its key has no more fields
+   * than a mapper's: were a value part of it, that value would choose the partition.
    */
-  private boolean reducerIsFedMapOutputAsWritten() {
-    String separator = given.separator("stream.map.output.field.separator");
-    return separator.equals(given.separator("stream.reduce.input.field.separator"))
-        && separator.equals(given.separator("stream.reduce.output.field.separator"));
+  private List<KeyValueSplit> combinerOutput() {
+    int mapped = mapOutput.hasValue() ? mapOutput.keyFields() : 1;
+    var fed = new Fields(given.separator("stream.reduce.input.field.separator"));
+    Fields written = reduceOutput.fields();
+    return List.of(
+        new KeyValueSplit(fed, fed.isLike(mapOutput.fields()) ? mapped : 1, reducerReadsValues),
+        new KeyValueSplit(
+            written,
+            written.isLike(mapOutput.fields())
+                ? mapped
+                : Math.min(mapped, reduceOutput.keyFields()),
+            reduceOutput.hasValue()));
   }
 
   /** What the partitioner or the comparator takes for one key must reach one reducer process. */
   private List<KeyPart> groupParts() {
-    return partitionBy.isEmpty()
-        ? sortBy
-        : partitionBy.stream().flatMap(part -> part.orderedAs(sortBy)).toList();
+    if (partitionBy.isEmpty()) {
+      return sortBy;
+    }
+    boolean bounded = mapOutput.hasValue() && keyFields.isLike(mapOutput.fields());
+    List<KeyPart> parts =
+        new KeyGroups(partitionBy, keyFields, bounded ? mapOutput.keyFields() : Integer.MAX_VALUE)
+            .startOf(sortBy.isEmpty() ? List.of(KeyPart.WHOLE_KEY) : sortBy);
+    require(
+        !parts.isEmpty(),
+        "--independent-keys needs the keys to be sorted first by a field that they are partitioned"
+            + " by. Begin %s with such a field, or leave --independent-keys out."
+                .formatted(HadoopNames.COMPARATOR_OPTIONS));
+    return parts;
   }
 
   private List<KeyPart> parts(String name) {

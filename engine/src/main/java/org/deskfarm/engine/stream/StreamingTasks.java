@@ -113,9 +113,7 @@ public final class StreamingTasks {
     try (ShuffleReader reader = new ShuffleReader(shuffled.layout(), workload, context)) {
       RecordCursor records = reader.open();
       if (settings.reducer.isEmpty() || reader.records() == 0) {
-        shuffled
-            .lines(records, settings.mapOutput.hasValue(), settings.outputSeparator)
-            .writeTo(lines);
+        shuffled.output(records).writeTo(lines);
       } else if (settings.reducer.equals(StreamingSettings.AGGREGATE)) {
         shuffled.aggregate(records, new Aggregate(false, asOutput(lines)));
       } else {

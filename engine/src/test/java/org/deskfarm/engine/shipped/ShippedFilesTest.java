@@ -9,7 +9,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -17,6 +20,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.ShippedFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +62,55 @@ class ShippedFilesTest {
     assertThatThrownBy(() -> install("a", CONTENT)).hasMessageContaining("not a zip");
     assertThatThrownBy(() -> install("a", Arrays.copyOf(whole, whole.length / 2)))
         .hasMessageContaining("can't be read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zip", "tar.gz", "tar"})
+  void anArchiveThatIsDamagedOrCutAnywhereIsRefusedOrGivesAllItsFiles(String kind)
+      throws IOException {
+    byte[] sound = twoFiles(kind);
+    var random = new Random(kind.length());
+    int refused = 0;
+    for (int trial = 0; trial < 200; trial++) {
+      int at = random.nextInt(sound.length);
+      byte[] damaged = trial % 2 == 0 ? Arrays.copyOf(sound, at) : sound.clone();
+      if (trial % 2 == 1) {
+        // Nothing guards the contents of a plain tar, whose headers are its blocks 0 and 2.
+        damaged[kind.equals("tar") ? at % 512 + 1024 * random.nextInt(2) : at] ^= 1;
+      }
+      try {
+        Path unpacked = install("a", damaged).resolve("a");
+        assertThat(unpacked.toFile().list()).containsExactlyInAnyOrder("one", "two");
+        assertThat(unpacked.resolve("one")).hasBinaryContent(CONTENT);
+        assertThat(unpacked.resolve("two")).hasBinaryContent(CONTENT);
+      } catch (TaskException refusal) {
+        assertThat(refusal).hasMessageContaining("was refused");
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(100);
+    assertThat(install("a", sound).resolve("a/two")).hasBinaryContent(CONTENT);
+  }
+
+  @Test
+  void aScriptInAFolderLosesItsWindowsLineEndsAndOtherFilesDoNot() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(bytes)) {
+      zip.putNextEntry(new ZipEntry("bin/run"));
+      zip.write("\ufeff#!/bin/sh\r\ncat\r\n".getBytes(UTF_8));
+      zip.putNextEntry(new ZipEntry("rates"));
+      zip.write("4%\r\n".getBytes(UTF_8));
+    }
+    var inventory = new Inventory(Files.createDirectory(folder.resolve("installed")));
+    Path content = Files.write(folder.resolve("content"), bytes.toByteArray());
+    inventory.addAsItIs(content);
+    var archive = ShippedFile.newBuilder().setName("job").setArchive(true).build();
+    ShippedFiles.install(archive, content, inventory, new TaskContext(0));
+    Path job = inventory.folder().resolve("job");
+
+    assertThat(inventory.changed(new TaskContext(0))).isEmpty();
+    assertThat(Files.readString(job.resolve("bin/run"))).isEqualTo("#!/bin/sh\ncat\n");
+    assertThat(Files.readString(job.resolve("rates"))).isEqualTo("4%\r\n");
   }
 
   @Test
@@ -103,6 +156,33 @@ class ShippedFilesTest {
     try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
       zip.putNextEntry(new ZipEntry(entry));
       zip.write(CONTENT);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static byte[] twoFiles(String kind) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    if (kind.equals("zip")) {
+      try (var zip = new ZipOutputStream(bytes)) {
+        for (String name : List.of("one", "two")) {
+          var file = new ZipEntry(name);
+          file.setTimeLocal(LocalDateTime.of(2020, 1, 1, 0, 0));
+          zip.putNextEntry(file);
+          zip.write(CONTENT);
+        }
+      }
+      return bytes.toByteArray();
+    }
+    try (var tar =
+        new TarArchiveOutputStream(kind.equals("tar") ? bytes : new GZIPOutputStream(bytes))) {
+      for (String name : List.of("one", "two")) {
+        var file = new TarArchiveEntry(name);
+        file.setSize(CONTENT.length);
+        file.setModTime(0);
+        tar.putArchiveEntry(file);
+        tar.write(CONTENT);
+        tar.closeArchiveEntry();
+      }
     }
     return bytes.toByteArray();
   }

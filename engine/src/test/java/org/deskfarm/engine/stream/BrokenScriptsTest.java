@@ -88,6 +88,25 @@ class BrokenScriptsTest {
   }
 
   @Test
+  void allowingABadExitExcusesNeitherUnreadInputNorAScriptThatWasKilledOrMissing()
+      throws IOException {
+    job.input("a\nb\n").set("stream.non.zero.exit.is.failure", "false");
+    job.mapper("sh -c 'read one; exit 1'");
+    assertFails(0, Blame.PROGRAM, "without reading all its input");
+    job.mapper("sh -c 'cat; kill -9 $$'");
+    assertFails(0, Blame.PROGRAM, "signal 9");
+    job.mapper("sh -c 'cat | python9'");
+    assertFails(0, Blame.HOST, "status 127");
+  }
+
+  @Test
+  void evenOneLineMustBeReadIfTheJobSaysSo() throws IOException {
+    job.input("a\t1\n").set(StreamingSettings.UNREAD_INPUT_FAILS, "true").mapper("true");
+    assertFails(0, Blame.PROGRAM, "without reading all its input");
+    assertThat(job.mapper("cat").run(0)).containsExactly("a\t1\n");
+  }
+
+  @Test
   void aBrokenCombinerFailsItsMap() throws IOException {
     job.sortBytes = 1 << 20;
     job.input(LARGE).mapper("cat").combiner("sh -c 'exit 2'");

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.format.wire.RecordKind;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The defaults and settings of Hadoop's that decide a script's answer. */
 @EnabledOnOs(OS.LINUX)
@@ -92,6 +97,104 @@ class HadoopCompatibilityTest {
     sorted.mapper("cat").combiner("cat").reducer("cut -f2");
     sorted.set("stream.num.map.output.key.fields", "2");
     assertThat(sorted.run(1)).containsExactly("1\t\n2\t\n2\t\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          stream.num.reduce.output.key.fields  | 2
+          stream.reduce.output.field.separator | ,
+          stream.reduce.input.field.separator  | =
+          stream.num.map.output.key.fields     | 3
+          stream.output.plain                  | true
+          """)
+  void aCombinerThatChangesNothingChangesNoPartAndNoLine(String setting, String value)
+      throws IOException {
+    var input = new StringBuilder("alone\nshort\t\nSmith, J\t1\t2\t3\n");
+    for (int row = 0; row < 20; row++) {
+      input.append("p%d\t%d,5\t%d\t1\n".formatted(row % 4, row, row % 3));
+    }
+    job.input(input.toString()).set(setting, value).reducer("cat");
+    List<String> uncombined = job.run(3);
+
+    assertThat(job.combiner("cat").run(3)).isEqualTo(uncombined);
+  }
+
+  @Test
+  void aCombinerMayWriteAsItsReducerDoes() throws IOException {
+    job.input("k\t1\nk\t2\nk\t3\n")
+        .set("stream.reduce.output.field.separator", ",")
+        .set("stream.num.reduce.output.key.fields", "2");
+    job.combiner("awk '{print $1 \",\" $2 \",1\"}'").reducer("wc -l");
+    assertThat(String.join("", job.run(3))).isEqualTo("3\t\n");
+  }
+
+  @Test
+  void keyFieldBasedPartitionerWithNoOptionsHashesTheKeyAsAString() throws IOException {
+    job.input("a\t1\nb\t2\n\u00e9\t3\n").set(HadoopNames.PARTITIONER, "KeyFieldBasedPartitioner");
+    // The characters are 97, 98 and 233.
+    assertThat(job.run(4)).containsExactly("", "a\t1\n\u00e9\t3\n", "b\t2\n", "");
+  }
+
+  @Test
+  void aggregateTakesInfinitiesAndSumsThatOverflowOnlyOnTheWay() throws IOException {
+    String input =
+        "DoubleValueSum:a\t1\nDoubleValueSum:a\t-Infinity\nDoubleValueSum:b\tNaN\n"
+            + "DoubleValueSum:c\tInfinity\nDoubleValueSum:c\t-Infinity\n"
+            + ("LongValueSum:d\t" + Long.MAX_VALUE + "\n").repeat(3)
+            + ("LongValueSum:d\t" + Long.MIN_VALUE + "\n").repeat(3);
+    for (int chunkSize : List.of(40, 110, 1000)) {
+      var shared = new ScriptJob(folder).input("/in/a", input, chunkSize);
+      assertThat(shared.reducer("aggregate").run(1))
+          .containsExactly("a\t-Infinity\nb\tNaN\nc\tNaN\nd\t-3\n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8, false, 0", "UTF-8, true, 0", "UTF-8, true, 2", "windows-1252, false, 1"})
+  void aLinesOffsetIsItsPlaceInTheFileWhereverThatIsCut(String encoding, boolean marked, int skip)
+      throws IOException {
+    var random = new Random(skip);
+    var file = new ByteArrayOutputStream();
+    var expected = new StringBuilder();
+    for (int row = 0; row < 60; row++) {
+      String line = row + "\u00e9".repeat(random.nextInt(9));
+      expected.append(row < skip ? "" : file.size() + "\t" + line + "\n");
+      String mark = marked && row == 0 ? "\ufeff" : "";
+      file.write(
+          (mark + line + (random.nextBoolean() ? "\n" : "\r\n"))
+              .getBytes(Charset.forName(encoding)));
+    }
+    for (int chunkSize : List.of(64, 151, 10_000)) {
+      var cut = new ScriptJob(folder).input("/in/a", file.toByteArray(), chunkSize);
+      cut.set(HadoopNames.IGNORE_KEY, "false");
+      cut.program.getTextBuilder().setEncoding(encoding).setSkipRows(skip);
+      assertThat(String.join("", cut.run(0))).isEqualTo(expected.toString());
+    }
+  }
+
+  @Test
+  void plainOutputIsTheMappersLinesWithOrWithoutASort() throws IOException {
+    String lines = "1,2\na\t\nb\tc\n";
+    job.input(lines).set(StreamingSettings.PLAIN_OUTPUT, "true");
+    assertThat(job.run(0)).containsExactly(lines);
+    assertThat(job.run(1)).containsExactly(lines);
+  }
+
+  @Test
+  void aLocalTrialReadsItsWholeSampleHoweverUnevenTheFilesAre() throws Exception {
+    List<Path> files = new ArrayList<>();
+    for (int lines : List.of(1, 700, 0, 300, 40)) {
+      files.add(Files.writeString(folder.resolve("file" + lines), "x\n".repeat(lines)));
+    }
+    SubmitJob submit = SubmitJob.newBuilder().setProgram(job.program).setReducers(0).build();
+    for (long sample : List.of(2000, 1041, 1000, 241)) {
+      TaskResult result =
+          LocalStreaming.run(submit, files, sample, OutputStream.nullOutputStream());
+      assertThat(result.getOutput().getInputRecords()).isEqualTo(Math.min(sample, 1041));
+    }
   }
 
   @Test

@@ -44,7 +44,11 @@ final class ScriptJob {
   }
 
   ScriptJob input(String path, String content, int chunkSize) throws IOException {
-    workloads.put(path, new ByteArrayInputStream(content.getBytes(UTF_8)), chunkSize);
+    return input(path, content.getBytes(UTF_8), chunkSize);
+  }
+
+  ScriptJob input(String path, byte[] content, int chunkSize) throws IOException {
+    workloads.put(path, new ByteArrayInputStream(content), chunkSize);
     return this;
   }
 

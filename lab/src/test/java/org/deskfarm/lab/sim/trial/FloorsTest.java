@@ -38,6 +38,16 @@ class FloorsTest {
   }
 
   @EverySeed
+  void aPureJobWithAScriptForACombinerMapsEachSplitOnce(long seed) {
+    Scene scene = withoutPcs(seed);
+    var job = job(scene, Code.Kind.STEADY, 50).setPureMap(true);
+    job.getProgramBuilder().getStreamingBuilder().addCombiner("roll_up_rare_keys.py");
+    scene.awaitCommit(scene.submit(job));
+
+    assertThat(scene.office.attempts).allMatch(attempt -> attempt.name.getBands() == 0);
+  }
+
+  @EverySeed
   void whatOneFloorLacksIsMappedFirstAndSentToItsReaders(long seed) {
     Scene scene = withoutPcs(seed, 1, 2, 4, 7);
     long job = scene.submit(job(scene, Code.Kind.STEADY, 200).setPureMap(true));
