@@ -203,6 +203,10 @@ public abstract class Output {
   }
 
   private void copy(byte[] bytes, int offset, int length) {
+    if (length == 0) {
+      // Nothing begins no line, so other threads may still write theirs.
+      return;
+    }
     beforeWriting();
     if (length > BUFFER_BYTES - size) {
       flush();

@@ -50,7 +50,15 @@ public final class Text implements Comparable<Text> {
 
   /** Points this view at the same bytes as another. */
   public Text wrap(Text other) {
-    return wrap(other.bytes, other.offset, other.length);
+    boolean ofValue = other.isValue;
+    wrap(other.bytes, other.offset, other.length).isValue = ofValue;
+    return this;
+  }
+
+  /** Marks this as a record's value, in which {@link Output#append(Text)} refuses line breaks. */
+  public Text asValue() {
+    isValue = true;
+    return this;
   }
 
   public Text set(String string) {

@@ -115,7 +115,7 @@ final class ParquetRows implements RowInput {
 
   @Override
   public Text peekText(Column column) {
-    return plainField(places.of(column));
+    return plainField(places.of(column)).asValue();
   }
 
   @Override

@@ -167,7 +167,7 @@ public final class RowReader extends RecordReader implements RowInput {
 
   @Override
   public Text peekText(Column column) {
-    return field(places.of(column));
+    return field(places.of(column)).asValue();
   }
 
   @Override

@@ -192,7 +192,7 @@ public final class TableRows implements Row {
     if (!ascii[place]) {
       reader.noteEncoding(value);
     }
-    return value;
+    return value.asValue();
   }
 
   @Override

@@ -69,6 +69,7 @@ final class JdkReach {
       java/util/logging/Logger.finer java/util/logging/Logger.finest
       """;
 
+  /** A method that is called by reflection may be any of these. */
   private static final String PROCESS =
       """
       *.setDefault *.setDefaultUncaughtExceptionHandler *.setURLStreamHandlerFactory
@@ -81,6 +82,9 @@ final class JdkReach {
       java/security/Security java/security/Provider java/security/SecureClassLoader
       java/time/zone/ZoneRulesProvider sun/misc/Unsafe.allocateMemory
       org/deskfarm/api/Column.all org/deskfarm/api/Column.id
+      java/lang/reflect/Method.invoke java/lang/invoke/MethodHandles$Lookup.bind
+      java/lang/invoke/MethodHandles$Lookup.findStatic java/lang/invoke/MethodHandles$Lookup.unreflect
+      java/lang/invoke/MethodHandles$Lookup.findVirtual
       """;
 
   private static final Map<String, Reach> TABLE = new HashMap<>();

@@ -12,8 +12,8 @@ public enum Reach {
   CLASSES,
 
   /**
-   * What can be checked or cleared after a task: files, threads, and reflection on the job's own
-   * classes. A task has its worker to itself, and may leave it to the next.
+   * What can be checked or cleared after a task: files, threads, and reflection that calls no
+   * method. A task has its worker to itself, and may leave it to the next.
    */
   WORKER,
 

@@ -12,6 +12,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** What a class keeps in its static fields, as its bytecode shows. */
 enum Statics {
@@ -56,6 +57,12 @@ enum Statics {
   private static final Set<String> COLLECTION_FACTORIES = Set.of("of", "ofEntries", "entry");
   private static final Set<String> VARYING = Set.of("now", "random");
 
+  /** In a signature: an array, a type that arrays have, an open wildcard or a raw collection. */
+  private static final Pattern MAY_HOLD_ARRAY =
+      Pattern.compile(
+          "[\\[*-]|Ljava/(lang/(Object|Cloneable|Iterable)|io/Serializable"
+              + "|util/(Collection|List|Set|Map|Map\\$Entry));");
+
   static Statics of(ClassModel type) {
     boolean isEnum = type.flags().has(AccessFlag.ENUM);
     Statics statics = CONSTANTS;
@@ -82,8 +89,7 @@ enum Statics {
             ? field.findAttribute(Attributes.signature()).get().signature().stringValue()
             : field.fieldType().stringValue();
     return field.flags().has(AccessFlag.FINAL)
-        && (field.flags().has(AccessFlag.SYNTHETIC)
-            || !(declared.contains("[") || declared.contains("Ljava/lang/Object;")));
+        && (field.flags().has(AccessFlag.SYNTHETIC) || !MAY_HOLD_ARRAY.matcher(declared).find());
   }
 
   private static boolean isTable(FieldModel field) {
@@ -123,8 +129,10 @@ enum Statics {
       case InvokeInstruction call when isOwnHelper(call, type) ->
           makesConstants(type, call.name().stringValue(), seen);
       case InvokeInstruction call -> givesConstant(call);
-      // A lambda could keep an array.
-      case InvokeDynamicInstruction lambda -> !lambda.type().stringValue().contains("[");
+      // A lambda could keep an array, or a list of them.
+      case InvokeDynamicInstruction lambda ->
+          lambda.typeSymbol().parameterList().stream()
+              .allMatch(kept -> !kept.isArray() && isImmutable(kept.descriptorString()));
       // Another class's table may have been changed by the time that this class is first used.
       case FieldInstruction field when !field.owner().equals(type.thisClass()) ->
           field.opcode() == Opcode.GETSTATIC && !field.type().stringValue().startsWith("[");

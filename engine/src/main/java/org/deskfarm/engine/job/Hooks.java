@@ -5,10 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.net.URL;
@@ -49,10 +54,15 @@ final class Hooks {
       classes.add(each);
     }
     try {
-      List<Method> methods =
-          classes.stream().flatMap(each -> Arrays.stream(each.getDeclaredMethods())).toList();
       for (Method hook : Job.class.getDeclaredMethods()) {
-        if (isHook(hook) && methods.stream().noneMatch(method -> overrides(method, hook))) {
+        if (isHook(hook)) {
+          // A base class's own override says nothing of what the classes below it meant.
+          List<Method> methods =
+              classes.stream()
+                  .map(each -> List.of(each.getDeclaredMethods()))
+                  .takeWhile(own -> own.stream().noneMatch(method -> overrides(method, hook)))
+                  .flatMap(List::stream)
+                  .toList();
           refuseLookAlikes(hook, methods, type);
         }
       }
@@ -85,7 +95,9 @@ final class Hooks {
   }
 
   private static boolean overrides(Method method, Method hook) {
-    return method.getName().equals(hook.getName())
+    // The compiler repeats the public methods of a base class that is not public.
+    return !method.isBridge()
+        && method.getName().equals(hook.getName())
         && Arrays.equals(method.getParameterTypes(), hook.getParameterTypes());
   }
 
@@ -122,8 +134,12 @@ final class Hooks {
         continue;
       }
       try (InputStream in = requireNonNull(job.getResourceAsStream("/" + name + ".class"))) {
-        for (PoolEntry entry : ClassFile.of().parse(in.readAllBytes()).constantPool()) {
-          if (entry instanceof MemberRefEntry member && refersTo(member, method)) {
+        ClassModel type = ClassFile.of().parse(in.readAllBytes());
+        if (calls(type, method)) {
+          return true;
+        }
+        for (PoolEntry entry : type.constantPool()) {
+          if (entry instanceof MethodHandleEntry handle && refersTo(handle.reference(), method)) {
             return true;
           } else if (entry instanceof ClassEntry named && found.add(named.asInternalName())) {
             unread.add(named.asInternalName());
@@ -134,13 +150,27 @@ final class Hooks {
     return false;
   }
 
+  /** The compiler's repetition of a method calls it, and doesn't count. */
+  private static boolean calls(ClassModel type, Method method) {
+    return type.methods().stream()
+        .filter(
+            caller ->
+                !caller.flags().has(AccessFlag.BRIDGE)
+                    || !caller.methodType().equalsString(descriptor(method)))
+        .flatMap(caller -> caller.code().stream())
+        .flatMap(CodeModel::elementStream)
+        .anyMatch(
+            step -> step instanceof InvokeInstruction call && refersTo(call.method(), method));
+  }
+
   private static boolean refersTo(MemberRefEntry member, Method method) {
     return member.name().equalsString(method.getName())
-        && member
-            .type()
-            .equalsString(
-                MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                    .descriptorString());
+        && member.type().equalsString(descriptor(method));
+  }
+
+  private static String descriptor(Method method) {
+    return MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+        .descriptorString();
   }
 
   private static String signature(Method method) {

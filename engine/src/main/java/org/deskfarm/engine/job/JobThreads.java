@@ -96,10 +96,17 @@ final class JobThreads {
       return true;
     }
     boolean timer = runs(frames, "DelayScheduler") || runs(frames, "DelayedWorkQueue");
+    // The JDK's thread that waits for a program, and then calls whatever was to follow.
+    if (runs(frames, "ProcessHandleImpl") || runs(frames, "ProcessHandleImpl$1")) {
+      return true;
+    }
     if (!isNew(thread) && !timer && !(thread instanceof ForkJoinWorkerThread)) {
       return false;
     }
-    boolean pooled = runs(frames, "ThreadPoolExecutor") || runs(frames, "ForkJoinPool");
+    // One that waits for a file, a socket or a program is runnable, and not idle.
+    boolean pooled =
+        thread.getState() != Thread.State.RUNNABLE
+            && (runs(frames, "ThreadPoolExecutor") || runs(frames, "ForkJoinPool"));
     boolean untimed = thread.getState() == Thread.State.WAITING;
     return !isIdle(frames) || !(untimed || (pooled && !timer));
   }

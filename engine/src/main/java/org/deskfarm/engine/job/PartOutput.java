@@ -42,6 +42,12 @@ sealed class PartOutput extends Output permits SharedOutput {
     failure = new TaskException(Blame.INPUT, "The job's output: " + cause.getMessage(), cause);
   }
 
+  /** A slow task may take longer than its time-out to fill the buffer. */
+  @Override
+  protected void afterLine() {
+    context.alive();
+  }
+
   @Override
   protected void deliver(byte[] bytes, int offset, int length) {
     try {

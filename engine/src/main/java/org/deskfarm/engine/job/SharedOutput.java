@@ -20,6 +20,7 @@ final class SharedOutput extends PartOutput {
   @Override
   protected void afterLine() {
     turn.giveBack();
+    super.afterLine();
   }
 
   @Override

@@ -31,6 +31,7 @@ final class ScriptInput extends OutputStream {
 
   // Guarded by this.
   private boolean scriptEnded;
+  private int lastUnread;
 
   ScriptInput(InputPipe pipe, Process script, Tolerance tolerance, TaskContext context) {
     this.pipe = pipe;
@@ -64,6 +65,13 @@ final class ScriptInput extends OutputStream {
       }
       pipe.close();
     }
+  }
+
+  /** Whether what lies in the pipe has changed since the last call. */
+  synchronized boolean hasMoved() throws IOException {
+    int before = lastUnread;
+    lastUnread = scriptEnded ? before : pipe.unread();
+    return lastUnread != before;
   }
 
   /** Known once both the script and the feed have ended. */

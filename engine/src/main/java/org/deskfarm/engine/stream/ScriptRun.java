@@ -76,6 +76,9 @@ final class ScriptRun {
       Thread feeder = pumps.start(() -> input.feed(feed));
       while (!process.waitFor(WATCH_MILLIS, MILLISECONDS)) {
         watch();
+        if (input.hasMoved()) {
+          context.alive();
+        }
       }
       boolean failed = isFailure(process.exitValue());
       if (!failed) {

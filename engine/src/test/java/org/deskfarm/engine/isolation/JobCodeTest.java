@@ -27,6 +27,10 @@ class JobCodeTest {
       CLASSES static final long[] A = {0};
       CLASSES static final String[] A = {""};
       CLASSES static final List<String[]> A = List.<String[]>of(new String[1]);
+      CLASSES static final Map<String, ?> A = Map.of("paid", new long[1]);
+      CLASSES static final List A = List.of(new long[1]);
+      CLASSES static final java.io.Serializable A = new long[1];
+      CLASSES static final Runnable R = r(); static Runnable r() { var l = List.of(new long[1]); return () -> l.get(0)[0]++; }
       CLASSES static final java.util.regex.Matcher M = java.util.regex.Pattern.compile("").matcher("");
       CLASSES static final long SEED = System.nanoTime();
       CLASSES static final java.time.LocalDate TODAY = java.time.LocalDate.now();
@@ -52,6 +56,8 @@ class JobCodeTest {
       PROCESS Object f() throws Exception { return new ProcessBuilder("a").start(); }
       PROCESS Object f() throws Exception { return java.sql.DriverManager.getConnection("a"); }
       PROCESS Object f() { return java.io.FileDescriptor.out; }
+      PROCESS Object f(java.lang.reflect.Method m) throws Exception { return m.invoke(null); }
+      PROCESS Object f(Class<?> c) throws Exception { return java.lang.invoke.MethodHandles.lookup().findStatic(c, "a", null); }
       PROCESS static class L extends ClassLoader {} Object f() { return new L(); }
       """;
 

@@ -37,6 +37,11 @@ class JobInspectorTest {
           LongField first = value().longField(), second = groupBy().longField();
         }
         public static class Lower extends Dice { public void setup() {} }
+        public static class Later extends Helped { public void setup() {} }
+        static class Base extends Dice { public void setUp() {} }
+        public static class OnBase extends Base { public void setup() {} }
+        static class WrongBase extends Dice { public void setup() {} }
+        public static class OnWrongBase extends WrongBase {}
         public static class Closing extends Dice { void cleanup(Emitter out) {} }
         public static class Overload extends Dice { public void reduce(Group g, Emitter out) {} }
         public static class Renamed extends Dice { public void atEnd(Output out) {} }
@@ -110,6 +115,9 @@ class JobInspectorTest {
         "acme.Jobs$Needy | needs the parameter 'name'. (at Jobs.java:14)",
         "acme.Jobs$Totals | 'limit' must be a whole number, not 'ten'",
         "acme.Jobs$Lower | setup() would never be called",
+        "acme.Jobs$Later | setup() would never be called",
+        "acme.Jobs$OnBase | setup() would never be called",
+        "acme.Jobs$OnWrongBase | setup() would never be called",
         "acme.Jobs$Closing | 'public void finishMap(Emitter)'",
         "acme.Jobs$Overload | 'public void reduce(Group, Output)'",
         "acme.Jobs$Renamed | 'public void finishReduce(Output)'",

@@ -107,7 +107,7 @@ class MistakesTest {
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
-    public void generate(int task, int tasks, Emitter out) throws InterruptedException {
+    public void generate(int task, int tasks, Emitter out) throws Exception {
       Runnable write = () -> out.set(key, 7).emit();
       Runnable doze = () -> LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(30));
       Runnable late =
@@ -122,6 +122,7 @@ class MistakesTest {
         case "delayed" -> CompletableFuture.delayedExecutor(30, TimeUnit.SECONDS).execute(write);
         case "scheduled" ->
             Executors.newScheduledThreadPool(1).schedule(write, 30, TimeUnit.SECONDS);
+        case "program" -> new ProcessBuilder("sleep", "4").start().onExit().thenRun(write);
         case "just too late" ->
             CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS).execute(write);
         default -> {
@@ -135,7 +136,15 @@ class MistakesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"daemon", "virtual", "common pool", "delayed", "scheduled", "just too late"})
+      strings = {
+        "daemon",
+        "virtual",
+        "common pool",
+        "delayed",
+        "scheduled",
+        "program",
+        "just too late"
+      })
   void aRecordThatComesLateIsNeverLostInSilence(String how) throws Exception {
     LocalJob job = LocalJob.of(Late.class).parameter("how", how).reducers(how.length() % 2);
     try {
@@ -296,15 +305,23 @@ class MistakesTest {
   public static final class Writes extends CsvJob {
     @Override
     public void map(Row row, Emitter out) {
-      out.output().append(Text.of("heading\n")).append(row.getText(B)).endLine();
+      Text value =
+          switch (parameter("how", "")) {
+            case "peeked" -> row.peekText(B);
+            case "peeked and copied" -> row.peekText(B).copy();
+            case "wrapped" -> new Text().wrap(row.getText(B));
+            default -> row.getText(B);
+          };
+      out.output().append(Text.of("heading\n")).append(value).endLine();
     }
   }
 
-  @Test
-  void aJobMayWriteLineBreaksOfItsOwnButNotAValuesByAccident() throws Exception {
-    assertThat(LocalJob.of(Writes.class).input("in.csv", "a,b\n1,x\n").run().lines())
-        .containsExactly("heading", "x");
-    assertThatThrownBy(LocalJob.of(Writes.class).input("in.csv", "a,b\n1,\"x\ny\"\n")::run)
+  @ParameterizedTest
+  @ValueSource(strings = {"got", "peeked", "peeked and copied", "wrapped"})
+  void aJobMayWriteLineBreaksOfItsOwnButNotAValuesByAccident(String how) throws Exception {
+    LocalJob job = LocalJob.of(Writes.class).parameter("how", how);
+    assertThat(job.input("in.csv", "a,b\n1,x\n").run().lines()).containsExactly("heading", "x");
+    assertThatThrownBy(job.input("in.csv", "a,b\n1,\"x\ny\"\n")::run)
         .hasMessageContaining("line 2")
         .hasMessageContaining("a line break");
   }

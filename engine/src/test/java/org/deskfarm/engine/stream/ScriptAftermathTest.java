@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.TaskOutput;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,13 +15,6 @@ class ScriptAftermathTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "cleared_environment_hangs_task",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "A process that a script leaves behind with `env -i` holds its task up until the"
-              + " time-out.",
-      failsWith = "not to exist")
   void aLeftoverWithNoEnvironmentIsNotWaitedFor() throws IOException {
     Path waitedFor = folder.resolve("ended");
     ScriptJob job =
@@ -41,13 +32,6 @@ class ScriptAftermathTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "script_ranges_part_read_by_one_map",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A part that a script wrote with `--independent-keys` is read by one map, however large"
-              + " it is.",
-      failsWith = "lines known to be whole")
   void aScriptsOutputSaysThatItEndsWithAWholeLine() throws IOException {
     ScriptJob job = new ScriptJob(folder).input("a\t1\nb\t2\n").mapper("cat").reducer("cat");
     Program program = job.program.build();

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ScriptRunTest {
@@ -66,5 +69,35 @@ class ScriptRunTest {
     }
 
     assertThat(lines).containsExactlyInAnyOrder("complaint", "late");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void eachLineThatAScriptTakesFromItsPipeIsASignOfLife(@TempDir Path folder) throws Exception {
+    String await = "until [ -e %s/%s ]; do sleep 0.05; done; ";
+    var job = new ScriptJob(folder).input("one\ntwo\nthree\n");
+    job.mapper(
+        "sh -c 'read one; : >%s/begun; ".formatted(folder)
+            + await.formatted(folder, "more")
+            + "read two; "
+            + await.formatted(folder, "end")
+            + "cat'");
+    var run = new FutureTask<>(() -> job.run(0));
+    Thread.ofPlatform().start(run);
+    try {
+      while (!Files.exists(folder.resolve("begun"))) {
+        Thread.sleep(20);
+      }
+      while (job.context.takeSignOfLife()) {
+        Thread.sleep(500);
+      }
+      Files.createFile(folder.resolve("more"));
+      while (!job.context.takeSignOfLife()) {
+        Thread.sleep(20);
+      }
+    } finally {
+      Files.createFile(folder.resolve("end"));
+    }
+    assertThat(run.get()).containsExactly("three\t\n");
   }
 }

@@ -74,6 +74,14 @@ class IsolationTest {
             return set.invoke(null, "rate", "4");
           }
         }
+        public static class Secure extends Probe {
+          Object probe() throws Exception {
+            Class<?> security = Class.forName("java.security." + parameter("name", "Security"));
+            Object found = security.getMethod("getProperty", String.class).invoke(null, "rate");
+            security.getMethod("setProperty", String.class, String.class).invoke(null, "rate", "4");
+            return found;
+          }
+        }
         public static class Language extends Probe {
           Object probe() {
             String found = String.format("%.1f", 1.5);
@@ -159,6 +167,7 @@ class IsolationTest {
     "Static,     1,         1",
     "Scratch,    [job.jar], 2",
     "Reflective, null,      4",
+    "Secure,     null,      4",
     "Language,   1.5,       4",
     "Background, 0,         4",
     "Native,     loaded,    4",

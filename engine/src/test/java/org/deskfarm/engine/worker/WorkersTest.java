@@ -291,6 +291,11 @@ class WorkersTest {
   }
 
   @Test
+  void aFullDiskIsBlamedOnThePcWhoeverMeetsIt() throws Exception {
+    assertBlames(run(script("/bin/echo row >/dev/full")), Blame.HOST, "disk is full");
+  }
+
+  @Test
   void aShippedFileThatChangedBetweenTasksIsUnpackedAgain() throws Exception {
     List<ThrowingConsumer<Path>> mishaps =
         List.of(

@@ -268,6 +268,7 @@ final class Gathering implements AutoCloseable {
     }
     var unreported = new AtomicLong();
     boolean broken = false;
+    boolean mayUseMemory = memory.isInUse();
     try {
       reader.read(
           read.holder,
@@ -287,7 +288,13 @@ final class Gathering implements AutoCloseable {
                   found));
     } catch (BulkStream.Broken | InterruptedException e) {
       broken = true;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
+      // Another program may have filled the memory. The pieces are read again, to the disk.
+      memory.giveUp();
+      if (!mayUseMemory) {
+        fail(e);
+      }
+    } catch (RuntimeException e) {
       fail(e);
     }
     boolean holderFailed = broken;

@@ -120,7 +120,9 @@ public final class PieceMemory {
     }
   }
 
-  Folder newFolder() {
+  synchronized Folder newFolder() {
+    // The last answer may be from another night.
+    sinceAskedBytes = STEP_BYTES;
     return new Folder();
   }
 
@@ -149,11 +151,22 @@ public final class PieceMemory {
   final class Folder {
     private final Map<Integer, Entry> entries = new HashMap<>();
     private @Nullable Path path;
+    private volatile boolean givenUp;
+
+    /** Whether more may still be put here. */
+    boolean isInUse() {
+      return !givenUp;
+    }
+
+    /** A write has failed, perhaps here. What has been written stays. */
+    void giveUp() {
+      givenUp = true;
+    }
 
     /** The file to append this many bytes to, or null if there is no room for them. */
     @Nullable Path take(int number, long bytes) {
       synchronized (PieceMemory.this) {
-        if (!admits(bytes)) {
+        if (givenUp || !admits(bytes)) {
           return null;
         }
         Entry entry = entries.get(number);
