@@ -1,4 +1,5 @@
 """A cluster whose peers each have a network namespace and a file system."""
+import contextlib
 import fcntl
 import os
 import shutil
@@ -12,6 +13,17 @@ from client import Client, wait_until
 
 # Stops a file system without writing its journal or its dirty pages.
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH, LOOP_DEVICE = 0x8004587D, 2, 7
+
+
+def groups_below(process: int) -> set[int]:
+    """The process groups of all that descends from a process. Workers and scripts have their own."""
+    groups: set[int] = set()
+    with contextlib.suppress(OSError):
+        for listing in Path(f"/proc/{process}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                for child in map(int, listing.read_text().split()):
+                    groups |= {os.getpgid(child)} | groups_below(child)
+    return groups
 
 
 def system(*words: object) -> None:
@@ -132,7 +144,11 @@ class Office(Client):
             group = int((self.farm / "pids" / str(peer)).read_text().split()[0])
             if str(self.farm) not in os.readlink(f"/proc/{group}/cwd"):
                 return False
+            tasks = groups_below(group) - {group}
             os.killpg(group, what)
+            for task in tasks:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(task, what)
             return True
         except (OSError, IndexError):
             return False
