@@ -201,14 +201,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "put_commit_over_256mb_times_out",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "A put of very many files with a long `--columns` sends all its data and then times out,"
-              + " at every try.",
-      failsWith = "did not answer within",
-      seconds = 120)
   void aPutWhoseFilesAllHaveLongColumnsIsStoredOrRefused() throws Exception {
     for (int file = 0; file < 2_800; file++) {
       write("wide/" + file + ".csv", "1\n");

@@ -68,13 +68,6 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "trash_empty_succeeds_without_discarding",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "`trash empty` of a pattern, or of a file in a removed folder, exits 0 and discards"
-              + " nothing.",
-      failsWith = "the file that was said to be discarded")
   void whatTrashEmptyAcceptsCannotBeRestored() throws Throwable {
     farm.ok("put", write("private", "private\n"), "/cases/private");
     farm.ok("rm", "-r", "/cases");

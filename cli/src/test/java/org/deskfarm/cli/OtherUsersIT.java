@@ -10,13 +10,6 @@ import org.junit.jupiter.api.Test;
 /** What one user's job can do to another user. */
 final class OtherUsersIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "job_commits_into_anothers_new_folder",
-      rank = Rank.SECURITY,
-      summary =
-          "One user's job commits into another user's folder if that folder was made while the job"
-              + " ran.",
-      failsWith = "belongs to bob")
   void aFolderMadeAboveAnothersRunningJobStaysItsMakersAlone() throws Exception {
     farm.ok("user", "add", "ann");
     farm.ok("user", "add", "bob");

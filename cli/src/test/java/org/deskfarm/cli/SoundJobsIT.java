@@ -156,14 +156,6 @@ final class SoundJobsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "token_joins_lost_output",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A job that is run again with its `--token`, because its output is lost, exits 0 and"
-              + " mends nothing.",
-      failsWith = "cat, /totals",
-      seconds = 120)
   void aRepeatDoesNotJoinAJobWhoseOutputIsLost() throws Throwable {
     farm.ok("put", write("claims", "a\t1\n"), "/claims");
     Object[] job = {
@@ -189,13 +181,6 @@ final class SoundJobsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "deadline_drifts_while_submit_waits",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "`--deadline` moves later by as long as the submit waits for a leader, so a late job"
-              + " isn't reported as late.",
-      failsWith = "the deadline's drift")
   void aTimeOfDayDoesNotMoveWhileTheSubmitWaits() throws Exception {
     farm.ok("put", write("due", "a\n"), "/due");
     ZonedDateTime due = ZonedDateTime.now(ZoneId.systemDefault()).plusHours(1).withNano(0);

@@ -40,8 +40,8 @@ public final class Jobs {
   /** The coordinator answers at once when a job ends, so this only paces progress. */
   private static final int WATCH_MILLIS = 250;
 
-  /** A submit is sent again if its files change between the leader's decision and the log. */
-  private static final int MOST_SUBMITS = 20;
+  /** A submit is made again if its files change before its turn in the log. */
+  public static final int MOST_SUBMITS = 20;
 
   /** Hears of a job while {@link #await} waits for it. */
   public interface Watcher {
@@ -75,7 +75,10 @@ public final class Jobs {
     return bytes;
   }
 
-  /** Stores the job's shipped files, whose {@code path} names a local file, and then submits it. */
+  /**
+   * Stores the job's shipped files, whose {@code path} names a local file, and then submits it. If
+   * it is refused as CHANGED, the caller may read again what it has {@code read}.
+   */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
     if (MapsByLines.linesPerMap(job.getProgram()) > 0) {
@@ -92,7 +95,9 @@ public final class Jobs {
       try {
         return ask(JobRequest.newBuilder().setSubmit(submit)).getStatus();
       } catch (Refused refused) {
-        if (refused.reason() != Refusal.Reason.CHANGED || tries == MOST_SUBMITS) {
+        if (refused.reason() != Refusal.Reason.CHANGED
+            || job.getReadCount() > 0
+            || tries == MOST_SUBMITS) {
           throw refused;
         }
       } catch (Unreachable e) {

@@ -18,6 +18,7 @@ import org.deskfarm.client.put.Source;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.store.OpenedVersion;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
@@ -74,9 +75,12 @@ public final class Store {
     new Download(transfers).toTree(opened, local, progress);
   }
 
-  public void get(String remote, Path local, Progress progress)
+  /** Returns the {@link OpenedVersion} of what it got. */
+  public long get(String remote, Path local, Progress progress)
       throws IOException, InterruptedException {
-    new Download(transfers).toTree(names.open(remote), local, progress);
+    OpenedFiles opened = names.open(remote);
+    new Download(transfers).toTree(opened, local, progress);
+    return OpenedVersion.of(opened);
   }
 
   /** Writes the header and then a folder's files, in name order, to one local file. */

@@ -11,14 +11,21 @@ import org.deskfarm.cli.text.Units;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Reads {@code --deadline}, as the time from now until it. */
-final class Deadlines implements ITypeConverter<Duration> {
+/** Reads {@code --deadline}. */
+final class Deadlines implements ITypeConverter<Deadlines.Deadline> {
+  /** {@code atMillis} is the moment, if a time of day was given, and otherwise 0. */
+  record Deadline(Duration left, long atMillis) {
+    static final Deadline NONE = new Deadline(Duration.ZERO, 0);
+  }
+
   private static final DateTimeFormatter TIME_OF_DAY =
       DateTimeFormatter.ofPattern("H:mm[:ss]").withResolverStyle(ResolverStyle.STRICT);
 
   @Override
-  public Duration convert(String text) {
-    return until(text, ZonedDateTime.now(ZoneId.systemDefault()));
+  public Deadline convert(String text) {
+    ZonedDateTime now = ZonedDateTime.now(ZoneId.systemDefault());
+    Duration left = until(text, now);
+    return new Deadline(left, text.contains(":") ? now.plus(left).toInstant().toEpochMilli() : 0);
   }
 
   /** A time of day means its next occurrence. */

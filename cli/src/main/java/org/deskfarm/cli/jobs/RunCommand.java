@@ -39,19 +39,22 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
 
   @Override
   public Integer call() throws IOException, InterruptedException, InvalidJobException {
-    try (Shipping shipping = newShipping()) {
-      try {
-        for (String file : files) {
-          shipping.add(file, false);
-        }
-      } catch (IllegalArgumentException e) {
-        throw usage(String.valueOf(e.getMessage()));
-      }
-      return run(program(shipping.files()));
-    }
+    return shipAndSubmit();
   }
 
-  private int run(JavaJob program) throws IOException, InterruptedException {
+  @Override
+  int submitWith(Shipping shipping) throws IOException, InterruptedException, InvalidJobException {
+    try {
+      for (String file : files) {
+        shipping.add(file, false);
+      }
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
+    }
+    return run(program(shipping.files()), shipping);
+  }
+
+  private int run(JavaJob program, Shipping shipping) throws IOException, InterruptedException {
     SubmitJob job = complete(program.toSubmit());
     try {
       program.check(job);
@@ -64,7 +67,8 @@ public final class RunCommand extends SubmitCommand implements Callable<Integer>
                 .setIncremental(
                     job.getIncremental().toBuilder().setFolds(program.shape().combines()))
                 .build()
-            : job);
+            : job,
+        shipping);
   }
 
   private JavaJob program(List<ShippedFile> shipped) throws IOException, InvalidJobException {

@@ -18,8 +18,10 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * it as it was at submit. Methods throw IllegalArgumentException with a message for the user.
  */
 final class Shipping implements AutoCloseable {
-  /** Copies a stored file or folder to a new local path. */
+  /** Copies a stored file or folder to a new local path, and returns its version. */
   interface Fetcher {
-    void fetch(String remote, Path local) throws IOException, InterruptedException;
+    long fetch(String remote, Path local) throws IOException, InterruptedException;
   }
 
   private static final String STORE = "store:";
@@ -41,6 +43,7 @@ final class Shipping implements AutoCloseable {
   private final Fetcher fetcher;
   private final Map<String, ShippedFile> byName = new LinkedHashMap<>();
   private final Map<Path, String> namesBySource = new HashMap<>();
+  private final Map<String, Long> versions = new HashMap<>();
   private @Nullable Path scratch;
 
   Shipping(Fetcher fetcher) {
@@ -68,6 +71,11 @@ final class Shipping implements AutoCloseable {
       throw new IllegalArgumentException(
           "two shipped files are called " + name + "; rename one with FILE#NAME");
     }
+  }
+
+  /** Of the stored names that were fetched. */
+  Map<String, Long> versions() {
+    return versions;
   }
 
   List<ShippedFile> files() {
@@ -115,7 +123,10 @@ final class Shipping implements AutoCloseable {
         throw new IllegalArgumentException("'" + path + "' names no stored file");
       }
       Path copy = Files.createTempDirectory(scratch(), "stored-").resolve(name);
-      fetcher.fetch(remote, copy);
+      long version = fetcher.fetch(remote, copy);
+      if (versions.computeIfAbsent(remote, _ -> version) != version) {
+        throw new Refused(Reason.CHANGED, remote + " kept changing while it was being fetched");
+      }
       return copy;
     }
     Path local = path.startsWith("file:/") ? Path.of(URI.create(path)) : Path.of(path);

@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.client.Jobs;
+import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.engine.stream.CommandWords;
 import org.deskfarm.engine.stream.HadoopNames;
 import org.deskfarm.engine.stream.HadoopSettings;
@@ -159,7 +160,7 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
   private @Nullable Long sample;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, InvalidJobException {
     require(!inputs.isEmpty(), "--input is missing");
     require(
         mapper != null || String.valueOf(inputFormat).endsWith("KeyValueTextInputFormat"),
@@ -168,23 +169,26 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
     require(sample == null || sample > 0, "--sample must be at least 1");
     inputs = inputs.stream().flatMap(this::paths).toList();
     output = HadoopPaths.inStore(output);
-    try (Shipping shipping = newShipping()) {
-      SubmitJob job;
-      try {
-        job = job(shipping);
-      } catch (IllegalArgumentException e) {
-        throw usage(String.valueOf(e.getMessage()));
-      }
-      StreamingProgram commands = job.getProgram().getStreaming();
-      if (job.hasReducers()
-          && job.getReducers() == 0
-          && commands.getReducerCount() + commands.getCombinerCount() > 0) {
-        terminal().message("With 0 reducers only the mapper runs: no combiner, and no reducer.");
-      }
-      return local
-          ? LocalTrial.run(terminal(), job, requireNonNullElse(sample, USUAL_SAMPLE))
-          : submit(job);
+    return shipAndSubmit();
+  }
+
+  @Override
+  int submitWith(Shipping shipping) throws IOException, InterruptedException {
+    SubmitJob job;
+    try {
+      job = job(shipping);
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
     }
+    StreamingProgram commands = job.getProgram().getStreaming();
+    if (job.hasReducers()
+        && job.getReducers() == 0
+        && commands.getReducerCount() + commands.getCombinerCount() > 0) {
+      terminal().message("With 0 reducers only the mapper runs: no combiner, and no reducer.");
+    }
+    return local
+        ? LocalTrial.run(terminal(), job, requireNonNullElse(sample, USUAL_SAMPLE))
+        : submit(job, shipping);
   }
 
   private Stream<String> paths(String list) {

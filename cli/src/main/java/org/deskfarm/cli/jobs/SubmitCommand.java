@@ -11,13 +11,17 @@ import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Progress;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -105,7 +109,7 @@ abstract class SubmitCommand extends Subcommand {
       description =
           "A time of day (06:30) or a duration (90m). A job that is forecast to miss it shows as"
               + " late, and goes on.")
-  private Duration deadline = Duration.ZERO;
+  private Deadlines.Deadline deadline = Deadlines.Deadline.NONE;
 
   @Option(
       names = "--after",
@@ -164,7 +168,8 @@ abstract class SubmitCommand extends Subcommand {
   final SubmitJob complete(SubmitJob.Builder job) {
     job.addAllInputs(inputs).setOutput(output).setReplace(replace);
     job.setPriority(priority).setToken(token);
-    job.setDeadlineMillis(deadline.toMillis()).addAllAfter(after).setCurrentInput(currentInput);
+    job.setDeadlineMillis(deadline.left().toMillis()).setDeadlineAtMillis(deadline.atMillis());
+    job.addAllAfter(after).setCurrentInput(currentInput);
     if (name != null) {
       job.setName(name);
     }
@@ -203,14 +208,34 @@ abstract class SubmitCommand extends Subcommand {
     return reducers != null;
   }
 
+  /** Makes and submits the job, and returns the command's exit status. */
+  abstract int submitWith(Shipping shipping)
+      throws IOException, InterruptedException, InvalidJobException;
+
+  /** Starts again if a stored file has changed between its fetch and the submit. */
+  final int shipAndSubmit() throws IOException, InterruptedException, InvalidJobException {
+    for (int tries = 1; ; tries++) {
+      Shipping shipping = newShipping();
+      try (shipping) {
+        return submitWith(shipping);
+      } catch (Refused refused) {
+        if (refused.reason() != Reason.CHANGED
+            || shipping.versions().isEmpty()
+            || tries == Jobs.MOST_SUBMITS) {
+          throw refused;
+        }
+      }
+    }
+  }
+
   /** Connects only if a stored file is named. */
-  final Shipping newShipping() {
+  private Shipping newShipping() {
     return new Shipping(
         (remote, local) -> {
           try (Cluster cluster = connect()) {
             var order = SubmitJob.newBuilder().addAllAfter(after).setCurrentInput(currentInput);
             cluster.jobs().checkReadAtSubmit(order.build(), List.of(remote), "--files");
-            cluster.store().get(remote, local, Progress.IGNORED);
+            return cluster.store().get(remote, local, Progress.IGNORED);
           }
         });
   }
@@ -253,14 +278,17 @@ abstract class SubmitCommand extends Subcommand {
   }
 
   /** Returns the command's exit status. */
-  final int submit(SubmitJob job) throws IOException, InterruptedException {
+  final int submit(SubmitJob job, Shipping shipping) throws IOException, InterruptedException {
     require(!output.isEmpty(), "--output is missing");
     require(
         !(detach && waiting.wantsReport()),
         "--detach doesn't wait for a report; ask `deskfarm job wait ID --report FILE` for it");
     waiting.prepare();
     try (Cluster cluster = connect()) {
-      JobStatus submitted = cluster.jobs().submit(splitSafely(job));
+      JobStatus submitted =
+          cluster
+              .jobs()
+              .submit(splitSafely(job).toBuilder().putAllRead(shipping.versions()).build());
       if (job.getReducers() == 1
           && !reducersWereChosen()
           && !job.getIndependentKeys()

@@ -3,12 +3,14 @@ package org.deskfarm.core.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
+import org.deskfarm.core.store.Footprint;
 import org.deskfarm.core.store.Rules;
 import org.deskfarm.format.wire.CallerImage;
 import org.deskfarm.format.wire.CoordinatorImage;
@@ -19,11 +21,16 @@ import org.deskfarm.format.wire.RequestId;
 
 /**
  * The answers to recent changes, so that a repeated request changes nothing twice. They are dropped
- * by count and never by age: a caller may wait all night for a quorum. A request whose answer may
- * have been dropped is not applied, and is not called refused either.
+ * by count or size and never by age: a caller may wait all night for a quorum. A request whose
+ * answer may have been dropped is not applied, and is not called refused either.
  */
 final class Answers {
   static final int CALLERS = 10_000;
+
+  /** From feature level 2, callers are also dropped while the answers take more than this. */
+  static final long MOST_BYTES = 16_000_000;
+
+  private static final long BYTES_BESIDES_AN_ANSWER = 50;
 
   private static final class Asker {
     final NavigableMap<Long, Reply> answers = new TreeMap<>();
@@ -39,6 +46,7 @@ final class Answers {
   private final SequencedMap<Long, Asker> callers = new LinkedHashMap<>();
   private long changes;
   private long horizon;
+  private long bytes;
 
   Answers(CoordinatorImage saved) {
     changes = saved.getChanges();
@@ -49,6 +57,7 @@ final class Answers {
       caller.last = image.getLast();
       image.getAnswersList().forEach(reply -> caller.answers.put(reply.getId().getSerial(), reply));
       callers.put(image.getCaller(), caller);
+      bytes += image.getAnswersList().stream().mapToLong(Answers::bytes).sum();
     }
   }
 
@@ -78,8 +87,11 @@ final class Answers {
     if (rules.atLeast(2)) {
       caller.last = ++changes;
     }
-    if (callers.size() > CALLERS) {
-      horizon = requireNonNull(callers.pollFirstEntry()).getValue().last;
+    while (callers.size() > CALLERS
+        || (rules.atLeast(2) && bytes > MOST_BYTES && callers.size() > 1)) {
+      Asker dropped = requireNonNull(callers.pollFirstEntry()).getValue();
+      horizon = dropped.last;
+      bytes -= dropped.answers.values().stream().mapToLong(Answers::bytes).sum();
     }
     Reply known = caller.answers.get(id.getSerial());
     if (known != null) {
@@ -95,10 +107,22 @@ final class Answers {
     }
     Reply reply = change.get().setId(id).build();
     caller.answers.put(id.getSerial(), reply);
+    bytes += bytes(reply);
     if (caller.answers.size() > Caller.REMEMBERED_CHANGES) {
-      caller.forgotten = caller.answers.pollFirstEntry().getKey();
+      Map.Entry<Long, Reply> oldest = caller.answers.pollFirstEntry();
+      caller.forgotten = oldest.getKey();
+      bytes -= bytes(oldest.getValue());
     }
     return reply;
+  }
+
+  /** About how much of a seat's memory they take. */
+  long footprint() {
+    return Footprint.ofMessage(bytes);
+  }
+
+  private static long bytes(Reply answer) {
+    return BYTES_BESIDES_AN_ANSWER + answer.getSerializedSize();
   }
 
   /** Turns a refusal into the reply that carries it. */

@@ -16,6 +16,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.jobs.JobTable;
 import org.deskfarm.core.quarantine.Quarantine;
+import org.deskfarm.core.seats.Instalments;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.format.wire.AccessImage;
@@ -51,6 +52,7 @@ public final class Coordinator implements Replica {
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
   private LoggedPolicy policy = new LoggedPolicy(AccessImage.getDefaultInstance());
+  private Instalments instalments = new Instalments(List.of());
   private FeatureLevel level;
   private long time;
 
@@ -67,7 +69,11 @@ public final class Coordinator implements Replica {
   }
 
   @Override
-  public Reply apply(LogRecord record) {
+  public Reply apply(LogRecord logged) {
+    LogRecord record = instalments.take(logged);
+    if (record == null) {
+      return Reply.getDefaultInstance();
+    }
     boolean wasAhead = record.getTimeAgreed() && record.getTimeMillis() < time - SKEW_MILLIS;
     long silence = record.getTimeMillis() - time;
     // The release's records have no agreed time, and replay as they did.
@@ -86,7 +92,7 @@ public final class Coordinator implements Replica {
     var head = SnapshotHead.newBuilder().setVersion(SNAPSHOT_VERSION).setStoreParts(store.size());
     var image = CoordinatorImage.newBuilder().setTimeMillis(time);
     answers.save(image);
-    jobs.save(image);
+    jobs.save(image.addAllInstalments(instalments.pieces()));
     register.save(image.getAccessBuilder());
     level.save(image.getAccessBuilder());
     policy.save(image.getAccessBuilder());
@@ -128,6 +134,7 @@ public final class Coordinator implements Replica {
       changes = new Changes(image.getAccess());
       policy = new LoggedPolicy(image.getAccess());
       quarantine = new Quarantine(image.getAccess().getQuarantine());
+      instalments = new Instalments(image.getInstalmentsList());
       time = image.getTimeMillis();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the catalogue's snapshot can't be read", e);
@@ -143,6 +150,7 @@ public final class Coordinator implements Replica {
 
   @Override
   public Leadership lead(Log log) {
+    catalogue.sharesMemoryWith(() -> jobs.footprint() + answers.footprint());
     return new Leader(
         new AgreedTimeLoop(loop, log),
         log,
@@ -168,7 +176,7 @@ public final class Coordinator implements Replica {
               case STORE -> catalogue.apply(record.getStore(), user, time);
               case JOB -> changeJob(record.getJob(), user);
               case ACCESS -> changeAccess(record);
-              case KIND_NOT_SET -> Reply.newBuilder();
+              case INSTALMENT, KIND_NOT_SET -> Reply.newBuilder();
             });
   }
 
@@ -187,7 +195,8 @@ public final class Coordinator implements Replica {
         : register.apply(change, record.getUser(), record.getTimeMillis());
   }
 
-  private Reply.Builder changeJob(JobRecord record, Identity user) {
+  private Reply.Builder changeJob(JobRecord logged, Identity user) {
+    JobRecord record = catalogue.rules().atLeast(2) ? quarantine.screen(logged) : logged;
     Reply.Builder reply = jobs.apply(record, user, time);
     quarantine.follow(record, reply.getJob().getStatus());
     return reply;

@@ -1,6 +1,8 @@
 package org.deskfarm.core.coordinator;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.access.Authorizer;
@@ -19,7 +21,9 @@ import org.deskfarm.core.quarantine.QuarantineLeader;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.seats.Instalments;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Rules;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -32,8 +36,10 @@ import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreRequest;
 
 /** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
 final class Leader implements Replica.Leadership, SessionManager.Listener {
@@ -47,6 +53,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   private final Authorizer authorizer;
   private final QuarantineLeader quarantine;
   private final Answers answers;
+  private final Rules rules;
+
+  /** The requests that have had to wait for their turn in the log, until they are answered. */
+  private final Map<RequestId, Pending> inTurn = new HashMap<>();
+
   private boolean deposed;
 
   Leader(
@@ -60,6 +71,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     this.answers = answers;
     this.loop = loop;
     this.log = log;
+    rules = books.catalogue().rules();
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
     jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store, log);
@@ -169,9 +181,15 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     return Reply.newBuilder().setStatus(status);
   }
 
+  private boolean anyJobMayWait() {
+    return jobs.anyWaiting()
+        || inTurn.values().stream()
+            .anyMatch(other -> other.request.getJob().getSubmit().getAfterCount() > 0);
+  }
+
   /** A request on its way to its answer. */
   private final class Pending implements Call {
-    private final Link link;
+    private Link link;
     private final Request request;
 
     Pending(Link link, Request request) {
@@ -180,8 +198,12 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     }
 
     void handle() {
+      Pending first = inTurn.get(request.getId());
       if (request.getGreeting()) {
         answer(Reply.newBuilder());
+      } else if (first != null && first.caller().equals(caller())) {
+        // Deciding and logging a repeat would only lengthen the wait that caused it.
+        first.link = link;
       } else {
         orRefuse(this::dispatch);
       }
@@ -189,16 +211,31 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
     @Override
     public void decide(Runnable decision) {
-      log.decide(() -> orRefuse(decision));
+      inTurn.put(request.getId(), this);
+      jobs.decide(() -> orRefuse(decision));
     }
 
     private void dispatch() {
+      RequestSizes.check(request);
       switch (request.getKindCase()) {
-        case STORE -> store.handle(request.getStore(), this);
+        case STORE -> store(request.getStore());
         case JOB -> jobs.handle(request.getJob(), this);
         case ACCESS -> access(request.getAccess());
         case STATUS -> read(Leader.this::status);
         case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
+      }
+    }
+
+    private void store(StoreRequest asked) {
+      boolean mayAlterInput =
+          switch (asked.getKindCase()) {
+            case COMMIT_PUT, MOVE, REMOVE, RESTORE -> true;
+            default -> false;
+          };
+      if (mayAlterInput && anyJobMayWait()) {
+        decide(() -> store.handle(asked, this));
+      } else {
+        store.handle(asked, this);
       }
     }
 
@@ -248,6 +285,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
     @Override
     public void answer(Reply.Builder reply) {
+      inTurn.remove(request.getId(), this);
       if (reply.getStore().hasMore() && request.getKnownLevel() == 0) {
         // The first release would take the page for the whole, and the next one looks the same.
         reply.setRefusal(FeatureLevel.outdatedClient().toMessage());
@@ -301,7 +339,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
           .setStamp(request.getStamp())
           .setUser(caller().name())
           .setAdmin(caller().role() == Role.ADMIN);
-      log.append(record.build(), applied);
+      Instalments.append(log, rules, record.build(), applied);
     }
   }
 }

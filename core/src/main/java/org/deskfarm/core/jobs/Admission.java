@@ -2,8 +2,11 @@ package org.deskfarm.core.jobs;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -17,6 +20,7 @@ import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.ReusePlan;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 
@@ -29,6 +33,17 @@ final class Admission {
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(366);
+
+  /** The seats keep a submit, and each task's order repeats most of it. */
+  private static final int MAX_BYTES = 1_000_000;
+
+  /** The leader's index has so many bits for a split's number. */
+  private static final int MAX_SPLITS = 1 << 29;
+
+  /** No submit waits so long. If it seems to have, the submitter's PC has the wrong date. */
+  private static final Duration LONGEST_WAIT = Duration.ofHours(12);
+
+  private static final int LONGEST_SUMMARY_TEXT = 300;
 
   private final JobTable jobs;
   private final JobStorage storage;
@@ -48,29 +63,51 @@ final class Admission {
   Submission.Builder decide(SubmitJob typed, Identity user, int slots) {
     try {
       String output = storage.spelling(Paths.tidy(typed.getOutput()));
-      return admit(typed.toBuilder().setOutput(output).build(), user, slots);
+      typed.getReadMap().forEach(this::checkUnchanged);
+      return admit(typed.toBuilder().setOutput(output).clearRead().build(), user, slots);
     } catch (Refused refused) {
       return refuse(typed, refused);
     }
   }
 
+  /** Counts a deadline that is a time of day from now, however long the submit has waited. */
+  static SubmitJob dated(SubmitJob job, long now) {
+    long left = job.getDeadlineAtMillis() - now;
+    SubmitJob.Builder dated = job.toBuilder().clearDeadlineAtMillis();
+    if (job.getDeadlineAtMillis() != 0
+        && Math.abs(job.getDeadlineMillis() - left) < LONGEST_WAIT.toMillis()) {
+      // 0 would mean that there is none.
+      dated.setDeadlineMillis(left == 0 ? -1 : left);
+    }
+    return dated.build();
+  }
+
   static Submission.Builder refuse(SubmitJob typed, Refused refused) {
     var summary =
         SubmitJob.newBuilder()
-            .setName(typed.getName())
-            .addAllInputs(typed.getInputsList())
-            .addAllAfter(typed.getAfterList())
+            .setName(shortened(typed.getName()))
+            .addAllInputs(
+                typed.getInputsList().stream()
+                    .limit(MAX_RUNNING)
+                    .map(Admission::shortened)
+                    .toList())
+            .addAllAfter(typed.getAfterList().stream().limit(MAX_RUNNING).toList())
             .setPriority(typed.getPriority())
             .setCurrentInput(typed.getCurrentInput())
-            .setOutput(typed.getOutput())
+            .setOutput(shortened(typed.getOutput()))
             .setReplace(typed.getReplace());
     return Submission.newBuilder().setJob(summary).setRefusal(refused.toMessage());
   }
 
+  private static String shortened(String text) {
+    return text.substring(0, Math.min(text.length(), LONGEST_SUMMARY_TEXT));
+  }
+
   /** The rest of the decision on a job whose wait is over. */
-  Admitted.Builder start(SubmitJob job, Identity user, int slots) {
-    Selection.Input input = select(job);
-    return size(job, user, choose(job, input), input.files(), slots);
+  Admitted.Builder start(WaitingJob waiting, int slots) {
+    SubmitJob job = waiting.spec();
+    Selection.Input input = select(job, waiting.history().view().getSubmittedMillis());
+    return size(job, waiting.history().submitter(), choose(job, input), input.files(), slots);
   }
 
   /** Whether, since this was last asked, a job has lacked memory that a failed one is keeping. */
@@ -85,7 +122,7 @@ final class Admission {
     checkAfter(job);
     var pending = new PendingOutputs(jobs.unfinished(), job, user.name());
     job.getInputsList().forEach(pending::checkInput);
-    Selection.Input input = pending.awaitsAny() ? null : select(job);
+    Selection.Input input = pending.awaitsAny() ? null : select(job, Long.MAX_VALUE);
     Admitted.Builder admitted = input == null ? defer(job) : choose(job, input);
     var submission = Submission.newBuilder().setJob(job).setCodeDigest(JobDigests.code(job));
     if (!job.getToken().isEmpty()) {
@@ -99,9 +136,11 @@ final class Admission {
       throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
     }
     admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
-    return input == null
-        ? submission.setDeferred(admitted)
-        : submission.setAdmitted(size(job, user, admitted, input.files(), slots));
+    if (input == null) {
+      checkRoom(2 * Footprint.ofMessage(job.getSerializedSize()), 0, slots);
+      return submission.setDeferred(admitted);
+    }
+    return submission.setAdmitted(size(job, user, admitted, input.files(), slots));
   }
 
   private static Admitted.Builder defer(SubmitJob job) {
@@ -109,8 +148,8 @@ final class Admission {
     return Admitted.newBuilder().setFingerprint(Tokens.fingerprintWaiting(job));
   }
 
-  private Selection.Input select(SubmitJob job) {
-    checkOutputsOfEarlier(job);
+  private Selection.Input select(SubmitJob job, long submittedMillis) {
+    checkOutputsOfEarlier(job, submittedMillis);
     Selection.Input input = storage.select(job.getInputsList());
     checkApart(job, input.named());
     checkOptionsAreUsed(job, input.files());
@@ -131,7 +170,6 @@ final class Admission {
   private Admitted.Builder size(
       SubmitJob job, Identity user, Admitted.Builder admitted, FileList stored, int slots) {
     FileList files = stored.asReadBy(job.getProgram());
-    checkRoom(files);
     var sizing =
         new Sizing(job.getInputsCount() > 0, files.bytes(), job.getMaps(), Math.max(1, slots));
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
@@ -143,16 +181,46 @@ final class Admission {
         .setSliceBytes(sizing.sliceBytes())
         .setWantedRanges(splittable ? sizing.ranges() : 0);
     ReusePlanner.plan(job, user, files, admitted, storage);
+    checkRoom(job.toBuilder().setReducers(admitted.getReducers()).build(), admitted, stored, slots);
     return admitted;
   }
 
-  /** Failed jobs give way, so the job is worth deciding on again for as long as there are any. */
-  private void checkRoom(FileList files) {
+  /** Weighs the job as the seats will cut it. */
+  private void checkRoom(SubmitJob job, Admitted.Builder plan, FileList stored, int slots) {
+    FileList files = plan.getMapEmptyFiles() ? stored : stored.withoutEmptyFiles();
+    var splits = new JobInput(files, job, plan.getSliceBytes());
+    if (splits.exactCount() > MAX_SPLITS) {
+      throw new Refused(Reason.INVALID, "the input would be cut into too many splits");
+    }
+    long logged =
+        Footprint.ofMessage((long) plan.build().getSerializedSize() + job.getSerializedSize());
+    ReusePlan reuse = plan.getReuse();
+    long reused = reuse.getJob() == 0 ? 0 : storage.states().footprint(reuse.getPath());
+    checkRoom(
+        Footprint.ofJob(files) + JobWeight.waiting(job, splits) + logged + reused,
+        JobWeight.work(job, splits, slots),
+        slots);
+  }
+
+  /** Failed jobs give way, if that could be enough. The job is then to be decided on again. */
+  private void checkRoom(long waitingBytes, long workBytes, int slots) {
     try {
-      storage.checkRoom(Footprint.ofJob(files), Footprint.ofWork(files));
+      storage.checkRoom(waitingBytes, workBytes);
     } catch (Refused full) {
-      memoryWanted = !jobs.suspended().isEmpty();
-      throw memoryWanted ? new Refused(Reason.CHANGED, full.toMessage().getMessage()) : full;
+      long kept = 0;
+      for (Job failed : jobs.suspended()) {
+        kept +=
+            Footprint.ofJob(failed.splits.files()) + JobWeight.waiting(failed.spec, failed.splits);
+        kept += Math.max(JobWeight.work(failed.spec, failed.splits, slots), JobWeight.done(failed));
+      }
+      memoryWanted = kept > 0 && storage.hasRoom(waitingBytes - kept, workBytes);
+      throw full;
+    }
+  }
+
+  private void checkUnchanged(String typed, long version) {
+    if (!storage.stillOpensAs(typed, version)) {
+      throw new Refused(Reason.CHANGED, typed + " kept changing while the job was being submitted");
     }
   }
 
@@ -169,18 +237,28 @@ final class Admission {
     }
   }
 
-  /** A job that follows another means the version that the other wrote. */
-  private void checkOutputsOfEarlier(SubmitJob job) {
-    for (long id : job.getCurrentInput() ? List.<Long>of() : job.getAfterList()) {
-      JobHistory earlier = jobs.histories().get(id);
-      String output = earlier == null ? "" : earlier.view().getOutput();
-      if (earlier != null
+  /**
+   * A job that follows others means the versions that they wrote, and those that they followed. Of
+   * these, one that had ended before the submit may have had its output removed.
+   */
+  private void checkOutputsOfEarlier(SubmitJob job, long submittedMillis) {
+    Collection<JobHistory> chain =
+        jobs.histories().chainOf(job.getCurrentInput() ? List.of() : job.getAfterList());
+    Set<Long> writers = new HashSet<>(job.getAfterList());
+    chain.forEach(earlier -> writers.add(earlier.id()));
+    for (JobHistory earlier : chain) {
+      String output = earlier.view().getOutput();
+      boolean pruned =
+          !job.getAfterList().contains(earlier.id())
+              && earlier.endedAt() < submittedMillis
+              && !storage.exists(output);
+      if (!pruned
           && job.getInputsList().stream().anyMatch(typed -> PendingOutputs.touches(typed, output))
-          && !job.getAfterList().contains(storage.writerOf(output))) {
+          && !writers.contains(storage.writerOf(output))) {
         throw new Refused(
             Reason.INVALID,
             "%s is no longer what job %d wrote; add --current-input to read it as it is"
-                .formatted(output, id));
+                .formatted(output, earlier.id()));
       }
     }
   }
@@ -188,7 +266,15 @@ final class Admission {
   private static void checkOptions(SubmitJob job) {
     within("reducers", job.getReducers(), 0, MAX_REDUCERS);
     within("maps", job.getMaps(), job.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
-    if (job.getDeadlineMillis() < 0 || job.getDeadlineMillis() > LONGEST_DEADLINE.toMillis()) {
+    int bytes = job.toBuilder().clearMapsByFile().build().getSerializedSize();
+    if (bytes > MAX_BYTES) {
+      throw new Refused(
+          Reason.INVALID,
+          "a job's parameters, options and names may have %d bytes in all, and these have %d; ship a large table as a file, and name inputs by folder or pattern"
+              .formatted(MAX_BYTES, bytes));
+    }
+    if (job.getDeadlineMillis() < -LONGEST_WAIT.toMillis()
+        || job.getDeadlineMillis() > LONGEST_DEADLINE.toMillis()) {
       throw new Refused(Reason.INVALID, "a deadline must lie within a year from now");
     }
     if (!job.getPartSuffix().matches("[\\w.-]{0,20}")) {

@@ -1,6 +1,8 @@
 package org.deskfarm.core.jobs;
 
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,8 +48,7 @@ final class Counters {
     if (output.getCounterHashesCount() == 0) {
       return output.getCountersMap();
     }
-    Map<Long, String> names = new HashMap<>();
-    inFigures.forEach(name -> names.put(hash(name), name));
+    Map<Long, String> names = byHash(inFigures);
     Map<String, Long> amounts = new TreeMap<>(output.getCountersMap());
     for (int index = 0; index < output.getCounterHashesCount(); index++) {
       long hash = output.getCounterHashes(index);
@@ -55,6 +56,35 @@ final class Counters {
           names.getOrDefault(hash, Long.toHexString(hash)), output.getCounterAmounts(index));
     }
     return amounts;
+  }
+
+  /** An output with each of its counters under its hash. */
+  static TaskOutput.Builder hashed(TaskOutput output) {
+    TaskOutput.Builder hashed = output.toBuilder().clearCounters();
+    new TreeMap<>(output.getCountersMap())
+        .forEach((name, amount) -> hashed.addCounterHashes(hash(name)).addCounterAmounts(amount));
+    return hashed;
+  }
+
+  static Map<Long, String> byHash(Collection<String> names) {
+    Map<Long, String> byHash = new HashMap<>();
+    names.forEach(name -> byHash.put(hash(name), name));
+    return byHash;
+  }
+
+  /** Gives an output's counters the names that no earlier one has given, and takes those out. */
+  static void introduce(TaskOutput.Builder output, Map<Long, String> ungiven) {
+    List<Long> hashes = List.copyOf(output.getCounterHashesList());
+    List<Long> amounts = List.copyOf(output.getCounterAmountsList());
+    output.clearCounterHashes().clearCounterAmounts();
+    for (int index = 0; index < hashes.size(); index++) {
+      String name = ungiven.remove(hashes.get(index));
+      if (name == null) {
+        output.addCounterHashes(hashes.get(index)).addCounterAmounts(amounts.get(index));
+      } else {
+        output.putCounters(name, amounts.get(index));
+      }
+    }
   }
 
   /** FNV-1a over UTF-16 units. It is stored, so it can't change. */

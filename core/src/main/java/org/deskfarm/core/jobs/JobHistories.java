@@ -2,10 +2,14 @@ package org.deskfarm.core.jobs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -28,9 +32,13 @@ final class JobHistories {
   private final NavigableMap<Long, JobHistory> recent = new TreeMap<>();
   private final NavigableMap<Long, JobHistory> archived = new TreeMap<>();
 
+  /** Negative if it has to be worked out again. */
+  private long archivedFootprint = -1;
+
   JobHistory add(JobImage image) {
     var history = new JobHistory(image);
     (image.getArchived() ? archived : recent).put(history.id(), history);
+    archivedFootprint = -1;
     return history;
   }
 
@@ -47,12 +55,38 @@ final class JobHistories {
     return Stream.concat(archived.values().stream(), recent.values().stream());
   }
 
+  /** These jobs, those that they followed, and so on, as far as they are remembered. */
+  Collection<JobHistory> chainOf(List<Long> jobs) {
+    Map<Long, JobHistory> chain = new LinkedHashMap<>();
+    for (Deque<Long> next = new ArrayDeque<>(jobs); !next.isEmpty(); ) {
+      JobHistory job = get(next.remove());
+      if (job != null && chain.put(job.id(), job) == null) {
+        next.addAll(job.view().getAfterList());
+      }
+    }
+    return chain.values();
+  }
+
+  long footprint() {
+    if (archivedFootprint < 0) {
+      archivedFootprint = archived.values().stream().mapToLong(JobHistory::footprint).sum();
+    }
+    return archivedFootprint + recent.values().stream().mapToLong(JobHistory::footprint).sum();
+  }
+
+  void forget(long job) {
+    recent.remove(job);
+    archived.remove(job);
+    archivedFootprint = -1;
+  }
+
   List<JobImage> archivedImages() {
     return archived.values().stream().map(job -> job.image().setArchived(true).build()).toList();
   }
 
   /** To be called once for each new job. */
   void forgetOldest(LongPredicate inUse, JobStorage storage) {
+    archivedFootprint = -1;
     List<Long> ended = recent.keySet().stream().filter(job -> !inUse.test(job)).toList();
     if (ended.size() > ENDED_KEPT) {
       long first =

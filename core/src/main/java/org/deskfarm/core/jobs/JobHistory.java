@@ -7,6 +7,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.FileList;
+import org.deskfarm.core.store.Footprint;
+import org.deskfarm.format.CounterLimits;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptLog;
@@ -28,6 +30,10 @@ import org.deskfarm.format.wire.Winner;
 final class JobHistory {
   /** Logs are kept of this many winning attempts, the first; and of as many failures, the last. */
   private static final int LOGS_KEPT = 20;
+
+  private static final long USUAL_BYTES = 500;
+  private static final int COUNTER_BYTES =
+      CounterLimits.MAX_NAME_BYTES / CounterLimits.MAX_COUNTERS;
 
   private final JobStatus.Builder status;
   private final String token;
@@ -107,6 +113,17 @@ final class JobHistory {
 
   Set<String> counterNames() {
     return status.getFiguresOrBuilder().getCountersMap().keySet();
+  }
+
+  /** About how much of a seat's memory it takes. */
+  long footprint() {
+    long bytes = USUAL_BYTES + recipe.getSerializedSize() + token.length();
+    bytes += status.getName().length() + status.getFailure().length();
+    bytes += (long) status.getFiguresOrBuilder().getCountersCount() * COUNTER_BYTES;
+    for (AttemptLog log : logs) {
+      bytes += log.getSerializedSize();
+    }
+    return Footprint.ofMessage(bytes);
   }
 
   List<AttemptLog> logs() {
@@ -281,7 +298,7 @@ final class JobHistory {
         figures.getLocalInputBytes() + sign * (long) (share * winner.getLocalInputBytes()));
     long runBytes = output.getRunsList().stream().mapToLong(run -> run.getObject().getSize()).sum();
     figures.setShuffleBytes(figures.getShuffleBytes() + sign * runBytes);
-    if (task.getBands() != 0 && (task.getBands() & 1) == 0) {
+    if (!countsRecordsOf(task)) {
       return;
     }
     if (!task.hasRange()) {
@@ -296,6 +313,10 @@ final class JobHistory {
         .forEach(
             (name, amount) ->
                 figures.putCounters(name, figures.getCountersOrDefault(name, 0) + sign * amount));
+  }
+
+  static boolean countsRecordsOf(TaskName task) {
+    return task.getBands() == 0 || (task.getBands() & 1) != 0;
   }
 
   private static boolean ofWinner(AttemptLog log) {

@@ -42,6 +42,8 @@ final class JobInput {
   /** The same for the chunks of each uneven file, counted from the file's first split. */
   private final Int2ObjectMap<int[]> chunkStarts = new Int2ObjectOpenHashMap<>();
 
+  private long exactCount;
+
   /** A chunk is cut into slices of about {@code sliceBytes}. */
   JobInput(FileList stored, SubmitJob spec, long sliceBytes) {
     files = stored.asReadBy(spec.getProgram());
@@ -55,7 +57,9 @@ final class JobInput {
     generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
     fileStarts = new int[files.count() + 1];
     for (int file = 0; file < files.count(); file++) {
-      fileStarts[file + 1] = fileStarts[file] + cut(file);
+      long splits = cut(file);
+      fileStarts[file + 1] = fileStarts[file] + (int) splits;
+      exactCount += splits;
     }
   }
 
@@ -73,6 +77,11 @@ final class JobInput {
 
   int count() {
     return generators + fileStarts[files.count()];
+  }
+
+  /** Right even for a plan with more splits than can be numbered, which must be refused. */
+  long exactCount() {
+    return generators + exactCount;
   }
 
   /** Its place among the files. */
@@ -161,7 +170,7 @@ final class JobInput {
   }
 
   /** Returns how many splits the file has. */
-  private int cut(int index) {
+  private long cut(int index) {
     PackedManifest file = files.manifest(index);
     if (whole(file)) {
       return mapsByFile.isEmpty() ? 1 : askedSlices(index);
@@ -170,13 +179,15 @@ final class JobInput {
       return file.chunkCount();
     }
     int[] starts = new int[file.chunkCount() + 1];
+    long splits = 0;
     for (int i = 0; i < file.chunkCount(); i++) {
       Chunk chunk = file.chunk(i);
       boolean startsRecord = Splits.firstRecord(chunk, records) >= 0;
-      starts[i + 1] = starts[i] + (startsRecord ? slices(chunk.getLength()) : 0);
+      splits += startsRecord ? slices(chunk.getLength()) : 0;
+      starts[i + 1] = (int) splits;
     }
     chunkStarts.put(index, starts);
-    return starts[file.chunkCount()];
+    return splits;
   }
 
   /** Each such slice is given the whole file, and takes its own lines from it. */

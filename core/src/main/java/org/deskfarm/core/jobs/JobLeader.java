@@ -63,8 +63,8 @@ public final class JobLeader implements SessionManager.Listener {
     context = new SchedulerContext(loop, sessionManager, store, log);
     scheduler = new Scheduler(context, jobs, this::follow);
     this.principals = principals;
-    chains = new Chains(jobs, admission, principals, context, this::follow);
-    retries = new Retries(jobs, principals, context);
+    retries = new Retries(jobs, principals, context, this::follow);
+    chains = new Chains(jobs, admission, principals, retries, context, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
     queries = new JobQueries(jobs, this::status);
   }
@@ -74,11 +74,7 @@ public final class JobLeader implements SessionManager.Listener {
       throw new Refused(Reason.FORBIDDEN, "these credentials don't allow that request");
     }
     switch (request.getKindCase()) {
-      case SUBMIT -> {
-        Submission.Builder submission = decide(request.getSubmit(), call.caller());
-        retries.review(admission.takeMemoryWanted());
-        call.change(LogRecord.newBuilder().setJob(JobRecord.newBuilder().setSubmit(submission)));
-      }
+      case SUBMIT -> submit(request.getSubmit(), call);
       case CANCEL -> {
         var record =
             JobRecord.newBuilder()
@@ -109,6 +105,16 @@ public final class JobLeader implements SessionManager.Listener {
     }
   }
 
+  /** As the log's own {@code decide}, but after the start of each job whose wait is over. */
+  public void decide(Runnable decision) {
+    chains.decide(decision);
+  }
+
+  /** Whether a job has yet to choose its input, so that changes of names must wait their turn. */
+  public boolean anyWaiting() {
+    return !jobs.waiting().isEmpty();
+  }
+
   /** To be called when a job's record has been applied. */
   public void follow() {
     scheduler.follow();
@@ -120,7 +126,7 @@ public final class JobLeader implements SessionManager.Listener {
     context.paceTrunk();
     scheduler.tick();
     chains.startDue();
-    retries.review(admission.takeMemoryWanted() || scheduler.heldUpBySuspended());
+    retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
     forecasts.tick();
     answerHeld();
   }
@@ -158,10 +164,26 @@ public final class JobLeader implements SessionManager.Listener {
     scheduler.left(peer);
   }
 
+  private void submit(SubmitJob job, Call call) {
+    call.decide(
+        () -> {
+          Submission.Builder submission = decide(job, call.caller());
+          if (admission.takeMemoryWanted()) {
+            retries.giveWay();
+            submit(job, call);
+          } else {
+            call.change(
+                LogRecord.newBuilder().setJob(JobRecord.newBuilder().setSubmit(submission)));
+          }
+        });
+  }
+
   private Submission.Builder decide(SubmitJob job, Identity user) {
     try {
       principals.checkPriority(user, job.getPriority());
-      return admission.decide(job, user, context.slots()).setLeader(context.mark);
+      return admission
+          .decide(Admission.dated(job, context.loop.wallClock()), user, context.slotsToSizeBy())
+          .setLeader(context.mark);
     } catch (Refused refused) {
       return Admission.refuse(job, refused);
     }
@@ -177,13 +199,16 @@ public final class JobLeader implements SessionManager.Listener {
 
   /** Logs a decision, or its refusal. */
   private static void change(Call call, long job, Consumer<JobRecord.Builder> decision) {
-    var record = JobRecord.newBuilder().setJob(job);
-    try {
-      decision.accept(record);
-    } catch (Refused refused) {
-      record.setRefusal(refused.toMessage());
-    }
-    call.change(LogRecord.newBuilder().setJob(record));
+    call.decide(
+        () -> {
+          var record = JobRecord.newBuilder().setJob(job);
+          try {
+            decision.accept(record);
+          } catch (Refused refused) {
+            record.setRefusal(refused.toMessage());
+          }
+          call.change(LogRecord.newBuilder().setJob(record));
+        });
   }
 
   private void watch(WatchJob watch, Call call) {

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.seats.Instalments;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Rules;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Reply;
@@ -29,13 +31,21 @@ final class JobRecordBatcher {
 
   /** A record that may not wait takes along those that are waiting. */
   void append(JobRecord.Builder record, boolean mayWait, Consumer<Reply> applied) {
-    var logged = LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setJob(record);
-    waiting.add(new Waiting(logged.build(), applied));
+    waiting.add(new Waiting(dated(record), applied));
     if (!mayWait) {
       flush();
     } else if (waiting.size() == 1) {
       loop.after(LONGEST_WAIT_MILLIS, this::flush);
     }
+  }
+
+  /** For a {@linkplain Replica.Log#decide decision}, whose record no waiting one may precede. */
+  void appendDecided(JobRecord.Builder record, Rules rules, Consumer<Reply> applied) {
+    Instalments.append(log, rules, dated(record), applied);
+  }
+
+  private LogRecord dated(JobRecord.Builder record) {
+    return LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setJob(record).build();
   }
 
   private void flush() {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.FileList;
+import org.deskfarm.core.store.Footprint;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.CoordinatorImage;
@@ -88,6 +89,10 @@ public final class JobTable {
     if (record.hasRefusal()) {
       throw new Refused(record.getRefusal().getReason(), record.getRefusal().getMessage());
     }
+    if (record.getForgetCount() > 0) {
+      record.getForgetList().stream().filter(job -> !inUse(job)).forEach(histories::forget);
+      return Reply.newBuilder();
+    }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
     JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(id);
     if (record.hasResume() && !suspended.containsKey(id)) {
@@ -110,6 +115,17 @@ public final class JobTable {
       advance(job, record, user, time);
     }
     return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(history.status()));
+  }
+
+  /** About how much of a seat's memory the jobs take, but for their inputs and their work. */
+  public long footprint() {
+    return histories.footprint()
+        + waiting.values().stream()
+            .mapToLong(job -> Footprint.ofMessage(job.spec().getSerializedSize()))
+            .sum()
+        + Stream.concat(running.values().stream(), suspended.values().stream())
+            .mapToLong(job -> JobWeight.waiting(job.spec, job.splits))
+            .sum();
   }
 
   /** Has all that a PC won for unfinished jobs done again. */
@@ -196,6 +212,7 @@ public final class JobTable {
       case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case PRIORITY -> setPriority(job, record.getPriority());
+      case STOP -> job.end(JobState.FAILED, record.getStop(), time);
       case COMMIT, SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
     if (job.history.state() == JobState.RUNNING
@@ -269,7 +286,7 @@ public final class JobTable {
     }
   }
 
-  private boolean inUse(long id) {
+  boolean inUse(long id) {
     return unfinished(id) || suspended.containsKey(id);
   }
 

@@ -338,7 +338,7 @@ final class KeptWork {
           .states()
           .publish(
               plan().getPath(),
-              image.getImpure() ? null : StateWriter.write(job, image().build(), storage.states()));
+              image.getImpure() ? null : StateWriter.write(job, image().build(), storage));
     }
   }
 

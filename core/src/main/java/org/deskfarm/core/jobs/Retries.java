@@ -31,13 +31,18 @@ final class Retries {
   /** Long enough for the disks to report the room that the last job gave up. */
   private static final long ROOM_REVIEW_MILLIS = 2_000;
 
+  private static final String FOR_ROOM = "its work was given up to make room";
+
   private final JobTable jobs;
   private final PrincipalRegistry principals;
   private final SchedulerContext context;
+  private final Runnable changed;
   private boolean awaitingLog;
   private long roomReviewAt;
 
-  Retries(JobTable jobs, PrincipalRegistry principals, SchedulerContext context) {
+  /** {@code changed} is called when a job has given way. */
+  Retries(JobTable jobs, PrincipalRegistry principals, SchedulerContext context, Runnable changed) {
+    this.changed = changed;
     this.jobs = jobs;
     this.principals = principals;
     this.context = context;
@@ -51,6 +56,13 @@ final class Retries {
       throw refusal(history.status());
     }
     job.checkUnchanged();
+    String output = job.spec.getOutput();
+    if (!jobs.storage().spelling(output).equals(output)) {
+      throw new Refused(
+          Reason.INVALID,
+          "job %d can't be retried: a name in %s has been made with its accents written another way; submit it again"
+              .formatted(job.id(), output));
+    }
     Identity owner = history.submitter();
     if (principals.isRevoked(owner)) {
       throw new Refused(Reason.FORBIDDEN, owner.name() + ", whose job it is, has been revoked");
@@ -59,7 +71,7 @@ final class Retries {
       principals.checkPriority(owner, job.spec.getPriority());
     }
     return JobResumption.newBuilder()
-        .setOutput(jobs.storage().planOutput(job.spec.getOutput(), owner, job.spec.getReplace()))
+        .setOutput(jobs.storage().planOutput(output, owner, job.spec.getReplace()))
         .setMemoryBytes(Math.max(0, request.getMemoryBytes()))
         .setLeader(context.mark);
   }
@@ -76,7 +88,7 @@ final class Retries {
     return new Refused(Reason.INVALID, "job " + job.getJob() + " can't be retried: " + why);
   }
 
-  /** {@code memoryWanted}: a job was refused for want of the memory that suspended jobs take. */
+  /** {@code memoryWanted}: a job is short of the memory that suspended jobs take. */
   void review(boolean memoryWanted) {
     if (awaitingLog || jobs.suspended().isEmpty()) {
       return;
@@ -88,13 +100,21 @@ final class Retries {
       disksFull = disksFull();
     }
     if (memoryWanted || disksFull || jobs.suspended().size() > MOST_SUSPENDED) {
-      abandon(leastMissed(), "its work was given up to make room");
+      abandon(leastMissed(), FOR_ROOM);
     } else {
       jobs.suspended().stream()
           .filter(Job::expired)
           .findFirst()
           .ifPresent(job -> abandon(job, "its work was kept for 16 hours, which have passed"));
     }
+  }
+
+  /** Within a decision of the log: gives up one suspended job's work. */
+  void giveWay() {
+    context.records.appendDecided(
+        JobRecord.newBuilder().setJob(leastMissed().id()).setAbandon(FOR_ROOM),
+        jobs.storage().rules(),
+        _ -> changed.run());
   }
 
   private boolean disksFull() {

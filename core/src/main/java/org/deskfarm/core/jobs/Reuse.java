@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.KeptState;
@@ -26,8 +27,12 @@ final class Reuse {
   /** The kept maps, and one for the base. Fills in their splits' hashes. */
   List<Winner> winners(int[] hashes) {
     List<Winner> winners = new ArrayList<>();
+    Map<Long, String> counters = Counters.byHash(state.getCounterNamesList());
     for (Winner map : state.getMapsList()) {
       Winner.Builder winner = map.toBuilder();
+      if (!counters.isEmpty() && JobHistory.countsRecordsOf(map.getTask())) {
+        Counters.introduce(winner.getOutputBuilder(), counters);
+      }
       // The old digest goes by the old split numbers, which a new map may have now.
       for (MapOutput.Builder run : winner.getOutputBuilder().getRunsBuilderList()) {
         run.setDigest(ObjectIds.hash(run.getObject().getId()));

@@ -41,6 +41,11 @@ final class ReusePlanner {
 
   private static final int OUTGROWTH = 4;
 
+  /** Slices are chosen again once small ones give so many times the splits that new ones would. */
+  private static final int SLICE_OUTGROWTH = 8;
+
+  private static final int FEW_SPLITS = 1_000;
+
   private final SubmitJob job;
   private final FileList files;
   private final ReusePlan.Builder plan;
@@ -70,7 +75,8 @@ final class ReusePlanner {
     KeptStates states = storage.states();
     FileList files = admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles();
     var planner = new ReusePlanner(job, files, user.name());
-    String path = planner.plan.getPath();
+    String path = states.spelling(planner.plan.getPath());
+    planner.plan.setPath(path);
     checkApart(job, path);
     states.check(path, user);
     if (admitted.getReducers() == 0 || job.getInputsCount() == 0) {
@@ -142,8 +148,16 @@ final class ReusePlanner {
     } else if (files.bytes() / ranges > OUTGROWN_RANGE_BYTES
         && Math.max(sized.getReducers(), sized.getWantedRanges()) >= OUTGROWTH * ranges) {
       return "the input has outgrown the state's key ranges";
+    } else if (state.getSliceBytes() < Sizing.LEAST_SLICE_BYTES
+        && splits(state.getSliceBytes())
+            > Math.max(FEW_SPLITS, SLICE_OUTGROWTH * splits(sized.getSliceBytes()))) {
+      return "the input has outgrown the size of the state's splits";
     }
     return StateNames.difference(state.getName(), plan.getName());
+  }
+
+  private long splits(long sliceBytes) {
+    return new JobInput(files, job, sliceBytes).exactCount();
   }
 
   /** A file is the same if it has the same path and objects, and is cut into the same splits. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.Planner.Search;
 import org.deskfarm.core.roster.Session;
-import org.deskfarm.core.store.Footprint;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Gather;
@@ -75,7 +73,7 @@ final class Scheduler {
   private final Runnable changed;
   private final Map<Long, JobExecution> runs = new LinkedHashMap<>();
 
-  private final Map<Long, Long> workBytes = new HashMap<>();
+  final JobMemory memory;
 
   /** Peers that may have room since the last pass. */
   private final Set<WorkerState> stirred = new LinkedHashSet<>();
@@ -92,6 +90,7 @@ final class Scheduler {
     this.context = context;
     this.jobs = jobs;
     this.changed = changed;
+    memory = new JobMemory(jobs, context, changed);
     startedAt = context.now();
     follow();
   }
@@ -118,22 +117,21 @@ final class Scheduler {
   /** Whether a job waits for memory that only suspended jobs can give up. */
   boolean heldUpBySuspended() {
     return jobs.running().size() > runs.size()
-        && runs.values().stream().allMatch(run -> memory(run.job) == 0);
+        && runs.values().stream().allMatch(run -> memory.of(run.job) == 0);
   }
 
   private void beginJobs() {
-    workBytes.keySet().removeIf(id -> jobs.running(id) == null && jobs.suspended(id) == null);
-    long taken = jobs.suspended().stream().mapToLong(this::memory).sum();
+    long taken = jobs.suspended().stream().mapToLong(memory::of).sum();
     List<MemoryBudget.Claim> waiting = new ArrayList<>();
     for (Job job : jobs.running()) {
       if (runs.containsKey(job.id())) {
-        taken += memory(job);
+        taken += memory.of(job);
       } else if (job.winners.mapped() > 0) {
         // It began under an earlier leader, or before a retry.
-        taken += memory(job);
+        taken += memory.of(job);
         begin(job);
       } else {
-        waiting.add(new MemoryBudget.Claim(job.id(), job.spec.getPriority(), memory(job)));
+        waiting.add(new MemoryBudget.Claim(job.id(), job.spec.getPriority(), memory.of(job)));
       }
     }
     var grant =
@@ -147,10 +145,6 @@ final class Scheduler {
     runs.put(job.id(), new JobExecution(job, context, changed, this::stirAll));
     JobEventLog.announce(job.history.status());
     stirAll();
-  }
-
-  private long memory(Job job) {
-    return workBytes.computeIfAbsent(job.id(), _ -> Footprint.ofWork(job.splits.files()));
   }
 
   void reported(Session session, Report report) {

@@ -25,6 +25,7 @@ final class SchedulerContext {
   final Loop loop;
   final SessionManager sessionManager;
   final ObjectLocations store;
+  final Replica.Log log;
   final AttemptTimeline attemptTimeline;
   final Trunk trunk;
   final JobRecordBatcher records;
@@ -46,6 +47,7 @@ final class SchedulerContext {
     this.loop = loop;
     this.sessionManager = sessionManager;
     this.store = store;
+    this.log = log;
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
     trunk = new Trunk(loop.now());
@@ -59,6 +61,11 @@ final class SchedulerContext {
 
   int slots() {
     return slots;
+  }
+
+  /** While the peers are still finding this leader, the log knows better. */
+  int slotsToSizeBy() {
+    return sessionManager.settled() ? slots : Math.max(slots, store.loggedSlots());
   }
 
   int floorBit(String floor) {

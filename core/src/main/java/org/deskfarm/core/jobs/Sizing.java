@@ -31,7 +31,7 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   private static final long LEAST_INPUT_PER_RANGE = 4_000_000;
 
   /** Unless the job asks for more maps, input is not spread more thinly than this. */
-  private static final long LEAST_SLICE_BYTES = 4_000_000;
+  static final long LEAST_SLICE_BYTES = 4_000_000;
 
   public long mapBytes() {
     return askedMaps > 0 ? inputBytes / askedMaps : MapSizer.usualBytes(inputBytes, slots);

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.core.store.FileList;
+import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.KeptStates;
 import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.text.InputAgreement;
@@ -19,15 +20,31 @@ import org.deskfarm.format.wire.ReusePlan;
 import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
 
 /** Draws up the state that an incremental job leaves, from its finished ledger. */
 final class StateWriter {
   /** Rises with any change to the runs' format, or to the records that the same input gives. */
   static final int VERSION = 1;
 
+  /** A state goes from seat to seat in one message. */
+  private static final int MOST_BYTES = 128_000_000;
+
   private StateWriter() {}
 
-  static KeptState write(Job job, KeptWorkImage work, KeptStates states) {
+  /** Null if it would be too large. */
+  static @Nullable KeptState write(Job job, KeptWorkImage work, JobStorage storage) {
+    boolean bounded = storage.rules().atLeast(2);
+    KeptState state = write(job, work, storage.states(), bounded);
+    if (bounded && state.getSerializedSize() > MOST_BYTES) {
+      job.kept.note("no state is kept, since its list of files and maps would be too large");
+      return null;
+    }
+    return state;
+  }
+
+  private static KeptState write(
+      Job job, KeptWorkImage work, KeptStates states, boolean namesOnce) {
     ReusePlan plan = work.getPlan();
     ShuffleImage.Builder shuffle = job.shuffle.image();
     var state =
@@ -44,13 +61,16 @@ final class StateWriter {
                     .addAllBandRanges(shuffle.getBandRangesList())
                     .addAllFloors(shuffle.getFloorsList()))
             .addAllSplitHashes(work.getSplitHashesList());
+    if (namesOnce) {
+      state.addAllCounterNames(new TreeSet<>(job.history.counterNames()));
+    }
     List<Winner> inBase = new ArrayList<>();
     for (Winner map : job.winners.maps()) {
       if (map.getAttempt() == KeptWork.BASE
           || (plan.getFold() && job.kept.cohort(map.getTask().getSplits(0)) == 0)) {
         inBase.add(map);
       } else {
-        state.addMaps(kept(job, map));
+        state.addMaps(kept(job, map, namesOnce));
       }
     }
     if (!inBase.isEmpty()) {
@@ -73,12 +93,16 @@ final class StateWriter {
     return StateRuns.withoutFiles(state.build(), file -> !states.inPlace(files, file));
   }
 
-  private static Winner.Builder kept(Job job, Winner map) {
+  private static Winner.Builder kept(Job job, Winner map, boolean namesOnce) {
     Winner.Builder kept = map.toBuilder().clearLocalInputBytes();
-    kept.getOutputBuilder()
-        .clearCounterHashes()
-        .clearCounterAmounts()
-        .putAllCounters(new TreeMap<>(Counters.of(map.getOutput(), job.history.counterNames())));
+    if (namesOnce) {
+      kept.setOutput(Counters.hashed(map.getOutput()));
+    } else {
+      kept.getOutputBuilder()
+          .clearCounterHashes()
+          .clearCounterAmounts()
+          .putAllCounters(new TreeMap<>(Counters.of(map.getOutput(), job.history.counterNames())));
+    }
     return map.getKeptFrom() == 0 ? kept.setKeptFrom(job.id()) : kept;
   }
 

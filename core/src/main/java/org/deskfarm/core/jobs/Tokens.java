@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.deskfarm.core.env.Identity;
@@ -43,13 +44,17 @@ final class Tokens {
     return essence;
   }
 
-  /** The job that this submit repeats, if it is running or its output is as it left it. */
+  /**
+   * The job that this submit repeats, if it is running or its output is as it left it, and will
+   * stay so.
+   */
   static Optional<JobHistory> repeated(
       SubmitJob job, ByteString fingerprint, Identity user, JobTable jobs, JobStorage storage) {
     List<JobHistory> namesakes =
         jobs.histories()
             .all()
             .filter(each -> each.token().equals(job.getToken()) && each.user().equals(user.name()))
+            .sorted(Comparator.comparing(each -> each.state() != JobState.RUNNING))
             .toList();
     for (JobHistory earlier : namesakes) {
       String output = earlier.status().getOutput();
@@ -59,7 +64,7 @@ final class Tokens {
       }
       boolean waiting = earlier.view().getWaiting();
       if (earlier.fingerprint().equals(waiting ? fingerprintWaiting(job) : fingerprint)) {
-        return Optional.of(earlier);
+        return running || stands(earlier, job, storage) ? Optional.of(earlier) : Optional.empty();
       }
       String belongs = "that token belongs to job " + earlier.id();
       if (!output.equals(job.getOutput())) {
@@ -76,5 +81,18 @@ final class Tokens {
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether a committed job's output can be read, and no job is about to replace it. */
+  private static boolean stands(JobHistory earlier, SubmitJob job, JobStorage storage) {
+    String output = earlier.view().getOutput();
+    boolean lost = storage.hasLostChunks(output);
+    if (lost && !job.getReplace() && output.equals(job.getOutput())) {
+      throw new Refused(
+          Reason.EXISTS,
+          "part of %s, which job %d wrote, has been lost; add --replace to make it anew"
+              .formatted(output, earlier.id()));
+    }
+    return !lost && !storage.isReserved(output);
   }
 }

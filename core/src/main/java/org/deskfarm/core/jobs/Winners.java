@@ -49,6 +49,7 @@ final class Winners {
   private int[] splitHashes;
 
   private @Nullable Listener listener;
+  private long weight;
 
   Winners(int splits, Shuffle shuffle, List<Integer> splitHashes) {
     this.splits = splits;
@@ -59,6 +60,11 @@ final class Winners {
 
   void watch(@Nullable Listener listener) {
     this.listener = listener;
+  }
+
+  /** About how much of a seat's memory they take. */
+  long weight() {
+    return weight;
   }
 
   Collection<Winner> maps() {
@@ -223,6 +229,7 @@ final class Winners {
       // A random map may have run again: what was reduced from its first output is void.
       ousted.addAll(voidStaleReduces());
     }
+    weight += JobWeight.of(winner);
     if (listener != null) {
       listener.entered(winner);
     }
@@ -283,6 +290,7 @@ final class Winners {
       maps.remove(place(winner.getTask()));
       count(winner, -1);
     }
+    weight -= JobWeight.of(winner);
     if (listener != null) {
       listener.ousted(winner);
     }

@@ -43,6 +43,13 @@ public final class Quarantine {
     return true;
   }
 
+  /** A result that was on its way to the log when its PC was set aside must not count. */
+  public JobRecord screen(JobRecord record) {
+    return record.hasWon() && contains(record.getWon().getPeer())
+        ? record.toBuilder().clearWon().build()
+        : record;
+  }
+
   /** Notes a job's record that has been applied, and the state that it left the job in. */
   public void follow(JobRecord record, JobStatus job) {
     if (record.hasWon()) {

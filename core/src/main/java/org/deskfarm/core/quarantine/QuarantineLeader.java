@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Puts peers in quarantine, and keeps them to it. The peer's session ends before the record is
- * appended, and its next one has no slots, so none of its results follows that record in the log.
+ * appended, and its next one has no slots. Its last results may still follow that record in the
+ * log, where {@link Quarantine#screen} drops them.
  */
 public final class QuarantineLeader {
   private static final Logger LOG = LoggerFactory.getLogger(QuarantineLeader.class);

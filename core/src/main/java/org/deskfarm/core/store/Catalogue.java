@@ -128,6 +128,35 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public boolean hasRoom(long waitingBytes, long workBytes) {
+    return memoryLimit == null || memoryLimit.holdsJob(waitingBytes, workBytes);
+  }
+
+  @Override
+  public boolean stillOpensAs(String typed, long version) {
+    try {
+      return OpenedVersion.of(typed, names) == version;
+    } catch (Refused gone) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return names.find(path) != null;
+  }
+
+  @Override
+  public boolean isReserved(String path) {
+    return names.reservations.jobAt(path) != 0;
+  }
+
+  @Override
+  public boolean hasLostChunks(String path) {
+    return outputs.hasLostChunks(path);
+  }
+
+  @Override
   public String spelling(String path) {
     return Spellings.inUse(path, names);
   }

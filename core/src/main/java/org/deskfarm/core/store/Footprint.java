@@ -27,12 +27,6 @@ public final class Footprint {
   private static final int JOB_PER_FILE = 20;
   private static final int JOB_PER_FOLDER = 200;
 
-  /**
-   * A job's input costs nothing for a chunk. This is for the leader's index of where pending splits
-   * are, which gives way to the winners' lists of splits and their hashes as the maps finish.
-   */
-  private static final int JOB_PER_CHUNK = 36;
-
   private Footprint() {}
 
   static long ofNode(@Nullable PackedManifest manifest) {
@@ -77,9 +71,14 @@ public final class Footprint {
     return JOB + (long) input.count() * JOB_PER_FILE + (long) input.runs() * JOB_PER_FOLDER;
   }
 
-  /** What a job adds once it has begun. A small job's is part of what any job takes. */
-  public static long ofWork(FileList input) {
-    return Math.max(0, input.chunks() * JOB_PER_CHUNK - JOB);
+  /** What a job adds by taking so much once it has begun. A little is part of what any takes. */
+  public static long ofWork(long bytes) {
+    return Math.max(0, bytes - JOB);
+  }
+
+  /** Files of one chunk, each with this much about how it is to be read. */
+  public static long ofFiles(long count, long readingBytes) {
+    return count * (NODE + ofManifest(USUAL_MANIFEST_HEAD + USUAL_CHUNK + readingBytes, 1));
   }
 
   private static long ofManifest(long bytes, long chunks) {

@@ -39,6 +39,20 @@ public interface JobStorage {
    */
   void checkRoom(long waitingBytes, long workBytes);
 
+  /** Whether {@link #checkRoom} would pass. */
+  boolean hasRoom(long waitingBytes, long workBytes);
+
+  /** For the leader: whether a name or pattern still has this {@link OpenedVersion}. */
+  boolean stillOpensAs(String typed, long version);
+
+  boolean exists(String path);
+
+  /** Whether a job has reserved just this name. */
+  boolean isReserved(String path);
+
+  /** Whether a chunk of what is at this path has no copy, present or away, and can't be rebuilt. */
+  boolean hasLostChunks(String path);
+
   /** For the leader: a tidy path, with its accents as the names that are in use have them. */
   String spelling(String path);
 

@@ -52,6 +52,16 @@ public final class KeptStates {
     return node != null && node.isKeptState() ? parse(node) : null;
   }
 
+  /** About how much of a seat's memory the state at this path takes. */
+  public long footprint(String path) {
+    return names.get(path).footprint();
+  }
+
+  /** As {@link JobStorage#spelling}. */
+  public String spelling(String path) {
+    return Spellings.inUse(path, names);
+  }
+
   /** One copy of them all. */
   public long bytes() {
     return sources.keySet().stream().mapToLong(node -> node.packed().size()).sum();

@@ -38,6 +38,10 @@ final class MemoryLimit {
     check("this job", waitingBytes + workBytes, used());
   }
 
+  boolean holdsJob(long waitingBytes, long workBytes) {
+    return waitingBytes + Math.max(workBytes, reservedForJobs) <= forJobs();
+  }
+
   long forJobs() {
     return smallestSeat().map(PeerInfo::getMemoryBytes).orElse(Long.MAX_VALUE) - used();
   }

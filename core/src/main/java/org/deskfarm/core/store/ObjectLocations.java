@@ -36,6 +36,9 @@ public interface ObjectLocations {
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 
+  /** Those of the peers that the log has as present. */
+  int loggedSlots();
+
   /** What the smallest seat has left for the {@linkplain Footprint#ofWork work of jobs}. */
   long memoryForJobs();
 

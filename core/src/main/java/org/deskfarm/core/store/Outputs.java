@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -82,6 +83,26 @@ final class Outputs {
   boolean holds(String path, long job) {
     Inode node = names.find(path);
     return node != null && new Inode.Origin(job, false).equals(node.origin);
+  }
+
+  boolean hasLostChunks(String path) {
+    var chunks = new LongArrayList();
+    names.get(path).files().forEach(file -> file.packed().forEachObject(chunks::add));
+    return chunks.longStream().anyMatch(this::isLost);
+  }
+
+  private boolean isLost(long id) {
+    if (hasCopy(id)) {
+      return false;
+    }
+    Group group = table.group(id);
+    return group == null
+        || IntStream.range(0, group.blocks()).filter(block -> hasCopy(group.id(block))).count()
+            < group.width();
+  }
+
+  private boolean hasCopy(long id) {
+    return table.contains(id) && table.copies(id) > 0;
   }
 
   long writerOf(String path) {

@@ -286,6 +286,14 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public int loggedSlots() {
+    return catalogue.peers.all().stream()
+        .filter(peer -> !peer.away && !peer.lost)
+        .mapToInt(peer -> peer.info.getSlots())
+        .sum();
+  }
+
+  @Override
   public long memoryForJobs() {
     return memory.forJobs();
   }

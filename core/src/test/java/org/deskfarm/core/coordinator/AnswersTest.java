@@ -40,6 +40,22 @@ class AnswersTest {
   }
 
   @Test
+  void largeAnswersAreDroppedBeforeTheyFillASeat() {
+    var large = Reply.newBuilder();
+    large.getJobBuilder().getStatusBuilder().setName("n".repeat(100_000));
+    LogRecord first = record(0, 1);
+    for (int caller = 0; caller < 1_000; caller++) {
+      answers.once(record(caller, 1), new Rules(), large::clone);
+    }
+
+    var image = CoordinatorImage.newBuilder();
+    answers.save(image);
+    assertThat((long) image.build().getSerializedSize()).isLessThan(Answers.MOST_BYTES + 200_000);
+    assertThat(new Answers(image.build()).footprint()).isEqualTo(answers.footprint());
+    assertThat(apply(first).hasForgotten()).isTrue();
+  }
+
+  @Test
   void theLeadersOwnRefusalIsTheAnswerToEveryCopyOfTheRequest() {
     var seat = new LoneSeat(0);
     var all = RevokePeers.newBuilder().addNames("1").addNames("2").addNames("3");

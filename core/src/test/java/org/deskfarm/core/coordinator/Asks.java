@@ -7,12 +7,15 @@ import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListFiles;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.WatchJob;
 
 /** The requests that tests make of a {@link LoneSeat}. */
 final class Asks {
@@ -49,6 +52,23 @@ final class Asks {
 
   static Request.Builder submit(SubmitJob.Builder job) {
     return Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job));
+  }
+
+  static long submitted(LoneSeat seat, SubmitJob.Builder job) {
+    return seat.have(LoneSeat.ANN, submit(job)).getJob().getStatus().getJob();
+  }
+
+  static JobStatus status(LoneSeat seat, long job) {
+    var watch = JobRequest.newBuilder().setWatch(WatchJob.newBuilder().setJob(job));
+    return seat.have(LoneSeat.ANN, Request.newBuilder().setJob(watch)).getJob().getStatus();
+  }
+
+  /** The record of a map that wrote nothing. */
+  static LogRecord won(long job, int split) {
+    var record = LogRecord.newBuilder();
+    var won = record.getJobBuilder().setJob(job).getWonBuilder().setPeer("4");
+    won.getAttemptBuilder().setAttempt(split + 1L).getTaskBuilder().addSplits(split);
+    return record.build();
   }
 
   /** Begins a put of empty files, and returns its commit. "" names a put of one file. */

@@ -43,7 +43,7 @@ final class LoneSeat implements Replica.Log {
 
   private final Barrier barrier = new Barrier(loop, this::commit);
   private final Seating seating;
-  private final Replica.Leadership leader;
+  private Replica.Leadership leader;
   private long serial;
 
   /** One end of a connection, with the replies that came on it. */
@@ -70,6 +70,12 @@ final class LoneSeat implements Replica.Log {
     leader = coordinator.lead(this);
     seating.getSeatsList().forEach(seat -> join(seat, memoryBytes));
     loop.run(5_000);
+  }
+
+  /** A new spell of leading, which no PC has found yet. Nothing may be under way. */
+  void failOver() {
+    leader.depose();
+    leader = coordinator.lead(this);
   }
 
   /** Sends a request, and lets no time pass. */
@@ -137,7 +143,8 @@ final class LoneSeat implements Replica.Log {
     return seating;
   }
 
-  private void commit(LogRecord record, Consumer<Reply> applied) {
+  private void commit(LogRecord undated, Consumer<Reply> applied) {
+    LogRecord record = undated.toBuilder().setTimeMillis(loop.wallClock()).build();
     records.add(record);
     loop.after(COMMIT_MILLIS, () -> applied.accept(coordinator.apply(record)));
   }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Cancellation;
 import org.deskfarm.format.wire.Chunk;
@@ -33,12 +35,14 @@ import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.TimePassed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +185,59 @@ class AdmissionTest {
   }
 
   @Test
+  void aTokenJoinsNoOutputThatHasBeenLost() {
+    put(ANN, "/in/a", 1);
+    SubmitJob.Builder job = job("/in", "/out").setToken("night").setReducers(0);
+    long first = submit(ANN, job);
+    AttemptDone.Builder map = attempt(first, 0);
+    map.getTaskBuilder().addSplits(0);
+    map.getResultBuilder()
+        .getOutputBuilder()
+        .addChunksBuilder()
+        .setObject(stored(map))
+        .setLength(1);
+    win(first, map);
+    assertThat(submit(ANN, job)).isEqualTo(first);
+
+    catalogue.departures().dismiss(List.of("1", "2"), true);
+    assertThat(submit(ANN, job)).isEqualTo(first);
+    catalogue.departures().dismiss(List.of("3"), true);
+    assertThatThrownBy(() -> submit(ANN, job)).hasMessageContaining("has been lost; add --replace");
+    assertThat(submit(ANN, job.setReplace(true))).isEqualTo(first + 1);
+  }
+
+  @Test
+  void aStateIsNotReusedOnceItsSlicesWouldCutTheInputToShreds() {
+    put(ANN, "/in/a", 1);
+    SubmitJob.Builder job = incremental().setMaps(200);
+    runIncremental(job, Map.of());
+    put(ANN, "/in/b", 1);
+    long modest = submit(ANN, job);
+    assertThat(input(modest).count()).isEqualTo(400);
+    cancel(modest);
+
+    put(ANN, "/in/history", 500);
+    long grown = submit(ANN, job);
+    assertThat(input(grown).count()).isEqualTo(502);
+    assertThat(jobs.history(grown).status().getReuseNote()).contains("outgrown");
+  }
+
+  @Test
+  void aStateAndTheJobThatReusesItHaveEachCountersNameOnce() {
+    put(ANN, "/in/a", 50);
+    put(ANN, "/in/b", 50);
+    String name = "n".repeat(20_000);
+    runIncremental(incremental(), Map.of(name, 2L));
+    remove("/in/a");
+    restart();
+
+    long next = submit(ANN, incremental());
+    assertThat(jobs.history(next).status().getFigures().getCountersMap())
+        .isEqualTo(Map.of(name, 100L));
+    assertThat(snapshotBytes()).isLessThan(10L * name.length());
+  }
+
+  @Test
   void aJobAndItsTokenAreRememberedForAsLongAsItsOutputIsStored() {
     put(ANN, "/in/a", 0);
     SubmitJob.Builder job = job("/in", "/kept").setToken("night").setReducers(0);
@@ -300,6 +357,50 @@ class AdmissionTest {
 
   private static SubmitJob.Builder job(String input, String output) {
     return SubmitJob.newBuilder().addInputs(input).setOutput(output).setKey(KEY);
+  }
+
+  private static SubmitJob.Builder incremental() {
+    SubmitJob.Builder job = job("/in", "/out").setReplace(true).setReducers(1).setPureMap(true);
+    job.getIncrementalBuilder().setState("/state").setKey(KEY);
+    return job;
+  }
+
+  /** Each split is a map that emits nothing. */
+  private void runIncremental(SubmitJob.Builder spec, Map<String, Long> counters) {
+    long job = submit(ANN, spec);
+    var layout = ShuffleLayout.newBuilder().addBandRanges(1).addFloors("");
+    jobs.apply(JobRecord.newBuilder().setJob(job).setLayout(layout).build(), ANN, 1);
+    int splits = input(job).count();
+    var limits = new Counters();
+    for (int split = 0; split < splits; split++) {
+      AttemptDone.Builder map = attempt(job, split);
+      map.getTaskBuilder().addSplits(split);
+      var output = map.getResultBuilder().getOutputBuilder();
+      output.addSplitHashes(0).putAllCounters(counters).addRunsBuilder().setObject(stored(map));
+      win(job, limits.admit(map.build(), jobs.history(job).counterNames()).toBuilder());
+    }
+    AttemptDone.Builder reduce = attempt(job, splits);
+    reduce.getTaskBuilder().setRange(0);
+    win(job, reduce);
+    assertThat(jobs.history(job).state()).isEqualTo(JobState.COMMITTED);
+  }
+
+  private AttemptDone.Builder attempt(long job, int number) {
+    int lease = requireNonNull(jobs.running(job)).leaseOf(0);
+    return AttemptDone.newBuilder().setAttempt(ObjectIds.first(lease) + number);
+  }
+
+  private static ObjectRef stored(AttemptDone.Builder attempt) {
+    var stored = attempt.addStoredBuilder();
+    IntStream.rangeClosed(1, 3)
+        .forEach(pc -> stored.addCopiesBuilder().setPeer("" + pc).setDisk(pc));
+    return stored.getObjectBuilder().setId(attempt.getAttempt()).setSize(1).build();
+  }
+
+  private void win(long job, AttemptDone.Builder attempt) {
+    var won = TaskWon.newBuilder().setAttempt(attempt).setPeer("1");
+    jobs.apply(JobRecord.newBuilder().setJob(job).setWon(won).build(), ANN, 1);
+    jobs.apply(JobRecord.newBuilder().setJob(job).setCommit(true).build(), ANN, 1);
   }
 
   private long submit(Identity user, SubmitJob.Builder job) {

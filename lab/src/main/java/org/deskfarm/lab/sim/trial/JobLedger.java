@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -41,9 +40,6 @@ final class JobLedger {
     Phase phase = Phase.WAITING;
     List<Long> input = List.of();
     List<Long> output = List.of();
-
-    /** The log's length when its phase last changed. */
-    int changedAt;
 
     // As of its last failure.
     Optional<List<Long>> replaced = Optional.empty();
@@ -81,7 +77,7 @@ final class JobLedger {
     this.names = names;
     this.committer = committer;
     trace = office.trace;
-    grants = new Grants(office.history);
+    grants = new Grants();
   }
 
   List<Long> unfinished() {
@@ -104,6 +100,12 @@ final class JobLedger {
   boolean reserved(String name) {
     return live.values().stream()
         .anyMatch(job -> job.unfinished() && job.spec.getOutput().equals(name));
+  }
+
+  /** Whether a job's wait is over, and it has yet to choose its input. */
+  boolean anyDue() {
+    return live.values().stream()
+        .anyMatch(job -> job.phase == Phase.WAITING && awaited(job.spec).findAny().isEmpty());
   }
 
   SubmitJob spec(long job) {
@@ -133,7 +135,7 @@ final class JobLedger {
       prioritise(job, logged, status);
     }
     if (job.phase == Phase.WAITING && record.hasStart()) {
-      start(job, record.getStart().getAdmitted());
+      start(job);
     } else if (job.phase == Phase.SUSPENDED && record.hasResume()) {
       resume(job, record);
     } else if (job.phase == Phase.SUSPENDED && (record.hasAbandon() || record.hasCancel())) {
@@ -169,7 +171,6 @@ final class JobLedger {
   private void end(Job job, JobStatus status) {
     long id = status.getJob();
     trace.note("job", id, "is", status.getState(), status.getFailure());
-    names.reservationChanged(job.spec.getOutput());
     office.ledger.states.ended(status);
     job.outcomes.add(Optional.of(status));
     enter(job, status.getRetryUntilMillis() == 0 ? Phase.OVER : Phase.SUSPENDED);
@@ -188,34 +189,28 @@ final class JobLedger {
     }
   }
 
-  /** The leader decided some time ago, so it may have refused what would be allowed by now. */
+  /** The leader's decision must be the one for this very place in the log. */
   private void submit(LogRecord logged, Reply reply) {
     Submission submission = logged.getJob().getSubmit();
     SubmitJob spec = submission.getJob();
     String output = spec.getOutput();
-    int askedAt = Integer.parseInt(spec.getName());
     List<Job> earlier = spec.getAfterList().stream().map(this::job).toList();
-    boolean overtaken =
-        Stream.concat(spec.getInputsList().stream(), Stream.of(output))
-                .anyMatch(name -> names.touchedSince(askedAt, name))
-            || earlier.stream().anyMatch(job -> job.changedAt >= askedAt)
-            || grants.everForbidden(logged, spec.getPriority(), askedAt)
-            || office.ledger.states.mayRefuse(spec, askedAt, reply);
-    if (overtaken && reply.hasRefusal()) {
+    trace.require(!anyDue(), "a submit went ahead of a job whose wait was over:", spec);
+    if (reply.hasRefusal() && office.ledger.states.mayRefuse(spec)) {
       return;
     }
-    boolean deferred = submission.hasDeferred() || earlier.stream().anyMatch(Job::unfinished);
-    List<String> read = read(spec, submission.getAdmitted(), submission.hasAdmitted(), askedAt);
+    boolean deferred = earlier.stream().anyMatch(Job::unfinished);
+    List<String> read = read(spec);
     boolean replaceable =
         spec.getReplace() && jobs.values().stream().anyMatch(job -> wrote(job, output));
     boolean allowed =
         !reserved(output)
             && (replaceable || !names.exists(output))
             && !spec.getInputsList().contains(output)
-            && grants.everAllowed(logged, spec.getPriority(), askedAt)
+            && grants.allow(logged, spec.getPriority())
             && earlier.stream().allMatch(job -> job.unfinished() || job.committed())
-            && spec.getInputsList().stream().noneMatch(name -> ambiguous(spec, name, askedAt))
-            && (deferred || (read.stream().allMatch(names::exists) && !stale(spec, askedAt)));
+            && spec.getInputsList().stream().noneMatch(name -> ambiguous(spec, name))
+            && (deferred || (read.stream().allMatch(names::exists) && !stale(spec)));
     trace.require(allowed != reply.hasRefusal(), "the model disagrees with the answer", reply);
     if (!reply.hasRefusal()) {
       var job = new Job(spec);
@@ -224,17 +219,16 @@ final class JobLedger {
       jobs.put(reply.getJob().getStatus().getJob(), job);
       live.put(reply.getJob().getStatus().getJob(), job);
       office.ledger.states.began(reply.getJob().getStatus(), spec, read);
-      names.reservationChanged(output);
     }
   }
 
-  private void start(Job job, Admitted admitted) {
+  private void start(Job job) {
     trace.require(
         job.spec.getAfterList().stream().map(this::job).allMatch(Job::committed)
-            && !stale(job.spec, dueAt(job)),
+            && !stale(job.spec),
         "a job started without the output that it waited for:",
         job.spec);
-    job.input = chunks(read(job.spec, admitted, true, dueAt(job)));
+    job.input = chunks(read(job.spec));
     enter(job, Phase.RUNNING);
   }
 
@@ -254,7 +248,6 @@ final class JobLedger {
       job.spec = spec.build();
     }
     job.outcomes.add(Optional.empty());
-    names.reservationChanged(output);
     office.ledger.states.retried(record.getJob());
     enter(job, Phase.RUNNING);
   }
@@ -268,8 +261,7 @@ final class JobLedger {
   private void prioritise(Job job, LogRecord logged, JobStatus status) {
     int priority = logged.getJob().getPriority();
     trace.require(
-        status.getPriority() == priority
-            && (priority <= 0 || grants.everAllowed(logged, priority, 0)),
+        status.getPriority() == priority && (priority <= 0 || grants.everAllowed(logged, priority)),
         "a priority was not granted, or not given:",
         status);
     if (job.phase == Phase.SUSPENDED) {
@@ -277,25 +269,14 @@ final class JobLedger {
     }
   }
 
-  /** When the last of the jobs that it waits for committed. */
-  private int dueAt(Job job) {
-    return job.spec.getAfterList().stream().mapToInt(id -> job(id).changedAt).max().orElse(0);
-  }
-
   private boolean cannotStart(Job job) {
-    int since = dueAt(job);
-    return job.spec.getInputsList().stream()
-            .anyMatch(name -> !names.exists(name) || names.touchedSince(since + 1, name))
-        || stale(job.spec, Integer.MAX_VALUE);
+    return !read(job.spec).stream().allMatch(names::exists) || stale(job.spec);
   }
 
-  /**
-   * Whether another job has long been about to replace an input, and this one doesn't say which.
-   */
-  private boolean ambiguous(SubmitJob spec, String name, int askedAt) {
+  /** Whether another job is about to replace an input, and this one doesn't say which it means. */
+  private boolean ambiguous(SubmitJob spec, String name) {
     return !spec.getCurrentInput()
         && reserved(name)
-        && !names.touchedSince(askedAt, name)
         && awaited(spec).noneMatch(job -> job.spec.getOutput().equals(name));
   }
 
@@ -306,18 +287,19 @@ final class JobLedger {
         .flatMap(job -> Stream.concat(Stream.of(job), awaited(job.spec)));
   }
 
-  /** Whether an input has long been other than what the job that this one follows wrote there. */
-  private boolean stale(SubmitJob spec, int decidedAfter) {
+  private Stream<Job> chain(SubmitJob spec) {
+    return spec.getAfterList().stream()
+        .map(this::job)
+        .flatMap(job -> Stream.concat(Stream.of(job), chain(job.spec)));
+  }
+
+  /** Whether an input is other than what the jobs that this one follows wrote there. */
+  private boolean stale(SubmitJob spec) {
     return !spec.getCurrentInput()
-        && spec.getAfterList().stream()
-            .map(this::job)
-            .anyMatch(
-                job -> {
-                  String name = job.spec.getOutput();
-                  return spec.getInputsList().contains(name)
-                      && !names.touchedSince(decidedAfter, name)
-                      && !wrote(job, name);
-                });
+        && chain(spec)
+            .map(job -> job.spec.getOutput())
+            .filter(spec.getInputsList()::contains)
+            .anyMatch(name -> chain(spec).noneMatch(job -> wrote(job, name)));
   }
 
   /** By identity: a moved or restored name keeps its list. */
@@ -326,29 +308,8 @@ final class JobLedger {
     return job.committed() && names.exists(name) && names.chunks(name) == job.output;
   }
 
-  /** Whether a name at the top is among so many neighbours, from the first on. */
-  private boolean spans(String first, int count, String name) {
-    return name.equals("/" + first)
-        || names.all().stream()
-            .dropWhile(each -> !each.equals("/" + first))
-            .limit(count)
-            .anyMatch(name::equals);
-  }
-
-  /** Leaves out a folder in which the leader rightly found no files, whatever came since. */
-  private List<String> read(SubmitJob spec, Admitted admitted, boolean chosen, int askedAt) {
-    return spec.getInputsList().stream()
-        .distinct()
-        .filter(
-            name ->
-                !chosen
-                    || !names.heldSince(askedAt, name, Optional.of(List.of()))
-                    || admitted.getInput().getFoldersList().stream()
-                        .anyMatch(
-                            run ->
-                                run.getFolder().equals(name)
-                                    || spans(run.getFirst(), run.getIdsCount(), name)))
-        .toList();
+  private static List<String> read(SubmitJob spec) {
+    return spec.getInputsList().stream().distinct().toList();
   }
 
   private List<Long> chunks(List<String> read) {
@@ -357,7 +318,6 @@ final class JobLedger {
 
   private void enter(Job job, Phase phase) {
     job.phase = phase;
-    job.changedAt = office.history.length();
   }
 
   private Job job(long id) {

@@ -106,6 +106,12 @@ final class Ledger {
   }
 
   private void store(StoreRecord record, Reply reply) {
+    boolean renames =
+        record.hasCommitPut() || record.hasMove() || record.hasRemove() || record.hasRestore();
+    trace.require(
+        !renames || reply.hasRefusal() || !jobs.anyDue(),
+        "a change went ahead of a job whose wait was over:",
+        record);
     switch (record.getKindCase()) {
       case BEGIN_PUT, ADD_CHUNKS, COMMIT_PUT, ABORT_PUT -> {
         if (!reply.hasRefusal()) {

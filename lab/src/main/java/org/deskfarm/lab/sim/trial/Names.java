@@ -19,7 +19,6 @@ final class Names {
 
   private final History history;
   private final Map<String, NavigableMap<Integer, Optional<List<Long>>>> versions = new TreeMap<>();
-  private final Map<String, Integer> reservations = new TreeMap<>();
   private final List<Trashed> trash = new ArrayList<>();
 
   Names(History history) {
@@ -58,16 +57,6 @@ final class Names {
   boolean heldSince(int length, String name, Optional<List<Long>> value) {
     var all = versionsOf(name);
     return all.tailMap(requireNonNull(all.floorKey(length)), true).containsValue(value);
-  }
-
-  /** Whether the name has been given, taken away or reserved since the log had that length. */
-  boolean touchedSince(int length, String name) {
-    return Math.max(versionsOf(name).lastKey(), reservations.getOrDefault(name, 0)) >= length;
-  }
-
-  /** Notes that a job has reserved the name, or given it up. */
-  void reservationChanged(String name) {
-    reservations.put(name, history.length());
   }
 
   void create(String name, List<Long> chunks) {

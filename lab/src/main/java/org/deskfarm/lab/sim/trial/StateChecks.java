@@ -19,8 +19,6 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
-import org.deskfarm.format.wire.Refusal;
-import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.lab.sim.trial.Contents.Row;
@@ -59,12 +57,8 @@ final class StateChecks {
   }
 
   /** A state serves one job at a time, and a plan may be overtaken by a change to its state. */
-  boolean mayRefuse(SubmitJob spec, int askedAt, Reply reply) {
-    String state = spec.getIncremental().getState();
-    return spec.hasIncremental()
-        && (inUse(state)
-            || names.touchedSince(askedAt, state)
-            || reply.getRefusal().getReason() == Refusal.Reason.CHANGED);
+  boolean mayRefuse(SubmitJob spec) {
+    return spec.hasIncremental() && inUse(spec.getIncremental().getState());
   }
 
   void began(JobStatus job, SubmitJob spec, List<String> input) {
@@ -92,7 +86,6 @@ final class StateChecks {
     if (job == null) {
       return;
     }
-    names.reservationChanged(job.state);
     if (status.getState() != JobState.COMMITTED) {
       failed.put(status.getJob(), new Failed(job, state(job)));
       return;
@@ -130,7 +123,6 @@ final class StateChecks {
           !inUse(before.job.state) && state(before.job).equals(before.state),
           "a job was retried, though its state has changed:",
           id);
-      names.reservationChanged(before.job.state);
       running.put(id, before.job);
     }
   }

@@ -98,8 +98,6 @@ final class User {
   }
 
   void submit(SubmitJob.Builder job, Consumer<Reply> done) {
-    // The name tells the model from when on the leader may have decided.
-    job.setName(Integer.toString(office.history.length()));
     job.setKey(KEY).addShippedBuilder().setName("job.jar").setPath(CODE_PATH);
     change(Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job)), done);
   }
