@@ -62,3 +62,5 @@ patch(framed, b"\x15\x38\x15\x38\x2c\x15\x0e", b"\x15\x28\x15\x38\x2c\x15\x0a")
 patch(framed, b"digit\x15\x00", b"digit\x15\x0a")
 framed.write_bytes(framed.read_bytes().replace(b"\x16\x0e", b"\x16\x0a"))
 assert pq.read_table(framed)["digit"].to_pylist() == [7, 7, 8, 9, 5]
+
+write("wide", {name: [0.5] * 200_000 for name in ["paid.total", "paid", *map(str, range(30))]}, compression="zstd")

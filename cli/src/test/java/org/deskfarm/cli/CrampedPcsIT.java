@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import org.deskfarm.client.Cluster;
 import org.deskfarm.engine.process.Folders;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
@@ -68,8 +68,11 @@ final class CrampedPcsIT {
       farm.up();
       Folders.delete(temporary);
       Files.createFile(temporary);
-      long chunk = ObjectIds.first(1);
-      assertThat(farm.holders(chunk)).isNotEmpty();
+      long chunk;
+      try (Cluster client = farm.connect()) {
+        chunk =
+            client.names().open("/in").getFiles(0).getManifest().getChunks(0).getObject().getId();
+      }
       for (int peer : farm.holders(chunk)) {
         Files.delete(farm.copy(peer, chunk));
       }

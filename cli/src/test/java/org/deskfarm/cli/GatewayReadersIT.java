@@ -125,6 +125,41 @@ final class GatewayReadersIT extends OnOneFarm {
         .isNotEqualTo(seen);
   }
 
+  @Test
+  @KnownBug(
+      slug = "gateway_glob_omits_replaced_day",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "After one output is replaced, a wildcard over its parent through the same gateway bucket"
+              + " leaves it out in s3fs, with no error.",
+      failsWith = "but was:\\s*.1")
+  void aWildcardOverFoldersIsWholeOrRefusedAfterOneIsReplaced() throws Exception {
+    AnalystTools.assumeInstalled();
+    write("day/part-0", "1\n");
+    farm.ok("put", "day", "/days/may");
+    farm.ok("put", "day", "/days/june");
+    write(
+        "count.py",
+        """
+        import s3fs
+        try:
+            print(len(s3fs.S3FileSystem().cat("deskfarm/days/*/part-*")))
+        except OSError:
+            print("refused")
+        """);
+    assertThat(AnalystTools.bash(folder, reader.variables(), "python count.py").out())
+        .isEqualTo("2\n");
+
+    write("day/part-0", "2\n");
+    farm.ok("put", "--replace", "day", "/days/may");
+
+    assertThat(
+            AnalystTools.bash(folder, reader.variables(), "python count.py")
+                .out()
+                .replace("refused", "2"))
+        .isEqualTo("2\n");
+  }
+
   /** Returns the date that a reader saw before. */
   private String swapForAnOlderFile(String name) throws Exception {
     farm.ok("put", write(name, "older\n"), "/older");

@@ -62,4 +62,31 @@ final class OtherUsersIT extends OnOneFarm {
                 .contains("deskfarm_job_seconds{")
                 .doesNotContainPattern("[\\x00-\\x09\\x0b-\\x1f]"));
   }
+
+  @Test
+  @KnownBug(
+      slug = "uninvite_revokes_a_person",
+      rank = Rank.BROKEN_PROMISE,
+      summary = "`admin uninvite` of a user's name revokes that user without a word.",
+      failsWith = "revoked")
+  void uninvitingTakesNobodysCredentials() throws Exception {
+    farm.ok("user", "add", "dora");
+
+    farm.run("admin", "uninvite", "dora");
+
+    farm.ok("--profile=dora.profile", "ls");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "idle_policy_cannot_be_undone",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A mistyped `owner_idle_seconds=60000` has every desktop stand aside for 17 hours, so"
+              + " that no command can take it back.",
+      failsWith = "owner_idle_seconds.*but was: 0")
+  void aWaitOfManyHoursForEveryPcIsRefused() throws Exception {
+    assertThat(farm.refused("admin", "policy", "owner_idle_seconds=60000"))
+        .contains("owner_idle_seconds");
+  }
 }

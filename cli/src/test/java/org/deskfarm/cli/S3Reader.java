@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
@@ -62,6 +63,19 @@ final class S3Reader {
             .formatted(
                 keys.get("access_key").getAsString(), scope, HexFormat.of().formatHex(signature)));
     return request;
+  }
+
+  /** For other clients. */
+  Map<String, String> variables() {
+    return Map.of(
+        "AWS_ENDPOINT_URL",
+        keys.get("endpoint").getAsString(),
+        "AWS_ACCESS_KEY_ID",
+        keys.get("access_key").getAsString(),
+        "AWS_SECRET_ACCESS_KEY",
+        keys.get("secret_key").getAsString(),
+        "AWS_DEFAULT_REGION",
+        "us-east-1");
   }
 
   String read(String target) throws Exception {

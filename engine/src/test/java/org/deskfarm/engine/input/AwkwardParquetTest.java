@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -224,6 +225,30 @@ class AwkwardParquetTest {
     export.finish();
 
     assertThat(table.toString(UTF_8).lines()).containsExactly("paid", "10", "\"\"", "30");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "parquet_dotted_column_decodes_all",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A job that asks for one Parquet column with a dot in its name decodes them all, and can"
+              + " run out of memory.",
+      failsWith = "bytes allocated")
+  void aDottedColumnCostsNoMoreThanAnother() throws IOException {
+    // The first reading also loads classes.
+    var _ = bytesAllocatedToRead("paid");
+    long plain = bytesAllocatedToRead("paid");
+
+    assertThat(bytesAllocatedToRead("paid.total")).as("bytes allocated").isLessThan(2 * plain);
+  }
+
+  private static long bytesAllocatedToRead(String column) throws IOException {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Column named = Column.named(column);
+    long before = threads.getTotalThreadAllocatedBytes();
+    assertThat(values(file("wide"), row -> row.isEmpty(named))).hasSize(200_000);
+    return threads.getTotalThreadAllocatedBytes() - before;
   }
 
   private interface Reading {

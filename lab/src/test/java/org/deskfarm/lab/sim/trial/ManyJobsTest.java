@@ -3,8 +3,11 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,25 @@ class ManyJobsTest {
     assertThat(costOfDealing(200_000))
         .as("bytes allocated to deal 200 maps")
         .isLessThan(5 * inASmallJob);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "one_token_admits_two_jobs",
+      rank = Rank.BROKEN_PROMISE,
+      summary = "Two submits at once with one `--token` and different outputs both run.",
+      failsWith = "refusals")
+  void ofTwoSubmitsAtOnceWithOneTokenOneIsRefused() {
+    var scene = new Scene(1, 3);
+    List<Reply> replies = new ArrayList<>();
+
+    for (int submit = 0; submit < 2; submit++) {
+      SubmitJob.Builder job = scene.generator(60_000, 1).setToken("may");
+      scene.user.station.loop.execute(() -> scene.user.submit(job, replies::add));
+    }
+    scene.office.await("both are answered", 10_000, () -> replies.size() == 2);
+
+    assertThat(replies.stream().filter(Reply::hasRefusal).count()).as("refusals").isOne();
   }
 
   private static long costOfDealing(int maps) {
