@@ -21,14 +21,6 @@ final class CrampedPcsIT {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "full_disk_is_blamed_on_the_job",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A PC whose disk is too full for a task's libraries blames the job, which then fails"
-              + " within seconds.",
-      failsWith = "Cannot unpack",
-      seconds = 120)
   void aTaskThatHasNoRoomForItsLibrariesIsNotTheJobsFault() throws Exception {
     tune("prefix = prlimit --fsize=400000");
     try (Farm farm = Farm.start(folder, 3)) {

@@ -19,14 +19,6 @@ import org.junit.jupiter.api.Test;
 /** Jobs with nothing wrong in them, which must commit and be reported truly. */
 final class SoundJobsIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "writing_task_is_timed_out",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A task that steadily reads or writes a few short lines is failed as silent by"
-              + " `--task-timeout`.",
-      failsWith = "exit status.*--task-timeout raises|reported nothing",
-      seconds = 120)
   void aTaskThatReadsOrWritesSlowlyIsNotSilent() throws Exception {
     Path jar =
         jar(

@@ -1,14 +1,17 @@
 package org.deskfarm.engine.worker;
 
+import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.stream.StreamingTasks;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 
@@ -24,7 +27,17 @@ final class TaskRunner {
 
   TaskOutput run(Workload workload, TaskContext context, LogTail log)
       throws IOException, InterruptedException {
+    loadCompression();
     return code.use(workload, context, shipped -> run(workload, shipped, context, log));
+  }
+
+  /** The library is unpacked onto the disk. At its first use a failure would pass for the job's. */
+  private static void loadCompression() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new TaskException(Blame.HOST, "This PC could not load zstd: " + e.getMessage(), e);
+    }
   }
 
   private TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)

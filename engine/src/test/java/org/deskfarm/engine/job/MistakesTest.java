@@ -107,7 +107,7 @@ class MistakesTest {
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
-    public void generate(int task, int tasks, Emitter out) throws Exception {
+    public void generate(int task, int tasks, Emitter out) throws InterruptedException {
       Runnable write = () -> out.set(key, 7).emit();
       Runnable doze = () -> LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(30));
       Runnable late =
@@ -122,7 +122,6 @@ class MistakesTest {
         case "delayed" -> CompletableFuture.delayedExecutor(30, TimeUnit.SECONDS).execute(write);
         case "scheduled" ->
             Executors.newScheduledThreadPool(1).schedule(write, 30, TimeUnit.SECONDS);
-        case "program" -> new ProcessBuilder("sleep", "4").start().onExit().thenRun(write);
         case "just too late" ->
             CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS).execute(write);
         default -> {
@@ -136,15 +135,7 @@ class MistakesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "daemon",
-        "virtual",
-        "common pool",
-        "delayed",
-        "scheduled",
-        "program",
-        "just too late"
-      })
+      strings = {"daemon", "virtual", "common pool", "delayed", "scheduled", "just too late"})
   void aRecordThatComesLateIsNeverLostInSilence(String how) throws Exception {
     LocalJob job = LocalJob.of(Late.class).parameter("how", how).reducers(how.length() % 2);
     try {

@@ -126,6 +126,11 @@ class IsolationTest {
             return "held";
           }
         }
+        public static class Callback extends GeneratorJob {
+          public void generate(int task, int tasks, Emitter out) throws Exception {
+            new ProcessBuilder("sleep", "600").start().onExit().thenRun(out.output()::endLine);
+          }
+        }
         public static class Wordy extends Probe {
           Object probe() { return Long.parseLong("x".repeat(5_000_000)); }
         }
@@ -209,6 +214,11 @@ class IsolationTest {
     long daemon = Long.parseLong(output(run("Shell", "sleep 600 >/dev/null 2>&1 & echo $!")));
 
     WorkersTest.awaitEnd(daemon);
+  }
+
+  @Test
+  void aCallbackThatWaitsForAProgramFailsItsTaskIfItCouldStillWrite() throws Exception {
+    assertThat(run("Callback", "").getFailure().getMessage()).contains("might be lost");
   }
 
   @Test

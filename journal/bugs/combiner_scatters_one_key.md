@@ -1,0 +1,16 @@
+# A combiner's values chose the reducer
+
+**Found by** a model, as tester of the Java API and Streaming. With `stream.num.reduce.output.key.fields=2`, 5 keys gave
+15 totals.
+
+**Cause.** A combiner's lines were split as a reducer's, and the longer key was partitioned anew.
+
+**Fix.** They are split first as they were fed, then with the reducer's separator, then as a mapper's. The key never has
+more fields than a mapper's.
+
+**Test.** `HadoopCompatibilityTest.aCombinerThatChangesNothingChangesNoPartAndNoLine` and
+`aCombinerMayWriteAsItsReducerDoes`. Both failed on the old code.
+
+**Cost.** None known.
+
+If a key has fewer fields than `--key-fields`, a value that the combiner adds still can't be told from a key's field.
