@@ -21,13 +21,6 @@ final class AwkwardFilesIT extends OnOneFarm {
       Deskfarm.LAUNCHER.resolveSibling("engine/src/test/resources/parquet");
 
   @Test
-  @KnownBug(
-      slug = "parquet_page_past_column_spins",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "A Parquet page that runs past its column's end keeps `get --table` or a job spinning for"
-              + " ever.",
-      failsWith = "the command has ended")
   void aPageThatOverrunsItsColumnIsReadOrRefused() throws Exception {
     farm.ok("put", PARQUET.resolve("overlong-page.parquet"), "/overlong.parquet");
 
@@ -37,13 +30,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_empty_row_group_fails_when_cut",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A sound Parquet file with an empty row group fails its job if it is larger than a"
-              + " chunk.",
-      failsWith = "points outside its row groups")
   void anEmptyRowGroupIsPassedOverInAFileOfSeveralChunks() throws Exception {
     farm.ok("put", PARQUET.resolve("empty-group.parquet"), "/batches.parquet", "--chunk-size=200");
 
@@ -71,13 +57,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "unfinished_downloads_are_read",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job reads the unfinished downloads of Firefox, Edge and Safari beside the whole file,"
-              + " so rows count twice.",
-      failsWith = "Expected size: 2 but was")
   void everyBrowsersUnfinishedDownloadIsLeftOut() throws Exception {
     write("downloads/may.csv", "claim\n1\n2\n");
     for (String name :
@@ -92,13 +71,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "hive_folder_columns_dropped",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`get --table` drops, without a word, a column that a partitioned table keeps in its"
-              + " folders' names, such as `year=2025`.",
-      failsWith = "to contain:.*2025")
   void aColumnInTheFoldersNamesIsInTheTable() throws Throwable {
     write("parted/year=2025/part-0.csv", "claim\n1\n");
     write("parted/year=2026/part-0.csv", "claim\n1\n");
@@ -111,13 +83,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "table_with_own_log_read_whole",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A folder that is a Delta table is read whole, so rows that its log has replaced count"
-              + " too.",
-      failsWith = "Expected size: 16 but was: 32")
   void aFileThatATablesLogHasRemovedIsNotRead() throws Throwable {
     write("delta/_delta_log/00000000000000000000.json", "{\"add\":{\"path\":\"old.parquet\"}}\n");
     write(

@@ -102,13 +102,6 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_ignores_skip_options",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "`--skip-rows` and `--skip-prefix` on a job over Parquet files alone are neither applied"
-              + " nor refused.",
-      failsWith = "Expected size: 2 but was: 3")
   void anOptionThatNoParquetFileTakesIsRefused() throws Throwable {
     farm.ok(
         "put",

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import static org.deskfarm.core.store.Spellings.composed;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.text.Normalizer;
@@ -45,6 +46,10 @@ public final class Selection {
     typed.forEach(each -> named.putAll(matches(each)));
     FileList files = TreeWalk.files(named, this::taken);
     leftOut.removeAll(named.keySet());
+    String objection = InputNames.objectionToLeavingOut(leftOut);
+    if (objection != null) {
+      throw new Refused(INVALID, objection);
+    }
     if (files.count() == 0 && !leftOut.isEmpty()) {
       throw new Refused(NOT_FOUND, "no files to read: " + whyLeftOut());
     }

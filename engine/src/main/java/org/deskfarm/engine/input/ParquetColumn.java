@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.ColumnSchema;
@@ -10,11 +11,18 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +46,8 @@ final class ParquetColumn {
   private final ParquetFile file;
   private final ColumnReader reader;
   private final PhysicalType type;
+  private final Runnable accented;
+  private final boolean isString;
   private final boolean unsigned;
 
   /** Null for text, whose bytes are its spelling. */
@@ -56,12 +66,15 @@ final class ParquetColumn {
 
   private long end;
 
-  ParquetColumn(ParquetFile file, ColumnSchema schema, long from, long to) {
+  /** {@code accented} is run for each batch of strings that aren't all ASCII. */
+  ParquetColumn(ParquetFile file, ColumnSchema schema, List<RowGroup> groups, Runnable accented) {
+    this.accented = accented;
     this.file = file;
     type = schema.type();
     LogicalType logical = schema.logicalType();
     unsigned = logical instanceof LogicalType.IntType whole && !whole.isSigned();
     scale = logical instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
+    isString = logical instanceof LogicalType.StringType;
     isDate = logical instanceof LogicalType.DateType;
     isExact =
         (type == PhysicalType.INT32 || (type == PhysicalType.INT64 && !unsigned))
@@ -69,7 +82,7 @@ final class ParquetColumn {
                 || logical instanceof LogicalType.IntType
                 || logical instanceof LogicalType.DecimalType);
     spelling = spellingOf(schema);
-    reader = file.open(schema, from, to);
+    reader = file.open(schema, groups);
   }
 
   /** Returns where a row is in the batch. A batch that has been passed can't be had again. */
@@ -77,6 +90,10 @@ final class ParquetColumn {
     while (row >= end) {
       if (!file.call(this::nextBatch)) {
         throw file.refusal("the Parquet file is damaged: a column has too few values");
+      }
+      if (isString
+          && IntStream.range(0, offsets[(int) (end - start)]).anyMatch(at -> bytes[at] < 0)) {
+        accented.run();
       }
     }
     return (int) (row - start);
@@ -152,11 +169,14 @@ final class ParquetColumn {
           };
       case LogicalType.DateType _ -> at -> LocalDate.ofEpochDay(number(at)).toString();
       case LogicalType.TimeType time -> at -> timeOfDay(number(at) * nanosIn(time.unit()));
-      case LogicalType.TimestampType time -> at -> timestamp(number(at), time);
+      case LogicalType.TimestampType time -> {
+        ZoneId zone = time.isAdjustedToUTC() ? file.zone(schema) : null;
+        yield at -> timestamp(number(at), time.unit(), zone);
+      }
       case LogicalType.UuidType _ ->
           at -> new UUID(binary(at).getLong(), binary(at).getLong(offsets[at] + 8)).toString();
       case LogicalType.Float16Type _ ->
-          at -> plain(Float.toString(Float.float16ToFloat(littleEndian(at).getShort())));
+          at -> plain(Float.float16ToFloat(littleEndian(at).getShort()));
       case null -> spellingOfBareType();
       default ->
           throw file.refusal(
@@ -169,8 +189,8 @@ final class ParquetColumn {
     return switch (type) {
       case BOOLEAN -> at -> Boolean.toString(reader.getBooleans()[at]);
       case INT32, INT64 -> at -> Long.toString(number(at));
-      case FLOAT -> at -> plain(Float.toString(reader.getFloats()[at]));
-      case DOUBLE -> at -> plain(Double.toString(doubles[at]));
+      case FLOAT -> at -> plain(reader.getFloats()[at]);
+      case DOUBLE -> at -> plain(doubles[at], Double.toString(doubles[at]));
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> null;
       case INT96 ->
           // Spark's timestamps: nanoseconds of the day, and then the Julian day.
@@ -190,20 +210,36 @@ final class ParquetColumn {
     return binary(at).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** Java writes an exponent from ten million on, and few tools take that for a whole number. */
-  private static String plain(String number) {
+  private static String plain(float value) {
+    return plain(value, Float.toString(value));
+  }
+
+  /**
+   * Java writes an exponent from ten million on, and few tools take that for a whole number. Its
+   * shortest digits, padded with zeros, may be another whole number than the file has.
+   */
+  private static String plain(double exact, String number) {
     if (number.indexOf('E') < 0) {
       return number;
+    } else if (exact == Math.rint(exact) && Math.abs(exact) <= 0x1p63) {
+      return new BigDecimal(exact).toPlainString();
     }
     BigDecimal value = new BigDecimal(number).stripTrailingZeros();
     return Math.abs(value.scale()) > MOST_ZEROS ? number : value.toPlainString();
   }
 
-  private static String timestamp(long ticks, LogicalType.TimestampType type) {
-    long perDay = NANOS_PER_DAY / nanosIn(type.unit());
-    return timestamp(
-            Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay) * nanosIn(type.unit()))
-        + (type.isAdjustedToUTC() ? "+00:00" : "");
+  /** As the clocks of its zone showed it, so that it has the date that its writer saw. */
+  private static String timestamp(long ticks, LogicalType.TimeUnit unit, @Nullable ZoneId zone) {
+    long perDay = NANOS_PER_DAY / nanosIn(unit);
+    long day = Math.floorDiv(ticks, perDay);
+    long nanos = Math.floorMod(ticks, perDay) * nanosIn(unit);
+    if (zone == null) {
+      return timestamp(day, nanos);
+    }
+    ZoneOffset offset =
+        zone.getRules().getOffset(Instant.EPOCH.plus(day, ChronoUnit.DAYS).plusNanos(nanos));
+    return timestamp(day, nanos + TimeUnit.SECONDS.toNanos(offset.getTotalSeconds()))
+        + (offset.equals(ZoneOffset.UTC) ? "+00:00" : offset.getId());
   }
 
   private static String timestamp(long day, long nanos) {

@@ -1,23 +1,26 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowGroupPredicate;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.api.BadRecordException;
@@ -31,12 +34,15 @@ final class ParquetFile implements Closeable {
 
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
+  private static final String JOINT = "PAR1PAR1";
+  private static final int SEARCH_BYTES = 1 << 20;
+
   private final String path;
   private final FileBytes bytes;
   private final HardwoodContext context = HardwoodContext.create(1);
   private final ParquetFileReader reader;
-  private final List<ColumnReaders> opened = new ArrayList<>();
-  private @Nullable ColumnReaders everyColumn;
+  private final FrameTypes frameTypes;
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
   /** Not the file's fault. The library wraps what its threads meet. */
   private volatile @Nullable TaskException readFailure;
@@ -46,15 +52,17 @@ final class ParquetFile implements Closeable {
     this.path = path;
     this.bytes = bytes;
     try {
-      reader = call(() -> ParquetFileReader.open(new Input(), context));
+      reader = call(this::readFooter);
+      opened.push(reader);
+      frameTypes = call(() -> new FrameTypes(reader.getFileMetaData().keyValueMetadata()));
+      if (call(this::holdsAnotherFile)) {
+        throw refusal(
+            "it is several Parquet files joined end to end; keep them as files in a folder");
+      }
     } catch (TaskException e) {
-      context.close();
+      close();
       throw e;
     }
-  }
-
-  List<RowGroup> rowGroups() {
-    return reader.getFileMetaData().rowGroups();
   }
 
   List<String> names() {
@@ -80,7 +88,7 @@ final class ParquetFile implements Closeable {
               + name
               + " is nested (a list, map or struct); flatten it, or name only the other columns");
     }
-    for (RowGroup group : rowGroups()) {
+    for (RowGroup group : rowGroups(0, Long.MAX_VALUE)) {
       CompressionCodec codec = group.columns().get(leaf.columnIndex()).metaData().codec();
       if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
         throw refusal(
@@ -91,22 +99,63 @@ final class ParquetFile implements Closeable {
                 + "; use snappy, zstd, gzip or lz4");
       }
     }
-    return reader.getFileSchema().getColumn(leaf.columnIndex());
+    ColumnSchema column = reader.getFileSchema().getColumn(leaf.columnIndex());
+    String foreign = frameTypes.foreignType(column.name());
+    if (foreign != null) {
+      throw refusal(
+          column,
+          "has the type "
+              + foreign
+              + ", which jobs don't read; save it as text or as plain numbers");
+    }
+    if (reader.getFileMetaData().schema().stream()
+            .filter(SchemaElement::isPrimitive)
+            .toList()
+            .get(leaf.columnIndex())
+            .repetitionType()
+        == null) {
+      throw refusal(
+          column,
+          "doesn't say whether it may have nulls; with fastparquet, save it with has_nulls=True");
+    }
+    return column;
   }
 
-  /** Reads a column of the row groups whose middles lie in a range. */
-  ColumnReader open(ColumnSchema column, long from, long to) {
-    String name = column.name();
-    List<ColumnSchema> leaves = reader.getFileSchema().getColumns();
-    if (!name.contains(".")
-        && leaves.stream().filter(leaf -> leaf.name().equals(name)).count() == 1) {
-      return open(ColumnProjection.columns(name), from, to).getColumnReader(0);
+  /** The row groups that have rows, and whose middles lie in a range. */
+  List<RowGroup> rowGroups(long from, long to) {
+    return reader.getFileMetaData().rowGroups().stream()
+        .filter(group -> group.numRows() > 0)
+        .filter(group -> middle(group) >= from && middle(group) < to)
+        .toList();
+  }
+
+  /** The zone of a column of instants. */
+  ZoneId zone(ColumnSchema column) {
+    try {
+      return frameTypes.zone(column.name());
+    } catch (DateTimeException e) {
+      throw refusal(column, "has a time zone that Java doesn't know: " + e.getMessage());
     }
-    // By name, the library would take the dot for a path, or find a struct's field of that name.
-    if (everyColumn == null) {
-      everyColumn = open(ColumnProjection.all(), from, to);
+  }
+
+  ColumnReader open(ColumnSchema column, List<RowGroup> groups) {
+    for (RowGroup group : groups) {
+      ColumnChunk chunk = group.columns().get(column.columnIndex());
+      String obstacle =
+          call(new ParquetPages(new Input(), chunk, column.maxDefinitionLevel() > 0)::obstacle);
+      if (obstacle != null) {
+        throw refusal(column, obstacle + "; save the file again with pyarrow or DuckDB");
+      }
     }
-    return everyColumn.getColumnReader(column.columnIndex());
+    return call(
+        () -> {
+          var alone =
+              ParquetFileReader.open(new Input(ParquetColumnFooter.of(column, groups)), context);
+          opened.push(alone);
+          ColumnReader values = alone.buildColumnReader(0).batchSize(BATCH_ROWS).build();
+          opened.push(values);
+          return values;
+        });
   }
 
   /** Calls the library, whose failures mean that the file is malformed, unless a read failed. */
@@ -129,34 +178,74 @@ final class ParquetFile implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (context;
-        reader) {
-      opened.forEach(ColumnReaders::close);
+  public void close() {
+    try (context) {
+      opened.forEach(
+          each ->
+              call(
+                  () -> {
+                    each.close();
+                    return each;
+                  }));
     }
   }
 
-  private ColumnReaders open(ColumnProjection columns, long from, long to) {
-    opened.add(
-        call(
-            reader
-                    .buildColumnReaders(columns)
-                    .filter(RowGroupPredicate.byteRange(from, to))
-                    .batchSize(BATCH_ROWS)
-                ::build));
-    return opened.getLast();
+  private TaskException refusal(ColumnSchema column, String problem) {
+    return refusal("the column " + BadRecordException.quote(column.name()) + " " + problem);
+  }
+
+  private ParquetFileReader readFooter() throws IOException {
+    try {
+      return ParquetFileReader.open(new Input(), context);
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      // The library believes whatever length or depth the footer states.
+      throw new IOException("its footer states an impossible size", e);
+    }
+  }
+
+  /**
+   * Of files that were joined end to end, the last one's footer would describe the first's rows.
+   */
+  private boolean holdsAnotherFile() throws IOException {
+    long position =
+        rowGroups(0, Long.MAX_VALUE).stream()
+            .flatMap(group -> group.columns().stream())
+            .mapToLong(chunk -> chunk.chunkStartOffset() + chunk.metaData().totalCompressedSize())
+            .max()
+            .orElse(0);
+    for (; position < bytes.size(); position += SEARCH_BYTES - JOINT.length()) {
+      ByteBuffer some =
+          new Input().readRange(position, (int) Math.min(SEARCH_BYTES, bytes.size() - position));
+      if (ISO_8859_1.decode(some).toString().contains(JOINT)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long middle(RowGroup group) {
+    return start(group) + length(group) / 2;
   }
 
   private List<SchemaNode> fields() {
     return reader.getFileSchema().getRootNode().children();
   }
 
+  /** The file, and perhaps another footer after it. */
   private final class Input implements InputFile {
+    private final byte[] footer;
+
+    Input(byte... footer) {
+      this.footer = footer;
+    }
+
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
       if (offset == 0 && length == MAGIC.length) {
         // Only the first split has these.
         return ByteBuffer.wrap(MAGIC.clone());
+      } else if (offset >= bytes.size()) {
+        return ByteBuffer.wrap(footer, (int) (offset - bytes.size()), length).slice();
       } else if (offset < 0 || length < 0 || offset + length > bytes.size()) {
         throw new IOException("it points past its end");
       }
@@ -173,7 +262,7 @@ final class ParquetFile implements Closeable {
 
     @Override
     public long length() {
-      return bytes.size();
+      return bytes.size() + footer.length;
     }
 
     @Override

@@ -23,8 +23,7 @@ public final class ParquetLayout {
       return List.of();
     }
     try (var parquet = new ParquetFile(file.toString(), bytes)) {
-      List<RowGroup> groups =
-          parquet.rowGroups().stream().filter(all -> all.numRows() > 0).toList();
+      List<RowGroup> groups = parquet.rowGroups(0, Long.MAX_VALUE);
       List<Long> cuts = parquet.call(() -> cuts(groups, chunkSize));
       return cuts.size() > 2 && cuts.getLast() < size ? cuts : List.of();
     } catch (TaskException malformed) {

@@ -26,7 +26,8 @@ final class ParquetRows implements RowInput {
 
   private final String path;
   private final ParquetFile file;
-  private final Source.Parquet part;
+  private final List<RowGroup> groups;
+  private final Runnable accented;
   private final List<String> names;
   private final Places places;
   private final @Nullable ParquetColumn[] columns;
@@ -37,14 +38,13 @@ final class ParquetRows implements RowInput {
   private final Dates textDates;
   private final Numbers typedNumbers = new Numbers(".", (byte) ',');
   private final Dates typedDates;
-  private long rowsBefore;
-  private long rows;
-  private long storedBytes;
+  private final long rowsBefore;
+  private final long rows;
+  private final long storedBytes;
   private long row = -1;
 
   ParquetRows(Source source, Source.Parquet part, Readers readers) {
     path = source.path();
-    this.part = part;
     file = new ParquetFile(path, part.bytes());
     names = file.names();
     places = new Places(new Header(names, true, names.size(), false, 0, 0, List.of()));
@@ -53,7 +53,20 @@ final class ParquetRows implements RowInput {
     textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');
     textDates = readers.dates(options);
     typedDates = readers.dates(TextOptions.getDefaultInstance());
-    file.rowGroups().stream().filter(group -> group.numRows() > 0).forEach(this::count);
+    List<String> skipPrefixes = options.getSkipPrefixesList();
+    accented = () -> readers.report(path, true, false);
+    groups = file.rowGroups(part.from(), part.to());
+    rowsBefore = file.rowGroups(0, part.from()).stream().mapToLong(RowGroup::numRows).sum();
+    rows = groups.stream().mapToLong(RowGroup::numRows).sum();
+    storedBytes = groups.stream().mapToLong(ParquetFile::length).sum();
+    try {
+      if (!skipPrefixes.isEmpty() && !names.isEmpty()) {
+        refuseRowsThatStartWith(skipPrefixes);
+      }
+    } catch (RuntimeException e) {
+      file.close();
+      throw e;
+    }
   }
 
   @Override
@@ -177,13 +190,16 @@ final class ParquetRows implements RowInput {
     file.close();
   }
 
-  private void count(RowGroup group) {
-    long middle = ParquetFile.start(group) + ParquetFile.length(group) / 2;
-    if (middle < part.from()) {
-      rowsBefore += group.numRows();
-    } else if (middle < part.to()) {
-      rows += group.numRows();
-      storedBytes += ParquetFile.length(group);
+  /** A batch is the library's, whole, so no row can be left out of it. */
+  private void refuseRowsThatStartWith(List<String> prefixes) {
+    ParquetColumn first = new ParquetColumn(file, file.column(0), groups, () -> {});
+    for (long each = 0; each < rows; each++) {
+      String value = first.text(first.seek(each)).toString();
+      if (prefixes.stream().anyMatch(value::startsWith)) {
+        throw file.refusal(
+            "row %d starts with %s, and --skip-prefix can't leave rows out of a Parquet file; save it without them"
+                .formatted(rowsBefore + each + 1, BadRecordException.quote(value)));
+      }
     }
   }
 
@@ -207,7 +223,7 @@ final class ParquetRows implements RowInput {
   private ParquetColumn at(int place) {
     ParquetColumn values = columns[place];
     if (values == null) {
-      values = new ParquetColumn(file, file.column(place), part.from(), part.to());
+      values = new ParquetColumn(file, file.column(place), groups, accented);
       columns[place] = values;
     }
     return values;

@@ -34,23 +34,11 @@ class AwkwardParquetTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "fastparquet_numbers_read_as_empty",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Numbers in a file that fastparquet wrote with has_nulls=infer can reach a job as nulls.",
-      failsWith = "but was: ..,")
   void aRequiredColumnOfFastparquetsIsRead() throws IOException {
     assertReadOrRefused(() -> texts(file("fastparquet"), "paid"), "[10.0, 4.25]", "in.parquet");
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_bit_packed_levels_read_as_nulls",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A Parquet page whose levels have the old BIT_PACKED encoding can be read as all nulls.",
-      failsWith = "but was: \"0\"")
   void levelsThatArePackedByTheBitAreRead() throws IOException {
     assertReadOrRefused(
         () -> texts(file("bit-packed"), "paid").stream().filter(text -> !text.isEmpty()).count(),
@@ -59,13 +47,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_zoned_dates_fall_a_day_early",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A Parquet timestamp with a time zone gives its date in UTC, which can be the day"
-              + " before.",
-      failsWith = "2024-12-31")
   void midnightInAZoneIsOnItsOwnDay() throws IOException {
     assertReadOrRefused(
         () -> values(file("zoned"), row -> row.getDate(Column.named("loss"))),
@@ -74,13 +55,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_periods_and_durations_are_bare_numbers",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Periods and durations in Parquet files arrive as bare numbers: the year 2025 as 55, and"
-              + " a minute as 60 or 60000000000.",
-      failsWith = "but was: ..55")
   void aPeriodIsNoBareNumberAndEqualDurationsAreEqual() throws IOException {
     assertReadOrRefused(() -> texts(file("period"), "year"), "[2025]", "year");
     assertReadOrRefused(
@@ -90,12 +64,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_double_read_as_other_long",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`getLong` of a Parquet double past 2^53 gives a number that the file doesn't hold.",
-      failsWith = "1152921504606847000")
   void aLargeDoubleGivesTheWholeNumberThatItIs() throws IOException {
     assertReadOrRefused(
         () -> values(file("large-double"), row -> row.getLong(Column.named("id"))),
@@ -104,13 +72,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "joined_parquet_files_give_first_only",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Parquet files that were joined end to end, as by `get --merge`, give only one file's"
-              + " rows.",
-      failsWith = "but was: \"3\"")
   void joinedFilesAreNotTakenForOne() throws IOException {
     var joined = new ByteArrayOutputStream();
     joined.write(file("pyarrow"));
@@ -120,13 +81,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_unnamed_column_throws",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A Parquet column with no name, such as R's row names, fails `--csv` with a bare"
-              + " exception.",
-      failsWith = "Column name cannot be null or empty")
   void aColumnWithNoNameIsReadByItsPlace() throws IOException {
     assertReadOrRefused(
         () -> values(file("unnamed-column"), row -> row.plainField(0) + "," + row.plainField(1)),
@@ -135,23 +89,11 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_empty_row_group_called_damaged",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A sound Parquet file is called damaged if it has an empty row group, a nested column and"
-              + " a dot in a column's name.",
-      failsWith = "cut short or damaged")
   void anEmptyRowGroupIsPassedOver() throws IOException {
     assertThat(texts(file("empty-group-nested"), "claim.id")).containsExactly("4", "5");
   }
 
   @Test
-  @KnownBug(
-      slug = "put_crashes_on_parquet_footer",
-      rank = Rank.HANG_OR_CRASH,
-      summary = "`put` of a Parquet file with a damaged footer can die of an OutOfMemoryError.",
-      failsWith = "OutOfMemoryError")
   void aFooterThatClaimsAHugeTextIsOnlyMalformed() throws IOException {
     // In Thrift's compact form: the version, and then the writer's name, of 2^31 - 1 bytes.
     byte[] footer = HexFormat.of().parseHex("150258ffffffff0700");
@@ -172,37 +114,16 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_many_categories_read_as_first",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A pandas categorical of 32,767 categories or more, saved by fastparquet, is read as its"
-              + " first category in every row.",
-      failsWith = "but was: ..0")
   void categoriesThatAreNumberedIn32BitsAreTold() throws IOException {
     assertReadOrRefused(() -> texts(file("many-categories"), "policy"), "[5]", "in.parquet");
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_lz4_page_read_as_stored",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A sound Parquet file with LZ4 pages, as Spark and Hive write it, can give garbage"
-              + " numbers.",
-      failsWith = "but was: ..1856")
   void anLz4BlockAsLongAsItsContentIsUnpacked() throws IOException {
     assertReadOrRefused(() -> texts(file("lz4-framed"), "digit"), "[7, 7, 8, 9, 5]", "in.parquet");
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_hides_mixed_encodings",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A job over a Parquet file and a windows-1252 CSV file makes two keys of one accented"
-              + " word.",
-      failsWith = "Expecting code to raise a throwable")
   void parquetCountsAsUtf8BesideAFileThatIsNot() throws IOException {
     Source parquet = Source.ofBytes("in.parquet", file("accents"));
     Source excel = Source.ofBytes("in.csv", "broker\nZoë\n".getBytes(ISO_8859_1));

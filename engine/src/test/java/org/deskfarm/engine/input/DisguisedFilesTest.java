@@ -23,11 +23,6 @@ class DisguisedFilesTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "deflate_file_read_as_text",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A file that zlib packed at levels 2 to 5 can be read as lines of text.",
-      failsWith = "is not UTF-8")
   void zlibOfAMiddleLevelIsUnpackedOrRefused() throws IOException {
     var packed = new ByteArrayOutputStream();
     try (var deflater = new Deflater(3);
@@ -47,12 +42,6 @@ class DisguisedFilesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "binary_data_files_read_as_lines",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Binary files such as SQLite databases, ORC and R's .rds can be read as lines of text.",
-      failsWith = "Expecting code to raise a throwable")
   void aDatabaseIsRefused() {
     // The header's text and its page size. Most of a new database's first page is empty.
     byte[] database = Arrays.copyOf("SQLite format 3\0\u0010\0\1\1\0@  ".getBytes(UTF_8), 4096);

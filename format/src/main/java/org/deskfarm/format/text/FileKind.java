@@ -3,6 +3,8 @@ package org.deskfarm.format.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.regex.Pattern;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 
 /** What a file's first bytes say it is. */
 public enum FileKind {
@@ -33,8 +35,17 @@ public enum FileKind {
   WIDE(
       "UTF-16 or UTF-32 without a byte order mark",
       "(\\x00{1,3}[^\\x00]){4}|([^\\x00]\\x00{1,3}){4}"),
-  // These two have no signature.
-  BINARY("binary, not text", "(?!)"),
+  /**
+   * Most have no signature. These are ORC, R, SQLite, DuckDB, Stata, SPSS, Arrow, HDF5, NumPy and
+   * pickle.
+   */
+  BINARY(
+      "binary, not text",
+      "ORC.{0,32}[\\x00-\\x08]|(RD[XB]\\d\\n"
+          + ")?[XB]\\n"
+          + "\\x00*[\\x02\\x03]\\x00|SQLite format"
+          + " 3\\x00|.{8}DUCK.\\x00|<stata_dta>|[q-s][\\x01\\x02]\\x01\\x00|\\$FL[23]@|ARROW1\\x00|\\x89HDF\\r"
+          + "|\\x93NUMPY|\\x80[\\x02-\\x05]"),
   TEXT("text", "(?!)");
 
   /** How many bytes {@link #of} looks at. */
@@ -42,6 +53,8 @@ public enum FileKind {
 
   /** The control characters that neither text, nor its delimiters, nor its padding uses. */
   private static final Pattern FOREIGN = Pattern.compile("[\\x04-\\x06\\x10-\\x19]");
+
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\x00-\\x08\\x0e-\\x1f]");
 
   /** One byte in twenty is foreign in compressed or encrypted data. */
   private static final int BYTES_PER_FOREIGN_BYTE = 50;
@@ -65,11 +78,34 @@ public enum FileKind {
         return kind;
       }
     }
+    if (inflates(text, false)) {
+      return ZLIB;
+    }
     long foreign = FOREIGN.matcher(text).results().count();
     boolean binary =
         foreign >= Math.max(FEWEST_FOREIGN_BYTES, text.length() / BYTES_PER_FOREIGN_BYTE)
             && text.chars().anyMatch(character -> character >= 0x80);
-    return binary ? BINARY : TEXT;
+    return binary || (UNPRINTABLE.matcher(text).find() && inflates(text, true)) ? BINARY : TEXT;
+  }
+
+  /** Whether it is a whole deflate stream; or, with zlib's header, the start of a long one. */
+  private static boolean inflates(String start, boolean bare) {
+    if (!bare && !start.startsWith("x")) {
+      return false;
+    }
+    try (var inflater = new Inflater(bare)) {
+      inflater.setInput(start.getBytes(ISO_8859_1));
+      byte[] some = new byte[LOOKAHEAD];
+      while (inflater.inflate(some) > 0) {}
+      return inflater.finished()
+          ? inflater.getRemaining() == 0
+          : !bare
+              && inflater.needsInput()
+              && start.length() == LOOKAHEAD
+              && UNPRINTABLE.matcher(start).find();
+    } catch (DataFormatException _) {
+      return false;
+    }
   }
 
   /** Whether it can be read from the middle. A binary file is read as it is, if at all. */

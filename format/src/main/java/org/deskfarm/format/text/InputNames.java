@@ -1,8 +1,11 @@
 package org.deskfarm.format.text;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of the names in a folder of input are read. A file or folder that the user names outright
@@ -44,7 +47,11 @@ public final class InputNames {
 
   /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
-      Set.of(".lnk", ".xlk", ".wbk", ".crdownload");
+      Set.of(
+          ".lnk", ".xlk", ".wbk", ".crdownload", ".part", ".partial", ".download", ".opdownload");
+
+  /** Delta's and Hudi's. Such a table's folder also holds the rows that have been replaced. */
+  private static final List<String> TABLE_LOGS = List.of("/_delta_log/", "/.hoodie/");
 
   /** What a job does with a name. */
   public enum Kind {
@@ -71,6 +78,19 @@ public final class InputNames {
     }
     boolean hidden = name.startsWith("_") || name.startsWith(".");
     return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
+  }
+
+  /** Why the files beside these hidden paths can't simply be read, if there is a reason. */
+  public static @Nullable String objectionToLeavingOut(Collection<String> hidden) {
+    return hidden.stream()
+        .filter(path -> TABLE_LOGS.stream().anyMatch((path + "/")::contains))
+        .findFirst()
+        .map(
+            log ->
+                log
+                    + " says which of a table's files are current, and deskfarm can't follow it;"
+                    + " export the table, or name the files to read")
+        .orElse(null);
   }
 
   public static boolean isInput(String name) {

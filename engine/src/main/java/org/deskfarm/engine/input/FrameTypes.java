@@ -1,0 +1,92 @@
+package org.deskfarm.engine.input;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import com.google.gson.JsonPrimitive;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Timestamp;
+import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What pandas, R and Polars note in a Parquet footer about columns that its own types can't say.
+ */
+final class FrameTypes {
+  private static final int CONTINUATION = -1;
+
+  private final Map<String, String> zones = new HashMap<>();
+  private final Map<String, String> foreignTypes = new HashMap<>();
+
+  FrameTypes(Map<String, String> notes) {
+    String arrow = notes.get("ARROW:schema");
+    String pandas = notes.get("pandas");
+    if (arrow != null) {
+      readArrow(ByteBuffer.wrap(Base64.getDecoder().decode(arrow)).order(ByteOrder.LITTLE_ENDIAN));
+    } else if (pandas != null) {
+      JsonParser.parseString(pandas)
+          .getAsJsonObject()
+          .getAsJsonArray("columns")
+          .forEach(column -> readPandas(column.getAsJsonObject()));
+    }
+  }
+
+  /** The zone in which a column's instants were written down. */
+  ZoneId zone(String column) {
+    String zone = zones.get(column);
+    return zone == null ? ZoneOffset.UTC : ZoneId.of(zone);
+  }
+
+  /** The name of a column's type, if its stored numbers or bytes mean nothing without it. */
+  @Nullable String foreignType(String column) {
+    return foreignTypes.get(column);
+  }
+
+  private void readArrow(ByteBuffer message) {
+    message.position(message.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
+    var schema = (Schema) Message.getRootAsMessage(message).header(new Schema());
+    for (int place = 0; place < schema.fieldsLength(); place++) {
+      Field field = schema.fields(place);
+      String name = String.valueOf(field.name());
+      if (field.typeType() == Type.Duration) {
+        foreignTypes.put(name, "duration");
+      } else if (field.typeType() == Type.Int
+          && ((Int) field.type(new Int())).bitWidth() > Long.SIZE) {
+        foreignTypes.put(name, "128-bit integer");
+      } else if (field.typeType() == Type.Timestamp) {
+        String zone = ((Timestamp) field.type(new Timestamp())).timezone();
+        if (zone != null && !zone.isEmpty()) {
+          zones.put(name, zone);
+        }
+      }
+      for (int note = 0; note < field.customMetadataLength(); note++) {
+        if ("pandas.period".equals(field.customMetadata(note).value())) {
+          foreignTypes.put(name, "period");
+        }
+      }
+    }
+  }
+
+  private void readPandas(JsonObject column) {
+    JsonElement name = column.has("field_name") ? column.get("field_name") : column.get("name");
+    JsonElement details = column.get("metadata");
+    if (name.isJsonPrimitive()
+        && details instanceof JsonObject more
+        && more.get("timezone") instanceof JsonPrimitive zone) {
+      zones.put(name.getAsString(), zone.getAsString());
+    }
+    if (name.isJsonPrimitive() && String.valueOf(column.get("numpy_type")).startsWith("\"period")) {
+      foreignTypes.put(name.getAsString(), "period");
+    }
+  }
+}
