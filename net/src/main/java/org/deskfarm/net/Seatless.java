@@ -33,7 +33,7 @@ final class Seatless {
   /** It may keep a copy in pieces, since each piece shows which leader sealed it. */
   private static Optional<RecoveryMessage> asKeeper(RecoveryMessage message) {
     return switch (message.getKindCase()) {
-      case KEPT, PART -> Optional.of(message);
+      case KEPT, STORING, PART -> Optional.of(message);
       case HOLDINGS -> {
         var holdings = Holdings.newBuilder();
         if (message.getHoldings().getCopy().getInPieces()) {

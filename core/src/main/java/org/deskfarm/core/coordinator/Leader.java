@@ -24,6 +24,7 @@ import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Instalments;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.store.Rules;
+import org.deskfarm.core.seats.Stake;
 import org.deskfarm.core.store.StoreLeader;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -300,7 +301,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
           () -> {
             try {
               Reply.Builder reply = Answers.orRefusal(read);
-              log.whenKept(() -> answer(reply));
+              log.whenKept(Stake.of(request, reply), () -> answer(reply));
             } catch (DamagedState damage) {
               refuseAndStop(damage);
             }
@@ -328,7 +329,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
             if (request.hasJob()) {
               jobs.follow();
             }
-            log.whenKept(() -> answer(reply.toBuilder()));
+            log.whenKept(Stake.of(request, reply), () -> answer(reply.toBuilder()));
           });
     }
 

@@ -157,6 +157,9 @@ final class Consensus {
 
   /** While leading: the last entry that a member is known to have on its disk. */
   long acknowledged(Member member) {
+    if (leading() && member.equals(charter.getMember())) {
+      return state.leaderState().flushedLogIndex();
+    }
     FollowerState follower = follower(member);
     return follower == null ? 0 : follower.matchIndex();
   }

@@ -139,6 +139,12 @@ final class FollowerProgress {
         && heardWithin(member, SILENT_MILLIS);
   }
 
+  /** Whether a member answers, and its disk has shown that it works. */
+  boolean worthWaitingFor(Member member) {
+    Health health = health(member);
+    return health == Health.READY || (health == Health.BEHIND && !catchingUp(member));
+  }
+
   Health health(Member member) {
     Seen seen = requireNonNull(members.get(member));
     long now = loop.now();

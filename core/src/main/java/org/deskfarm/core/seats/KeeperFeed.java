@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's stream of pieces to one keeper, with one question under way at a time. */
 final class KeeperFeed {
-  /** A keeper that takes longer than this to answer is asked again, and is not waited for. */
-  static final long PATIENCE_MILLIS = 1_000;
+  private static final long REPEAT_MILLIS = 500;
+
+  /** A keeper that says nothing for this long is taken to be away, and is not waited for. */
+  private static final long SILENT_MILLIS = 1_000;
+
+  /** A disk that takes longer than this over one piece is failing. */
+  private static final long STUCK_MILLIS = 10_000;
 
   private static final long GONE_MILLIS = 5_000;
 
@@ -35,7 +40,7 @@ final class KeeperFeed {
   private long askedAt;
   private long repeatedAt;
   private int repeats;
-  private boolean slow;
+
   private boolean refused;
 
   KeeperFeed(SeatPorts ports, Machine machine, AgreedClock clock, Contact contact) {
@@ -57,15 +62,15 @@ final class KeeperFeed {
 
   /** Silent, or unable to store. It goes by repeats, so a leader that was paused blames nobody. */
   boolean gone() {
-    return refused || repeats >= GONE_MILLIS / PATIENCE_MILLIS;
+    return refused || repeats >= GONE_MILLIS / REPEAT_MILLIS;
   }
 
-  /** Whether the keeper's copy is of this history, and has reached this position. */
-  boolean has(Position position) {
+  /** Whether the keeper's copy is of this history, and has reached this index. */
+  boolean has(long index) {
     return kept != null
         && !kept.getDraft()
         && continuable(kept)
-        && kept.getLast().getPosition().getIndex() >= position.getIndex();
+        && kept.getLast().getPosition().getIndex() >= index;
   }
 
   /** Whether its copy or draft can be brought up to date, or the keeper has yet to say. */
@@ -74,7 +79,7 @@ final class KeeperFeed {
   }
 
   boolean worthWaitingFor() {
-    return following() && !slow;
+    return following() && !refused && repeats < SILENT_MILLIS / REPEAT_MILLIS;
   }
 
   boolean drafting() {
@@ -102,7 +107,7 @@ final class KeeperFeed {
     asking = false;
     // A draft that is current would have been installed, had the keeper no copy of a later history.
     refused = answer.getDraft() && SealedCopy.current(answer.getLast());
-    slow = refused || ports.loop().now() - askedAt > PATIENCE_MILLIS;
+
     repeats = sent == null || answer.getLast().equals(sent) ? 0 : repeats;
     kept = answer;
     if (base != null && sent != null && sent.getBase().equals(base.position())) {
@@ -114,6 +119,13 @@ final class KeeperFeed {
       base = baseParts < base.parts().size() ? base : null;
     }
     return base != null || !SealedCopy.current(answer.getLast());
+  }
+
+  /** The keeper is awake, and its disk is at work on the piece. */
+  void storing(long piece) {
+    if (asking && piece == serial && kept != null && ports.loop().now() - askedAt < STUCK_MILLIS) {
+      repeats = 0;
+    }
   }
 
   /** Sends the next piece, if there is one and the last has been answered. */
@@ -141,8 +153,7 @@ final class KeeperFeed {
   }
 
   void tick() {
-    if (asking && ports.loop().now() - repeatedAt >= PATIENCE_MILLIS) {
-      slow = true;
+    if (asking && ports.loop().now() - repeatedAt >= REPEAT_MILLIS) {
       repeats++;
       transmit(Keep.newBuilder());
     }

@@ -24,7 +24,7 @@ final class LeaderLog implements Replica.Log {
   private final Machine machine;
   private final MembershipManager membershipManager;
   private final AgreedClock clock;
-  private final MetadataBackupSender backupSender;
+  private final Acknowledgements acknowledgements;
   private final Barrier barrier;
   private final Deque<ByteString> unproposed = new ArrayDeque<>();
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
@@ -38,10 +38,10 @@ final class LeaderLog implements Replica.Log {
       Machine machine,
       MembershipManager membershipManager,
       AgreedClock clock,
-      MetadataBackupSender backupSender) {
+      Acknowledgements acknowledgements) {
     this.loop = loop;
     this.clock = clock;
-    this.backupSender = backupSender;
+    this.acknowledgements = acknowledgements;
     this.consensus = consensus;
     this.machine = machine;
     this.membershipManager = membershipManager;
@@ -83,9 +83,9 @@ final class LeaderLog implements Replica.Log {
   }
 
   @Override
-  public void whenKept(Runnable action) {
+  public void whenKept(Stake stake, Runnable action) {
     if (!over) {
-      backupSender.whenKept(action);
+      acknowledgements.whenKept(stake, () -> runUnlessOver(action));
     }
   }
 

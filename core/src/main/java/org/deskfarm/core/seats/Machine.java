@@ -35,6 +35,8 @@ final class Machine implements StateMachine {
   private Position position;
   private Position claim = Position.getDefaultInstance();
   private Consumer<Reply> listener = _ -> {};
+  private long lastOutput;
+  private long outputsKept;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
@@ -46,13 +48,29 @@ final class Machine implements StateMachine {
     position = Positions.of(epoch, 0, 0);
   }
 
-  static List<ByteString> snapshotOf(List<Position> reigns, List<ByteString> state) {
-    ByteString head = Reigns.newBuilder().addAllStarts(reigns).build().toByteString();
-    return Stream.concat(Stream.of(head), state.stream()).toList();
+  static List<ByteString> snapshotOf(Reigns head, List<ByteString> state) {
+    return Stream.concat(Stream.of(head.toByteString()), state.stream()).toList();
+  }
+
+  static Reigns reignsIn(List<ByteString> snapshot) {
+    try {
+      return Reigns.parseFrom(snapshot.getFirst());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static <T> List<T> stateIn(List<T> snapshot) {
     return snapshot.subList(1, snapshot.size());
+  }
+
+  /** Where a snapshot with this head was taken. */
+  static Position positionOf(Reigns head, long epoch, long index) {
+    if (head.getStartsCount() == 0) {
+      return Positions.of(epoch, 0, 0);
+    }
+    var position = head.getStartsList().getLast().toBuilder().setIndex(index);
+    return (head.hasChange() ? position.setChange(head.getChange()) : position).build();
   }
 
   Replica replica() {
@@ -62,6 +80,16 @@ final class Machine implements StateMachine {
   /** The last entry applied. */
   Position position() {
     return position;
+  }
+
+  /** The index at which a job last committed. */
+  long lastOutput() {
+    return lastOutput;
+  }
+
+  /** The jobs that committed up to this index have been on three PCs. */
+  long outputsKept() {
+    return outputsKept;
   }
 
   /** Prepares the entry with which this member's reign begins, should it win this term. */
@@ -114,6 +142,7 @@ final class Machine implements StateMachine {
   private void run(long index, RaftModels.Held held) {
     RaftOperation entry = held.checked();
     digests.reached(index - 1);
+    Position change = Positions.change(position);
     if (entry.hasReign()) {
       position = entry.getReign().toBuilder().setEpoch(epoch).setIndex(index).build();
       reigns.add(position);
@@ -124,18 +153,27 @@ final class Machine implements StateMachine {
       position = position.toBuilder().setIndex(index).build();
       bytesSinceSnapshot += entry.getSerializedSize();
     }
-    recent.applied(position, held);
     tail.applied(entry.getSerializedSize());
+    position = position.toBuilder().setChange(change).build();
+    outputsKept = Math.max(outputsKept, entry.getBatch().getOutputsKept());
     entry.getBatch().getRecordsList().forEach(this::apply);
+    recent.applied(position, held);
     digests.applied(index);
   }
 
-  private void apply(ByteString record) {
-    Reply reply;
+  private void apply(ByteString bytes) {
+    LogRecord record;
     try {
-      reply = replica.apply(LogRecord.parseFrom(record));
+      record = LogRecord.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
+    }
+    Reply reply = replica.apply(record);
+    if (ClientChanges.isOne(record, reply)) {
+      position = position.toBuilder().setChange(position.toBuilder().clearChange()).build();
+    }
+    if (ClientChanges.showsCommit(reply)) {
+      lastOutput = position.getIndex();
     }
     if (reigning()) {
       listener.accept(reply);
@@ -146,8 +184,15 @@ final class Machine implements StateMachine {
   public void takeSnapshot(long index, Consumer<Object> parts) {
     fuse.guard(
         () -> {
+          Reigns head =
+              Reigns.newBuilder()
+                  .addAllStarts(reigns)
+                  .setChange(Positions.change(position))
+                  .setLastOutput(lastOutput)
+                  .setOutputsKept(outputsKept)
+                  .build();
           List<Checksummed> snapshot =
-              snapshotOf(reigns, replica.snapshot()).stream().map(Checksummed::new).toList();
+              snapshotOf(head, replica.snapshot()).stream().map(Checksummed::new).toList();
           recent.snapshotTaken(weigh(snapshot));
           tail.snapshotTaken();
           snapshot.forEach(parts);
@@ -173,16 +218,12 @@ final class Machine implements StateMachine {
   }
 
   private void install(long index, List<ByteString> parts) {
+    Reigns head = reignsIn(parts);
     reigns.clear();
-    try {
-      reigns.addAll(Reigns.parseFrom(parts.getFirst()).getStartsList());
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
-    position =
-        reigns.isEmpty()
-            ? Positions.of(epoch, 0, 0)
-            : reigns.getLast().toBuilder().setIndex(index).build();
+    reigns.addAll(head.getStartsList());
+    position = positionOf(head, epoch, index);
+    lastOutput = head.getLastOutput();
+    outputsKept = head.getOutputsKept();
     replica.restore(stateIn(parts));
     digests.installed(index);
   }

@@ -2,6 +2,7 @@ package org.deskfarm.core.seats;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,23 @@ final class MembershipManager {
 
   boolean includes(Member member) {
     return RaftModels.everyone(membership).contains(member) || removed.contains(member);
+  }
+
+  List<Member> voters() {
+    return membership.getVotersList();
+  }
+
+  /** Which members have synced the entry at this index. */
+  Acknowledgements.Spread spread(long index) {
+    var spread = new Acknowledgements.Spread(new HashSet<>(), new HashSet<>());
+    for (Member member : RaftModels.everyone(membership)) {
+      if (consensus.acknowledged(member) >= index) {
+        spread.having().add(member.getName());
+      } else if (member.equals(self) || followers.worthWaitingFor(member)) {
+        spread.awaited().add(member.getName());
+      }
+    }
+    return spread;
   }
 
   /** Called after each step of Raft. */

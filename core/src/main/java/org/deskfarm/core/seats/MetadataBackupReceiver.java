@@ -15,6 +15,7 @@ final class MetadataBackupReceiver {
 
   private boolean loaded;
   private boolean busy;
+  private boolean unreadable;
   private Position copyEnd = Position.getDefaultInstance();
 
   /** The last piece of the draft if there is one, or else of the copy. */
@@ -31,6 +32,7 @@ final class MetadataBackupReceiver {
   void receive(Link leader, Keep keep) {
     answer = () -> tell(leader, keep.getSerial());
     if (busy) {
+      CopyDownload.send(leader, RecoveryMessage.newBuilder().setStoring(keep.getSerial()));
       return;
     }
     CopyLabel label = keep.getPiece().getLabel();
@@ -46,14 +48,15 @@ final class MetadataBackupReceiver {
 
   private void load() {
     busy = true;
-    shelf.fetch(
+    shelf.load(
         copy -> {
           busy = false;
           loaded = true;
           drafting = false;
           copyEnd = copy.getHead().getPosition();
+          unreadable = copy.getUnreadable();
           last =
-              copy.getHead().getInPieces()
+              copy.getHead().getInPieces() && !copy.getUnreadable()
                   ? SealedCopy.labelOf(copy.getPartsList().getLast())
                   : null;
           answer.run();
@@ -72,7 +75,7 @@ final class MetadataBackupReceiver {
           piece,
           synced -> {
             if (synced) {
-              shelf.install(installed -> written(label, installed, false));
+              shelf.install(unreadable, installed -> written(label, installed, false));
             } else {
               written(label, false, true);
             }
@@ -88,6 +91,7 @@ final class MetadataBackupReceiver {
     drafting = draft;
     if (synced) {
       copyEnd = draft ? copyEnd : label.getPosition();
+      unreadable &= draft;
       answer.run();
     }
   }

@@ -1,7 +1,6 @@
 package org.deskfarm.core.seats;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -12,18 +11,11 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Kept;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One leader's care of the sealed copies. It sends the log on to the keepers, and holds back what
- * clients are told until enough of them have it, so that it outlives every seat.
- */
+/** One leader's care of the sealed copies: it chooses the keepers, and sends the log on to them. */
 final class MetadataBackupSender {
-  /** As many as a file has copies. */
-  private static final int ENOUGH = 3;
-
   /** Records that nobody waits for are gathered for this long. */
   private static final long ROUND_MILLIS = 1_000;
 
@@ -33,8 +25,6 @@ final class MetadataBackupSender {
   /** Snapshots that are not urgent are spaced out so as to take about 2 MB/s. */
   private static final long BYTES_PER_MILLI = 2_000;
 
-  private record Waiter(Position position, long since, Runnable action) {}
-
   private final Loop loop;
   private final SeatPorts ports;
   private final Machine machine;
@@ -42,7 +32,7 @@ final class MetadataBackupSender {
   private final MembershipManager membershipManager;
   private final Map<String, KeeperFeed> feeds = new LinkedHashMap<>();
   private final Map<String, Long> shunnedAt = new LinkedHashMap<>();
-  private final Deque<Waiter> waiters = new ArrayDeque<>();
+
   private Replica.@Nullable Leadership leadership;
   private long roundAt;
   private long spreadAt;
@@ -67,15 +57,35 @@ final class MetadataBackupSender {
     leadership = opened;
   }
 
-  /** Runs the action once enough keepers have all that has been applied, or have had their time. */
-  void whenKept(Runnable action) {
-    if (feeds.size() < ENOUGH) {
+  /** Somebody is about to wait for the keepers, so a lack of them can't wait for the next round. */
+  void recruit() {
+    if (feeds.size() < Acknowledgements.ENOUGH) {
       choose();
     }
-    waiters.add(new Waiter(machine.position(), loop.now(), action));
-    release();
-    if (!waiters.isEmpty()) {
-      feeds.values().forEach(KeeperFeed::advance);
+  }
+
+  /** Somebody waits for the keepers to have the entry at this index. */
+  void hurryTo(long index) {
+    feeds.values().stream().filter(feed -> !feed.has(index)).forEach(KeeperFeed::advance);
+  }
+
+  Acknowledgements.Spread spread(long index) {
+    var spread = new Acknowledgements.Spread(new HashSet<>(), new HashSet<>());
+    feeds.forEach(
+        (name, feed) -> {
+          if (feed.has(index)) {
+            spread.having().add(name);
+          } else if (feed.worthWaitingFor()) {
+            spread.awaited().add(name);
+          }
+        });
+    return spread;
+  }
+
+  void storing(Link from, long serial) {
+    KeeperFeed feed = feeds.get(from.remote().name());
+    if (feed != null) {
+      feed.storing(serial);
     }
   }
 
@@ -84,8 +94,8 @@ final class MetadataBackupSender {
     if (feed != null) {
       boolean lacking = feed.answered(answer);
       sendSnapshots();
-      release();
-      if (lacking || !waiters.isEmpty()) {
+
+      if (lacking) {
         feed.advance();
       }
     }
@@ -98,7 +108,6 @@ final class MetadataBackupSender {
       if (!feed.everAnswered()) {
         shunnedAt.put(link.remote().name(), loop.now());
       }
-      release();
     }
   }
 
@@ -110,26 +119,6 @@ final class MetadataBackupSender {
       sendSnapshots();
       feeds.values().forEach(KeeperFeed::advance);
     }
-    release();
-  }
-
-  private void release() {
-    while (!waiters.isEmpty() && mayGo(waiters.getFirst())) {
-      waiters.removeFirst().action().run();
-    }
-  }
-
-  /** Of a few keepers half are enough, so that one that has just fallen asleep delays nobody. */
-  private boolean mayGo(Waiter waiter) {
-    int having = 0;
-    int able = 0;
-    for (KeeperFeed feed : feeds.values()) {
-      boolean has = feed.has(waiter.position());
-      having += has ? 1 : 0;
-      able += has || feed.worthWaitingFor() ? 1 : 0;
-    }
-    return having >= Math.min(ENOUGH, (able + 1) / 2)
-        || loop.now() - waiter.since() > 2 * KeeperFeed.PATIENCE_MILLIS;
   }
 
   private void sendSnapshots() {
@@ -138,7 +127,8 @@ final class MetadataBackupSender {
       if (feed.following()
           ? feed.outdated() && affordable && feeds.values().stream().noneMatch(KeeperFeed::drafting)
           : affordable
-              || feeds.values().stream().filter(KeeperFeed::worthWaitingFor).count() < ENOUGH) {
+              || feeds.values().stream().filter(KeeperFeed::worthWaitingFor).count()
+                  < Acknowledgements.ENOUGH) {
         snapshotsPaidAt =
             Math.max(snapshotsPaidAt, loop.now()) + machine.recent.base().bytes() / BYTES_PER_MILLI;
         feed.startAfresh();

@@ -20,12 +20,17 @@ public interface MetadataBackupStore {
   /** Adds a piece to the draft, or begins one with piece 0. {@code done} hears if it is synced. */
   void draft(CopyPiece piece, Consumer<Boolean> done);
 
-  /** Replaces the copy with the draft, all at once. */
-  void install(Consumer<Boolean> done);
+  /** Replaces the copy with the draft, all at once. The old copy may be set aside. */
+  void install(boolean keepOld, Consumer<Boolean> done);
 
   /** Adds a piece to the copy. */
   void extend(CopyPiece piece, Consumer<Boolean> done);
 
-  /** Gives as much of the copy as can be read, which may be nothing. */
+  /** Gives as much of the copy as can be read, which may be nothing. It writes nothing. */
   void fetch(Consumer<CatalogueCopy> copy);
+
+  /** As {@link #fetch}, and unless the copy is unreadable it is then synced and can be extended. */
+  default void load(Consumer<CatalogueCopy> copy) {
+    fetch(copy);
+  }
 }

@@ -17,6 +17,11 @@ final class Positions {
     return Position.newBuilder().setEpoch(epoch).setTerm(term).setIndex(index).build();
   }
 
+  /** The last client's change up to this position. */
+  static Position change(Position position) {
+    return position.hasChange() ? position.getChange() : position;
+  }
+
   static boolean before(Position first, Position second) {
     return ORDER.compare(first, second) < 0;
   }

@@ -64,9 +64,13 @@ public interface Replica {
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
 
-    /** Runs the action once all that has been applied would outlive the loss of every member. */
-    default void whenKept(Runnable action) {
+    /** Runs the action once the clients' changes so far are on enough disks to be told of. */
+    default void whenKept(Stake stake, Runnable action) {
       action.run();
+    }
+
+    default void whenKept(Runnable action) {
+      whenKept(Stake.CATALOGUE, action);
     }
 
     /**

@@ -35,7 +35,11 @@ final class Seat {
   private static final long HANDOVER_GAP_MILLIS = 60_000;
 
   /** What a leader offers the rest of its peer. */
-  record Lead(Replica.Leadership leadership, LeaderLog log, MetadataBackupSender backupSender) {}
+  record Lead(
+      Replica.Leadership leadership,
+      LeaderLog log,
+      MetadataBackupSender backupSender,
+      Acknowledgements acknowledgements) {}
 
   private final Loop loop;
   private final RaftTransport raftTransport;
@@ -210,6 +214,7 @@ final class Seat {
     if (lead != null) {
       lead.leadership().broken(link);
       lead.backupSender().broken(link);
+      lead.acknowledgements().reviewSoon();
     }
   }
 
@@ -291,12 +296,18 @@ final class Seat {
       if (lead == null && machine.reigning()) {
         LOG.info("This peer now leads the cluster (term {})", consensus.term());
         var backupSender = new MetadataBackupSender(ports, machine, clock, membershipManager);
-        var log = new LeaderLog(loop, consensus, machine, membershipManager, clock, backupSender);
-        lead = new Lead(machine.replica().lead(log), log, backupSender);
+        var acknowledgements =
+            new Acknowledgements(loop, consensus, machine, membershipManager, backupSender);
+        var log =
+            new LeaderLog(loop, consensus, machine, membershipManager, clock, acknowledgements);
+        lead = new Lead(machine.replica().lead(log), log, backupSender, acknowledgements);
         backupSender.open(lead.leadership());
         membershipManager.open(lead.leadership());
       }
       membershipManager.observe();
+    }
+    if (lead != null) {
+      lead.acknowledgements().reviewSoon();
     }
   }
 
@@ -340,6 +351,7 @@ final class Seat {
     membershipManager.tick();
     if (lead != null) {
       lead.backupSender().tick();
+      lead.acknowledgements().reviewSoon();
     }
   }
 

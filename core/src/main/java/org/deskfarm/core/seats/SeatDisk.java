@@ -12,6 +12,8 @@ public interface SeatDisk {
   enum Condition {
     /** Every record that was ever reported synced is there. There may be none. */
     INTACT,
+    /** The same, but it is a copy of the file that was written, so there may have been more. */
+    COPIED,
     /** Synced records are missing or unreadable. Those before the damage are given. */
     DAMAGED,
     /** There is no log yet, and the creator of the cluster chose this disk to begin it. */
@@ -27,6 +29,9 @@ public interface SeatDisk {
 
   /** Replaces the log, all at once. With no records, erases it. */
   void replace(List<SeatRecord> records);
+
+  /** Keeps the log where only an administrator will remove it, and goes on with none. */
+  void setAside();
 
   /** Offers a shorter form of the log so far, which the disk may swap in when it likes. */
   void compact(List<SeatRecord> records);

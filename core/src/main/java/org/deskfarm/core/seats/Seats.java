@@ -121,6 +121,9 @@ public final class Seats implements Network.Receiver {
           keeper.receive(from, recovery.getKeep());
         } else if (fromPeer && recovery.hasKept() && lead != null) {
           lead.backupSender().receive(from, recovery.getKept());
+          lead.acknowledgements().reviewSoon();
+        } else if (fromPeer && recovery.hasStoring() && lead != null) {
+          lead.backupSender().storing(from, recovery.getStoring());
         }
       }
       default -> {}

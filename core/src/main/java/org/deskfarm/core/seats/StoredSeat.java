@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.RaftSnapshotHead;
+import org.deskfarm.format.wire.Reigns;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVote;
@@ -43,7 +44,7 @@ record StoredSeat(
 
   /** The only member of a new epoch, whose history begins with this state. */
   static StoredSeat founding(long epoch, Member member, List<ByteString> state) {
-    List<ByteString> parts = Machine.snapshotOf(List.of(), state);
+    List<ByteString> parts = Machine.snapshotOf(Reigns.getDefaultInstance(), state);
     var snapshot =
         RaftSnapshotHead.newBuilder()
             .setIndex(1)

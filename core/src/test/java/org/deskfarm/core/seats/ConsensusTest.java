@@ -256,6 +256,11 @@ class ConsensusTest {
     public void replace(List<SeatRecord> records) {}
 
     @Override
+    public void setAside() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void compact(List<SeatRecord> records) {}
 
     @Override

@@ -30,6 +30,11 @@ public final class NoSeatFiles implements SeatDisk, MetadataBackupStore {
   }
 
   @Override
+  public void setAside() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void compact(List<SeatRecord> records) {
     throw new UnsupportedOperationException();
   }
@@ -50,7 +55,7 @@ public final class NoSeatFiles implements SeatDisk, MetadataBackupStore {
   }
 
   @Override
-  public void install(Consumer<Boolean> done) {
+  public void install(boolean keepOld, Consumer<Boolean> done) {
     done.accept(true);
   }
 

@@ -37,6 +37,8 @@ public final class VirtualSeatDisk {
   private Seating remembered = Seating.getDefaultInstance();
   private LongSupplier syncMicros = () -> 1_000;
   private long seatsChangedAt;
+  private final List<List<SeatRecord>> logsSetAside = new ArrayList<>();
+  private int copiesSetAside;
 
   public VirtualSeatDisk(Timeline timeline, boolean founding) {
     this.timeline = timeline;
@@ -73,6 +75,14 @@ public final class VirtualSeatDisk {
 
   public boolean holdsCopy() {
     return !copy.isEmpty();
+  }
+
+  public List<List<SeatRecord>> logsSetAside() {
+    return List.copyOf(logsSetAside);
+  }
+
+  public int copiesSetAside() {
+    return copiesSetAside;
   }
 
   public boolean holdsLog() {
@@ -150,6 +160,12 @@ public final class VirtualSeatDisk {
     }
 
     @Override
+    public void setAside() {
+      unsynced.add(() -> logsSetAside.add(log));
+      replace(List.of());
+    }
+
+    @Override
     public void compact(List<SeatRecord> records) {
       replace(records);
     }
@@ -196,9 +212,13 @@ public final class VirtualSeatDisk {
     }
 
     @Override
-    public void install(Consumer<Boolean> done) {
+    public void install(boolean keepOld, Consumer<Boolean> done) {
       List<ByteString> pieces = draft;
-      unsynced.add(() -> copy = pieces);
+      unsynced.add(
+          () -> {
+            copiesSetAside += keepOld ? 1 : 0;
+            copy = pieces;
+          });
       sync(() -> done.accept(true));
     }
 

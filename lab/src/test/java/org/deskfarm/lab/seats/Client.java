@@ -2,6 +2,8 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,9 +12,16 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.Recovery;
+import org.deskfarm.core.seats.SealedCopy;
+import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.WatchJob;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -71,12 +80,34 @@ final class Client {
     return reply.getStatus().getObjects();
   }
 
+  /** Whether a change that counts as a put is acknowledged in time. */
+  boolean put(long patienceMillis) {
+    var commit = StoreRequest.newBuilder().setCommitPut(CommitPut.getDefaultInstance());
+    return this.<Optional<Reply>>await(
+            done -> ask(Request.newBuilder().setStore(commit), patienceMillis, done))
+        .filter(Reply::hasStatus)
+        .isPresent();
+  }
+
+  /** Whether this client is told in time that a job has committed. */
+  boolean hearsOfCommit(long patienceMillis) {
+    var watch = JobRequest.newBuilder().setWatch(WatchJob.getDefaultInstance());
+    return this.<Optional<Reply>>await(
+            done -> ask(Request.newBuilder().setJob(watch), patienceMillis, done))
+        .isPresent();
+  }
+
   private void ask(boolean change, long patienceMillis, Consumer<Optional<Reply>> done) {
-    long floor = office.acknowledged + (change ? 1 : 0);
     var request = Request.newBuilder();
-    if (!change) {
-      request.setStatus(StatusRequest.getDefaultInstance());
-    }
+    ask(
+        change ? request : request.setStatus(StatusRequest.getDefaultInstance()),
+        patienceMillis,
+        done);
+  }
+
+  private void ask(Request.Builder request, long patienceMillis, Consumer<Optional<Reply>> done) {
+    boolean change = !request.hasStatus();
+    long floor = office.acknowledged + (change ? 1 : 0);
     caller.ask(
         request,
         patienceMillis,
@@ -94,5 +125,25 @@ final class Client {
           done.accept(Optional.of(reply));
         },
         () -> done.accept(Optional.empty()));
+  }
+
+  Recovery.Survey survey() {
+    return await(recovery::survey);
+  }
+
+  boolean recover(Recovery.Survey survey) {
+    Recovery.Source source = survey.sources().getFirst();
+    Contact founder = survey.founder(source).orElseThrow();
+    CatalogueCopy copy = source.sealed() ? opened(source) : CatalogueCopy.getDefaultInstance();
+    return this.<Boolean>await(done -> recovery.refound(source, founder, copy, done));
+  }
+
+  private CatalogueCopy opened(Recovery.Source source) {
+    Optional<CatalogueCopy> sealed = await(done -> recovery.fetch(source, done));
+    try {
+      return SealedCopy.open(sealed.orElseThrow(), piece -> piece.getContent().getCiphertext());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -50,6 +50,12 @@ final class Office {
 
   /** Starts the peers, four to a switch and on two floors, and waits until the seats are filled. */
   Office(long seed, int peers) {
+    this(seed, peers, 0);
+  }
+
+  /** The laptops come last, and may hold no seat. */
+  Office(long seed, int desktops, int laptops) {
+    int peers = desktops + laptops;
     timeline = new Timeline(seed);
     network = new VirtualNetwork(timeline);
     for (int number = 0; number < peers; number++) {
@@ -64,7 +70,7 @@ final class Office {
               .setContact(contact)
               .setMachine("pc" + number)
               .setSwitchName("switch" + number / 4)
-              .setMayHoldSeat(true);
+              .setMayHoldSeat(number < desktops);
       pcs.add(new Pc(this, info.build(), newDisk(number == 0)));
     }
     pcs.stream().limit(3).forEach(pc -> seeds.add(pc.info.getContact()));
@@ -86,6 +92,18 @@ final class Office {
 
   int size() {
     return pcs.size();
+  }
+
+  Client admin() {
+    return new Client(this, Identity.Role.ADMIN, newDisk(false));
+  }
+
+  List<Pc> desktops() {
+    return pcs.stream().filter(pc -> pc.info.getMayHoldSeat()).toList();
+  }
+
+  List<Pc> laptops() {
+    return pcs.stream().filter(pc -> !pc.info.getMayHoldSeat()).toList();
   }
 
   void syncsTake(LongSupplier micros) {
@@ -126,10 +144,11 @@ final class Office {
 
   /** Waits until every seat, and every standby's place that can be, is held by a running peer. */
   void awaitFullSeats() {
-    int voters = size() < 3 ? 1 : size() < 5 ? 3 : size() < 9 ? 5 : size() < 16 ? 7 : 9;
+    int size = desktops().size();
+    int voters = size < 3 ? 1 : size < 5 ? 3 : size < 9 ? 5 : size < 16 ? 7 : 9;
     for (int step = 0; step < 300; step++) {
       timeline.runFor(50);
-      long running = pcs.stream().filter(pc -> pc.loop.running()).count();
+      long running = desktops().stream().filter(pc -> pc.loop.running()).count();
       if (seats().size() == voters
           && members().size() == Math.min(running, voters + 2)
           && members().stream().allMatch(pc -> pc.loop.running() && pc.disk.holdsLog())) {

@@ -2,16 +2,12 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Recovery;
-import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.lab.sim.VirtualNetwork;
@@ -185,23 +181,10 @@ class RecoveryTest {
   }
 
   private Recovery.Survey survey() {
-    return admin.await(admin.recovery::survey);
+    return admin.survey();
   }
 
   private void recover(Recovery.Survey survey) {
-    Recovery.Source source = survey.sources().getFirst();
-    Contact founder = survey.founder(source).orElseThrow();
-    CatalogueCopy copy = source.sealed() ? opened(source) : CatalogueCopy.getDefaultInstance();
-    assertThat(admin.<Boolean>await(done -> admin.recovery.refound(source, founder, copy, done)))
-        .isTrue();
-  }
-
-  private CatalogueCopy opened(Recovery.Source source) {
-    Optional<CatalogueCopy> sealed = admin.await(done -> admin.recovery.fetch(source, done));
-    try {
-      return SealedCopy.open(sealed.orElseThrow(), piece -> piece.getContent().getCiphertext());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    assertThat(admin.recover(survey)).isTrue();
   }
 }

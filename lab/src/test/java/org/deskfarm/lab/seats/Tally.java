@@ -11,7 +11,11 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.seats.Stake;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobReply;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Orders;
@@ -24,6 +28,13 @@ import org.deskfarm.format.wire.RequestId;
  * the count, and any other request is a change.
  */
 final class Tally implements Replica {
+  /** What any record of a job gives, and any watch. */
+  private static final Reply COMMITTED =
+      Reply.newBuilder()
+          .setJob(
+              JobReply.newBuilder().setStatus(JobStatus.newBuilder().setState(JobState.COMMITTED)))
+          .build();
+
   private final Office office;
   private final Loop loop;
 
@@ -57,7 +68,7 @@ final class Tally implements Replica {
       digest = digest * 1_000_003 + id.getCaller() + id.getSerial();
       office.applied(recoveries, count, digest);
     }
-    return reply().build();
+    return record.hasJob() ? COMMITTED : reply().build();
   }
 
   private Reply.Builder reply() {
@@ -125,10 +136,25 @@ final class Tally implements Replica {
                 from.send(
                     Message.newBuilder().setReply(reply.setId(id).setSeen(log.position())).build());
         if (message.getRequest().hasStatus()) {
-          log.read(() -> answer.accept(reply()));
+          log.read(
+              () -> {
+                Reply.Builder reply = reply();
+                log.whenKept(() -> answer.accept(reply));
+              });
+        } else if (message.getRequest().getJob().hasWatch()) {
+          log.read(
+              () ->
+                  log.whenKept(
+                      Stake.of(message.getRequest(), COMMITTED),
+                      () -> answer.accept(COMMITTED.toBuilder())));
         } else {
           var record = LogRecord.newBuilder().setRequest(id).setTimeMillis(loop.wallClock());
-          log.append(record.build(), reply -> log.whenKept(() -> answer.accept(reply.toBuilder())));
+          log.append(
+              record.build(),
+              reply ->
+                  log.whenKept(
+                      Stake.of(message.getRequest(), reply),
+                      () -> answer.accept(reply.toBuilder())));
         }
       }
 
@@ -150,7 +176,7 @@ final class Tally implements Replica {
 
       @Override
       public int eligible() {
-        return office.size();
+        return office.desktops().size();
       }
 
       @Override

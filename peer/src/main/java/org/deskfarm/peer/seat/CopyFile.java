@@ -2,6 +2,7 @@ package org.deskfarm.peer.seat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,10 +91,13 @@ public final class CopyFile implements MetadataBackupStore {
   }
 
   @Override
-  public void install(Consumer<Boolean> done) {
+  public void install(boolean keepOld, Consumer<Boolean> done) {
     write(
         done,
         () -> {
+          if (keepOld) {
+            LogFile.setAside(file);
+          }
           Objects.requireNonNull(draft).install(file);
           draft = null;
         });
@@ -113,9 +117,18 @@ public final class CopyFile implements MetadataBackupStore {
 
   @Override
   public void fetch(Consumer<CatalogueCopy> fetched) {
+    read(false, fetched);
+  }
+
+  @Override
+  public void load(Consumer<CatalogueCopy> loaded) {
+    read(true, loaded);
+  }
+
+  private void read(boolean mend, Consumer<CatalogueCopy> fetched) {
     background.execute(
         () -> {
-          CatalogueCopy copy = read();
+          CatalogueCopy copy = read(mend);
           loop.execute(() -> fetched.accept(copy));
         });
   }
@@ -145,27 +158,34 @@ public final class CopyFile implements MetadataBackupStore {
     return List.of(SeatRecord.newBuilder().setCopyPiece(piece.toByteString()).build());
   }
 
-  private CatalogueCopy read() {
-    try {
-      if (Files.exists(file)) {
-        SeatDisk.Contents contents = LogFile.read(file);
-        List<SeatRecord> records = contents.records();
-        boolean intact = contents.condition() == SeatDisk.Condition.INTACT;
-        if (records.isEmpty() || records.getFirst().hasCopyPiece()) {
-          if (!intact) {
-            // The pieces before the damage are an older copy, which a leader can continue.
-            LOG.warn("{} is damaged after {} pieces", file, records.size());
-            LogFile.draft(folder, records).install(file);
-          }
-          return SealedCopy.of(records.stream().map(SeatRecord::getCopyPiece).toList());
-        } else if (intact) {
-          return format1(records.stream().map(SeatRecord::getPart).toList());
-        }
-      }
-    } catch (IOException e) {
-      LOG.warn("Can't read {}: {}", file, e.toString());
+  private CatalogueCopy read(boolean mend) {
+    var copy = CatalogueCopy.newBuilder();
+    if (Files.notExists(file)) {
+      return copy.build();
     }
-    return CatalogueCopy.getDefaultInstance();
+    try {
+      LogFile.Found found = LogFile.read(file);
+      List<SeatRecord> records = found.records();
+      boolean damaged = found.condition() == SeatDisk.Condition.DAMAGED;
+      if (records.isEmpty() || records.getFirst().hasCopyPiece()) {
+        copy.mergeFrom(SealedCopy.of(records.stream().map(SeatRecord::getCopyPiece).toList()));
+      } else if (!damaged) {
+        copy.mergeFrom(format1(records.stream().map(SeatRecord::getPart).toList()));
+      }
+      if (found.unreadable()) {
+        copy.setUnreadable(true);
+      } else if (mend && damaged) {
+        // The pieces before the damage are an older copy, which a leader can continue.
+        LOG.warn("{} is damaged after {} pieces", file, records.size());
+        LogFile.draft(folder, records).install(file);
+      } else if (mend) {
+        LogFile.mend(file, found.end(), found.unsynced());
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Can't use {}: {}", file, e.toString());
+      copy.setUnreadable(true);
+    }
+    return copy.build();
   }
 
   private static CatalogueCopy format1(List<ByteString> parts) throws IOException {

@@ -1,13 +1,13 @@
 package org.deskfarm.peer.seat;
 
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,15 +16,32 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.deskfarm.core.seats.SeatDisk.Condition;
-import org.deskfarm.core.seats.SeatDisk.Contents;
+import org.deskfarm.format.wire.FileIdentity;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.FolderSync;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of checksummed records. Its header says how much of it has been synced, which tells a tail
  * that a power cut tore from records that were promised and then damaged.
  */
 final class LogFile implements AutoCloseable {
+  /**
+   * What a file holds.
+   *
+   * @param end where its last whole record ends
+   * @param unsynced the bytes before that which are not known to be on the disk
+   * @param unreadable the disk gave an error, which doesn't prove that the rest is gone
+   */
+  record Found(
+      Condition condition,
+      List<SeatRecord> records,
+      long end,
+      ByteString unsynced,
+      boolean unreadable) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final int MAGIC = 0x44465354; // "DFST"
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 20;
@@ -44,7 +61,12 @@ final class LogFile implements AutoCloseable {
   static LogFile draft(Path folder, List<SeatRecord> records) throws IOException {
     var draft = new LogFile(Files.createTempFile(folder, "draft", ".tmp"), HEADER_BYTES);
     try {
-      draft.append(records);
+      List<SeatRecord> marked = new ArrayList<>(records);
+      if (!marked.isEmpty()) {
+        marked.set(
+            0, marked.getFirst().toBuilder().setWrittenTo(FileIdentities.of(draft.path)).build());
+      }
+      draft.append(marked);
       draft.channel.force(false);
       return draft;
     } catch (IOException e) {
@@ -53,37 +75,71 @@ final class LogFile implements AutoCloseable {
     }
   }
 
-  /** Reads the records, and cuts off a torn tail. A damaged file is left as it is. */
-  static Contents read(Path path) throws IOException {
+  /** Reads as far as it can, and writes nothing. */
+  static Found read(Path path) {
     List<SeatRecord> records = new ArrayList<>();
-    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
-      var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file), 1 << 16));
-      long size = file.size();
+    var unsynced = ByteString.newOutput();
+    long end = HEADER_BYTES;
+    try (var in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
+      long size = Files.size(path);
       long synced = syncedLength(path, in.readNBytes(HEADER_BYTES));
-      long end = HEADER_BYTES;
+      FileIdentity identity = FileIdentity.getDefaultInstance();
       while (size - end >= FRAME_BYTES) {
-        int bytes = in.readInt();
-        int checksum = in.readInt();
+        byte[] frame = in.readNBytes(FRAME_BYTES);
+        int bytes = ByteBuffer.wrap(frame).getInt();
         if (bytes <= 0 || bytes > size - end - FRAME_BYTES) {
           break;
         }
         byte[] content = in.readNBytes(bytes);
-        if (checksum(content, bytes) != checksum) {
+        if (checksum(content, content.length) != ByteBuffer.wrap(frame).getInt(Integer.BYTES)) {
           break;
         }
-        records.add(SeatRecord.parseFrom(content));
+        var record = SeatRecord.newBuilder().mergeFrom(content);
+        identity = records.isEmpty() ? record.getWrittenTo() : identity;
+        records.add(record.clearWrittenTo().build());
+        if (end >= synced) {
+          unsynced.write(frame);
+          unsynced.write(content);
+        }
         end += FRAME_BYTES + bytes;
       }
-      if (end < synced) {
-        return new Contents(Condition.DAMAGED, records);
-      }
-      // After a crash without a power cut, whole records may still be only in the system's cache.
-      file.truncate(end).force(true);
-      return new Contents(Condition.INTACT, records);
+      Condition whole = FileIdentities.isCopy(path, identity) ? Condition.COPIED : Condition.INTACT;
+      return new Found(
+          end < synced ? Condition.DAMAGED : whole, records, end, unsynced.toByteString(), false);
+    } catch (IOException e) {
+      LOG.warn("Can't read {} beyond byte {}: {}", path, end, e.toString());
+      return new Found(Condition.DAMAGED, records, end, ByteString.EMPTY, true);
     }
   }
 
-  /** Opens a file that {@link #read} found intact, for appending. */
+  /**
+   * Cuts off a torn tail, and makes the records that were found durable. Another sync would not:
+   * after one has failed, the system keeps the bytes in its cache, but no longer means to write
+   * them.
+   */
+  static void mend(Path path, long end, ByteString unsynced) throws IOException {
+    try (var file = new LogFile(path, end)) {
+      file.channel.truncate(end);
+      file.write(unsynced.asReadOnlyByteBuffer().slice(), end - unsynced.size());
+      file.append(List.of());
+    }
+  }
+
+  /** Gives a file, which must not be open, a name under which nothing will replace it. */
+  static void setAside(Path path) throws IOException {
+    if (!Files.notExists(path)) {
+      Path aside;
+      int number = 0;
+      do {
+        aside = path.resolveSibling(path.getFileName() + ".set-aside-" + ++number);
+      } while (Files.exists(aside));
+      Files.move(path, aside);
+      LOG.warn("{} may hold changes that the coordinator lacks, and is kept as {}", path, aside);
+    }
+  }
+
+  /** Opens a file that was installed or mended, for appending. */
   static LogFile open(Path path) throws IOException {
     return new LogFile(path, Files.size(path));
   }
@@ -140,7 +196,7 @@ final class LogFile implements AutoCloseable {
   }
 
   /** If the header is damaged, nothing shows that the log is whole. */
-  private static long syncedLength(Path path, byte[] bytes) throws IOException {
+  private static long syncedLength(Path path, byte[] bytes) {
     int checked = HEADER_BYTES - Integer.BYTES;
     ByteBuffer header = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES
@@ -150,7 +206,8 @@ final class LogFile implements AutoCloseable {
     }
     int version = header.getInt();
     if (version != VERSION) {
-      throw new IOException(path + " is in format " + version + ", from a newer deskfarm");
+      throw new UncheckedIOException(
+          new IOException(path + " is in format " + version + ", from a newer deskfarm"));
     }
     return header.getLong();
   }

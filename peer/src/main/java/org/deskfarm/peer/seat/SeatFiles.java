@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.SeatRecord;
@@ -83,7 +84,11 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       if (Files.notExists(log)) {
         return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
       }
-      return LogFile.read(log);
+      LogFile.Found found = LogFile.read(log);
+      if (found.condition() != Condition.DAMAGED) {
+        steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
+      }
+      return new Contents(found.condition(), found.records());
     } catch (IOException e) {
       throw new UncheckedIOException("can't read the seat's log in " + folder, e);
     }
@@ -101,6 +106,18 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           compaction = null;
           persist(() -> install(LogFile.draft(folder, records)));
         });
+  }
+
+  @Override
+  public void setAside() {
+    swap(
+        () ->
+            persist(
+                () -> {
+                  closeFile();
+                  LogFile.setAside(log);
+                }));
+    replace(List.of());
   }
 
   @Override
@@ -125,9 +142,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       thread.shutdownNow();
       thread.close();
     }
-    if (file != null) {
-      file.close();
-    }
+    closeFile();
   }
 
   private void swap(Runnable work) {
@@ -214,12 +229,16 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private void install(LogFile draft) {
     persist(
         () -> {
-          if (file != null) {
-            file.close();
-            file = null;
-          }
+          closeFile();
           draft.install(log);
         });
+  }
+
+  private void closeFile() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
   }
 
   /** Tries until it works: the disk may be full, or on Windows a scanner may hold the file open. */

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -111,7 +113,62 @@ class SeatFilesTest {
   void aLogThatCannotBeLookedAtIsNoEmptyDisk() throws IOException {
     Files.createSymbolicLink(log(), log());
 
-    assertThatThrownBy(() -> load(true)).hasMessageContaining("can't read the seat's log");
+    assertThat(load(true).condition()).isEqualTo(Condition.DAMAGED);
+  }
+
+  @Test
+  void aLogOrCopyThatGivesAnErrorIsNeitherFatalNorAbsent() throws Exception {
+    // Reading a folder fails as reading a bad sector does.
+    Files.createDirectory(log());
+    Files.createDirectory(folder.resolve("catalogue-copy"));
+    var shelf =
+        new CopyFile(
+            folder, Runnable::run, Authority.create().issue(new Identity(Identity.Role.PEER, "7")));
+
+    assertThat(load(false).condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(fetch(shelf).getUnreadable()).isTrue();
+  }
+
+  @Test
+  void recordsThatWereFoundOnlyInTheCacheAreWrittenAgain() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    byte[] synced = Files.readAllBytes(log());
+    write(disk -> disk.append(record(3)));
+    Files.write(log(), synced, StandardOpenOption.WRITE);
+
+    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+      assertThat(disk.load().records()).hasSize(4);
+      // Their sync had failed, and now the system drops them from its cache.
+      Files.write(log(), Arrays.copyOf(synced, (int) Files.size(log())));
+      disk.append(record(4));
+      sync(disk);
+    }
+
+    assertThat(load(false)).isEqualTo(new Contents(Condition.INTACT, records(0, 5)));
+  }
+
+  @Test
+  void aLogThatWasRestoredFromACopyIsKnownForOneUntilItIsWrittenAnew() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    Path backup = Files.copy(log(), folder.resolve("backup"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.move(backup, log(), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(load(false)).isEqualTo(new Contents(Condition.COPIED, records(0, 3)));
+    write(disk -> disk.replace(records(0, 3)));
+    assertThat(load(false).condition()).isEqualTo(Condition.INTACT);
+  }
+
+  @Test
+  void everyLogThatIsSetAsideStays() throws Exception {
+    for (int number = 1; number <= 2; number++) {
+      List<SeatRecord> records = records(0, number);
+      write(disk -> disk.replace(records));
+      write(SeatDisk::setAside);
+    }
+
+    assertThat(load(true)).isEqualTo(new Contents(Condition.INTACT, List.of()));
+    assertThat(LogFile.read(folder.resolve("log.set-aside-1")).records()).isEqualTo(records(0, 1));
+    assertThat(LogFile.read(folder.resolve("log.set-aside-2")).records()).isEqualTo(records(0, 2));
   }
 
   @Test
@@ -156,7 +213,7 @@ class SeatFilesTest {
 
     shelf.draft(pieces.get(0), ignored);
     assertThat(fetch(shelf).hasHead()).isFalse();
-    shelf.install(ignored);
+    shelf.install(false, ignored);
     shelf.extend(pieces.get(1), ignored);
     shelf.extend(pieces.get(2), ignored);
     shelf.draft(pieces.get(0), ignored);
@@ -168,6 +225,8 @@ class SeatFilesTest {
     bytes[bytes.length - 1] ^= 1;
     Files.write(file, bytes);
     assertThat(fetch(shelf).getPartsCount()).isEqualTo(2);
+    assertThat(file).as("a fetch writes nothing").hasBinaryContent(bytes);
+    shelf.load(_ -> {});
     shelf.extend(pieces.get(2), ignored);
     assertThat(fetch(shelf).getPartsCount()).isEqualTo(3);
   }

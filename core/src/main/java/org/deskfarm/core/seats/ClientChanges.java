@@ -1,0 +1,30 @@
+package org.deskfarm.core.seats;
+
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.StoreRecord;
+
+/**
+ * Tells the records that a client would miss from those that the office makes up again by itself,
+ * such as the time, who is present and where the copies are.
+ */
+final class ClientChanges {
+  private ClientChanges() {}
+
+  static boolean isOne(LogRecord record, Reply outcome) {
+    return showsCommit(outcome) || (isAskedFor(record) && !outcome.hasRefusal());
+  }
+
+  static boolean showsCommit(ReplyOrBuilder reply) {
+    return reply.getJob().getStatus().getState() == JobState.COMMITTED;
+  }
+
+  /** A put changes nothing until its commit. */
+  private static boolean isAskedFor(LogRecord record) {
+    StoreRecord store = record.getStore();
+    return record.hasRequest()
+        && !(store.hasBeginPut() || store.hasAddChunks() || store.hasAbortPut());
+  }
+}

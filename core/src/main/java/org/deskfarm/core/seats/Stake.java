@@ -1,0 +1,21 @@
+package org.deskfarm.core.seats;
+
+import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.Request;
+
+/** What an answer vouches for, which decides how many disks must have it first. */
+public enum Stake {
+  /** The catalogue as it is. With fewer than three PCs at work, all of them will do. */
+  CATALOGUE,
+  /** That a put is stored. Its name must be on three PCs, as its bytes are. */
+  PUT,
+  /** That a job has committed. Likewise, but it may be asked long after that was so. */
+  OUTPUT;
+
+  public static Stake of(Request request, ReplyOrBuilder reply) {
+    if (request.getStore().hasCommitPut() && !reply.hasRefusal()) {
+      return PUT;
+    }
+    return ClientChanges.showsCommit(reply) ? OUTPUT : CATALOGUE;
+  }
+}

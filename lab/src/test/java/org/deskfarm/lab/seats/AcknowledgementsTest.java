@@ -1,0 +1,109 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.LogRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which disks have a change by the time that a client hears of it. */
+class AcknowledgementsTest {
+  private static final long SLOW_MICROS = 3_000_000;
+
+  @ParameterizedTest
+  @CsvSource({"1,2", "1,3", "2,2", "3,1", "3,4", "9,3"})
+  void aPutOutlivesEveryDesktopHoweverSlowTheLaptopsAre(int desktops, int laptops) {
+    var office = new Office(1, desktops, laptops);
+    Client client = office.client();
+    office.timeline.runFor(2_000);
+    office.laptops().forEach(pc -> pc.disk.syncsTake(() -> SLOW_MICROS));
+    client.change();
+
+    assertThat(client.put(20_000)).isTrue();
+
+    requireSurvival(office, office.desktops());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 7})
+  void whereAllAreMembersAPutOutlivesTheQuickDisks(int desktops) {
+    var office = new Office(1, desktops);
+    List<Pc> quick = new ArrayList<>(office.followers().subList(0, office.seats().size() / 2));
+    quick.add(office.leader());
+    office.pcs.stream()
+        .filter(pc -> !quick.contains(pc))
+        .forEach(pc -> pc.disk.syncsTake(() -> SLOW_MICROS));
+
+    assertThat(office.client().put(20_000)).isTrue();
+
+    requireSurvival(office, quick);
+  }
+
+  @Test
+  void twoOfFourSeatsAreNoMajority() {
+    var office = new Office(1, 5, 3);
+    Pc fifth = office.followers().getFirst();
+    fifth.wipe();
+    fifth.start();
+    assertThat(office.timeline.runUntil(() -> office.seats().size() == 4, 5_000)).isTrue();
+    fifth.crash();
+    office.timeline.runFor(2_000);
+    assertThat(office.seats()).hasSize(4);
+    office.followers().subList(0, 2).forEach(pc -> pc.disk.syncsTake(() -> SLOW_MICROS));
+
+    assertThat(office.client().await(true, 2_000)).isEmpty();
+    office.client().change();
+  }
+
+  @Test
+  void withOneOfThreeOffAPutWaitsButOtherRequestsDoNot() {
+    var office = new Office(1, 3);
+    Pc off = office.followers().getFirst();
+    off.cutPower();
+
+    assertThat(office.client().put(60_000)).isFalse();
+    assertThat(office.client().await(true, 100)).isPresent();
+    assertThat(office.client().await(false, 100)).isPresent();
+    off.start();
+    assertThat(office.client().put(5_000)).isTrue();
+  }
+
+  @Test
+  void aJobIsCalledCommittedOnlyOnceThreePcsHaveHadThat() {
+    var office = new Office(1, 3);
+    Pc off = office.followers().getFirst();
+    off.cutPower();
+    office
+        .leader()
+        .tally
+        .log
+        .append(LogRecord.newBuilder().setJob(JobRecord.getDefaultInstance()).build(), _ -> {});
+    office.timeline.runFor(100);
+
+    assertThat(office.client().hearsOfCommit(60_000)).isFalse();
+    off.start();
+    assertThat(office.client().hearsOfCommit(5_000)).isTrue();
+
+    office.pcs.forEach(Pc::cutPower);
+    office.pcs.subList(1, 3).forEach(Pc::start);
+    assertThat(office.client().hearsOfCommit(10_000)).isTrue();
+  }
+
+  /** The power fails, these disks are destroyed, and the office is recovered from the rest. */
+  private static void requireSurvival(Office office, List<Pc> destroyed) {
+    long acknowledged = office.acknowledged;
+    office.pcs.forEach(Pc::cutPower);
+    office.pcs.forEach(pc -> pc.disk.syncsTake(() -> 1_000));
+    destroyed.forEach(Pc::wipe);
+    office.pcs.forEach(Pc::start);
+    Client admin = office.admin();
+    office.timeline.runFor(3_000);
+    assertThat(admin.recover(admin.survey())).isTrue();
+    assertThat(admin.change()).isEqualTo(acknowledged + 1);
+  }
+}

@@ -1,0 +1,35 @@
+package org.deskfarm.peer.seat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
+import org.deskfarm.format.wire.FileIdentity;
+
+/** Tells a file from a copy of it, as a backup program makes. An image of a whole disk passes. */
+final class FileIdentities {
+  private FileIdentities() {}
+
+  static FileIdentity of(Path file) throws IOException {
+    // Windows has no inode to offer, and gives a file the creation time of the one it replaces.
+    if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+      return FileIdentity.getDefaultInstance();
+    }
+    return FileIdentity.newBuilder()
+        .setInode((Long) Files.getAttribute(file, "unix:ino"))
+        .setCreatedNanos(
+            ((FileTime) Files.getAttribute(file, "creationTime")).to(TimeUnit.NANOSECONDS))
+        .build();
+  }
+
+  static boolean isCopy(Path file, FileIdentity written) throws IOException {
+    FileIdentity found = of(file);
+    // A file system that keeps no creation time gives that of the last write.
+    boolean dated =
+        found.getCreatedNanos() != Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS);
+    return written.getInode() != 0
+        && (found.getInode() != written.getInode()
+            || (dated && found.getCreatedNanos() != written.getCreatedNanos()));
+  }
+}
