@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -157,13 +158,18 @@ final class SeatFaultsIT {
       Farm.eventually("the seats are filled", () -> farm.status().getStandbysCount() == 2);
       ClusterStatus status = farm.status();
       farm.ok("put", file, "/file");
-      for (int peer = 0; peer < 10; peer++) {
+      List<String> members =
+          Stream.concat(status.getSeatsList().stream(), status.getStandbysList().stream()).toList();
+      // The keeper goes first, or it could be made a standby as the members go.
+      for (int peer :
+          IntStream.range(0, 10)
+              .boxed()
+              .sorted(Comparator.comparing(number -> members.contains("" + number)))
+              .toList()) {
         farm.peer(peer).crash();
       }
       farm.ok("local", "down", "cluster");
-      for (String member :
-          Stream.concat(status.getSeatsList().stream(), status.getStandbysList().stream())
-              .toList()) {
+      for (String member : members) {
         Folders.delete(folder.resolve("cluster/peers/" + member + "/seat"));
       }
       farm.launchAll();

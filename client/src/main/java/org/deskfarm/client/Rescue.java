@@ -12,8 +12,8 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.Recovery;
-import org.deskfarm.core.seats.Recovery.Source;
-import org.deskfarm.core.seats.Recovery.Survey;
+import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.seats.Survey.Source;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Refusal;
@@ -61,6 +61,11 @@ public final class Rescue implements AutoCloseable {
     return BlockingRequests.await(loop, recovery::survey);
   }
 
+  /** Asks again, and keeps the peers from voting until this is closed. */
+  public Survey freeze() throws InterruptedException {
+    return BlockingRequests.await(loop, recovery::freeze);
+  }
+
   /**
    * Fetches and decrypts a sealed source, and gives an empty copy for a log.
    *
@@ -89,10 +94,23 @@ public final class Rescue implements AutoCloseable {
   /** Has the founder start a new epoch from the source, as {@link #open} gave it. */
   public void refound(Source source, Contact founder, CatalogueCopy opened)
       throws IOException, InterruptedException {
-    if (!BlockingRequests.<Boolean>await(
+    String peer = "peer " + founder.getName();
+    switch (BlockingRequests.<Recovery.Outcome>await(
         loop, done -> recovery.refound(source, founder, opened, done))) {
-      throw new Unreachable(
-          "peer " + founder.getName() + " did not confirm the new epoch; run this again");
+      case FOUNDED -> {}
+      case OVERTAKEN ->
+          throw new Refused(
+              Refusal.Reason.INVALID,
+              "a leader or a newer catalogue has turned up meanwhile, so nothing was changed; run"
+                  + " this again");
+      case UNANSWERED ->
+          throw new Unreachable(
+              peer + " stopped answering, so nothing was changed; run this again");
+      case UNKNOWN ->
+          throw new Unreachable(
+              peer
+                  + " was told to begin the new epoch, and may have. Run this again before you"
+                  + " switch on old seats");
     }
   }
 

@@ -75,6 +75,7 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
               && seconds < LONGEST_WAIT_SECONDS
               && !newest.getSeen().equals(earlier.getSeen())
               && newest.getSeen().getEpoch() == written.getSeen().getEpoch()
+              && newest.getSeen().getChange().equals(written.getSeen().getChange())
               && newest.toBuilder().setSeen(written.getSeen()).build().equals(written)) {
             writeOnceSteady(newest, seconds + 1);
           } else {

@@ -35,7 +35,7 @@ final class Seatless {
     return switch (message.getKindCase()) {
       case KEPT, STORING, PART -> Optional.of(message);
       case HOLDINGS -> {
-        var holdings = Holdings.newBuilder();
+        var holdings = Holdings.newBuilder().setUnreadable(message.getHoldings().getUnreadable());
         if (message.getHoldings().getCopy().getInPieces()) {
           holdings.setCopy(message.getHoldings().getCopy());
         }

@@ -11,8 +11,8 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Rescue;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.Recovery.Source;
-import org.deskfarm.core.seats.Recovery.Survey;
+import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.seats.Survey.Source;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Refusal;
@@ -26,9 +26,9 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = {
       "Rebuild a coordinator whose majority of seats is destroyed.",
-      "It starts a new epoch from the newest catalogue on any running peer, and says what may be"
-          + " missing. If the seats are only switched off, switch them on instead: once they learn"
-          + " of the new epoch, they erase whatever newer changes they hold."
+      "It starts a new epoch from the catalogue that has every change of every running peer, and"
+          + " says what may be missing. If the seats are only switched off, switch them on instead:"
+          + " once they learn of the new epoch, they set aside whatever newer changes they hold."
     })
 public final class RecoverCommand extends Subcommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Say what would be recovered, and change nothing.")
@@ -47,63 +47,108 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       description = "A running peer, if none that this profile knows of is left.")
   private List<String> peers = new ArrayList<>();
 
+  @Option(
+      names = "--from",
+      paramLabel = "PEER",
+      description = "Take this peer's catalogue, though others have changes that it lacks.")
+  private @Nullable String from;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList())) {
       terminal().message("Asking the peers what they hold...");
       Survey survey = rescue.survey();
-
-      if (survey.answers() == 0) {
-        throw new Unreachable("no peer answers; start as many as you can, then run this again");
-      } else if (survey.leader() != null) {
-        throw new Refused(
-            Refusal.Reason.INVALID,
-            "there is nothing to recover: peer " + survey.leader() + " leads a quorum");
-      } else if (survey.sources().isEmpty()) {
-        throw new Refused(
-            Refusal.Reason.NOT_FOUND,
-            "the catalogue is on none of the "
-                + Units.count(survey.answers(), "peer")
-                + " that answered; start more, then run this again");
+      Source source = choose(survey);
+      terminal().result(describe(survey, source));
+      if (!dryRun) {
+        founder(survey, source);
+        recover(rescue, source);
       }
-      recover(rescue, survey);
     }
     return ExitStatus.DONE;
   }
 
-  private void recover(Rescue rescue, Survey survey) throws IOException, InterruptedException {
-    if (dryRun) {
-      terminal().result(describe(survey, survey.sources().getFirst()));
-      return;
-    }
+  private void recover(Rescue rescue, Source announced) throws IOException, InterruptedException {
     Path authorityFile = authority != null ? authority : profile().resolveSibling(Authority.FILE);
-    for (Source source : survey.sources()) {
-      Contact founder =
-          survey
-              .founder(source)
-              .orElseThrow(
-                  () ->
-                      new Refused(
-                          Refusal.Reason.UNAVAILABLE,
-                          "peer "
-                              + source.peer().getName()
-                              + " has a sealed copy, but no peer that answered may hold a seat."
-                              + " Start a desktop, or make one with `deskfarm cluster add-desktop`,"
-                              + " then run this again"));
+    Survey survey = rescue.freeze();
+    if (survey.leader() == null
+        && survey.sources().stream().noneMatch(source -> source.covers(announced))) {
+      throw new Unreachable(
+          "peer "
+              + announced.peer().getName()
+              + " stopped answering, so nothing was changed; run this again");
+    }
+    do {
+      Source source = choose(survey);
       try {
+        Contact founder = founder(survey, source);
         CatalogueCopy opened = rescue.open(source, authorityFile);
-        terminal().result(describe(survey, source));
+        if (!source.covers(announced) || !announced.covers(source)) {
+          terminal().result(describe(survey, source));
+        }
         rescue.refound(source, founder, opened);
         terminal()
             .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
         return;
       } catch (Rescue.Unusable unusable) {
         terminal().message("Passing over a source: " + unusable.getMessage());
+        survey = survey.only(other -> !other.equals(source));
       }
-    }
+    } while (!survey.sources().isEmpty());
     throw new Refused(
         Refusal.Reason.NOT_FOUND,
         "no copy that was found can be opened; start more peers, then run this again");
+  }
+
+  private Source choose(Survey survey) throws Unreachable {
+    Survey allowed = survey.only(source -> from == null || source.peer().getName().equals(from));
+    if (survey.answers() == 0) {
+      throw new Unreachable("no peer answers; start as many as you can, then run this again");
+    } else if (survey.leader() != null) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          "there is nothing to recover: peer " + survey.leader() + " leads a quorum");
+    } else if (survey.sources().isEmpty()) {
+      throw new Refused(
+          Refusal.Reason.NOT_FOUND,
+          "the catalogue is on none of the "
+              + Units.count(survey.answers(), "peer")
+              + " that answered; start more, then run this again");
+    } else if (from != null) {
+      return allowed
+          .best()
+          .or(() -> allowed.sources().stream().findFirst())
+          .orElseThrow(
+              () ->
+                  new Refused(Refusal.Reason.NOT_FOUND, "no catalogue was found on peer " + from));
+    }
+    return survey
+        .best()
+        .orElseThrow(
+            () ->
+                new Refused(
+                    Refusal.Reason.INVALID,
+                    "the peers hold different histories, each with changes of its own: "
+                        + String.join(
+                            "; ", survey.branches().stream().map(RecoverCommand::name).toList())
+                        + ". Choose one with --from PEER. The others will be set aside"));
+  }
+
+  private static Contact founder(Survey survey, Source source) {
+    return survey
+        .founder(source)
+        .orElseThrow(
+            () ->
+                new Refused(
+                    Refusal.Reason.UNAVAILABLE,
+                    "peer "
+                        + source.peer().getName()
+                        + (source.sealed()
+                            ? " has a sealed copy, but no peer that answered may hold a seat and"
+                                + " can write to its disk. Start a desktop, or make one with"
+                                + " `deskfarm cluster add-desktop`"
+                            : " has the log, but its disk is full or read-only. Mend that")
+                        + ", then run this again"));
   }
 
   private Contact address(String peer) {
@@ -115,21 +160,34 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         .build();
   }
 
-  private static String describe(Survey survey, Source source) {
+  private static String name(Source source) {
     long time = source.head().getTimeMillis();
+    return "the %s on peer %s%s"
+        .formatted(
+            source.sealed() ? "sealed copy" : "log",
+            source.peer().getName(),
+            time == 0 ? "" : ", as of " + Units.date(time));
+  }
+
+  private String describe(Survey survey, Source source) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "%s answered. The newest catalogue is the %s on peer %s%s."
+        "%s answered. The %s catalogue is %s."
             .formatted(
                 Units.count(survey.answers(), "peer"),
-                source.sealed() ? "sealed copy" : "log",
-                source.peer().getName(),
-                time == 0 ? "" : ", as of " + Units.date(time)));
+                from == null ? "newest" : "chosen",
+                name(source)));
     lines.add(
-        "A put or a job's commit is acknowledged only once keepers of a sealed copy have it, so"
-            + " none is missing unless those keepers are off, destroyed or were slow.");
+        "A put or a job's commit is acknowledged only once three PCs have it, so none is missing"
+            + " unless those are all off or destroyed.");
     if (survey.lacksCommits(source)) {
-      lines.add("Some peer has seen later entries of the log, which will be undone.");
+      lines.add("Some peer has seen changes that it lacks, which will be undone.");
+    }
+    if (!survey.unreadable().isEmpty()) {
+      lines.add(
+          "These could not read all of their log or copy, so theirs may be newer: "
+              + String.join(", ", survey.unreadable())
+              + ".");
     }
     if (!survey.silentHolders().isEmpty()) {
       lines.add(

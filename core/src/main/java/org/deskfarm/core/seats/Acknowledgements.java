@@ -93,7 +93,8 @@ final class Acknowledgements {
   }
 
   private boolean mayGo(Waiter waiter) {
-    return (waiter.stake() != Stake.OUTPUT || machine.outputsKept() >= waiter.output())
+    return !keepers.disowned()
+        && (waiter.stake() != Stake.OUTPUT || machine.outputsKept() >= waiter.output())
         && isKept(waiter.change(), waiter.stake() == Stake.PUT);
   }
 

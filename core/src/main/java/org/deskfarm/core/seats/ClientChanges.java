@@ -17,6 +17,11 @@ final class ClientChanges {
     return showsCommit(outcome) || (isAskedFor(record) && !outcome.hasRefusal());
   }
 
+  /** For a record that has not been applied. A job commits with its last task. */
+  static boolean mayBeOne(LogRecord record) {
+    return isAskedFor(record) || record.getJob().hasWon();
+  }
+
   static boolean showsCommit(ReplyOrBuilder reply) {
     return reply.getJob().getStatus().getState() == JobState.COMMITTED;
   }

@@ -11,10 +11,11 @@ import org.deskfarm.format.wire.CopyPull;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.RecoveryMessage;
 
-/** Pulls a copy of the catalogue over a control link, a part at a time so as not to clog it. */
+/** Pulls a copy of the catalogue over a control link, a megabyte at a time so as not to clog it. */
 final class CopyDownload {
   private static final long REPEAT_MILLIS = 1_000;
   private static final int TRIES = 10;
+  private static final int BYTES_AT_ONCE = 1 << 20;
 
   private final Loop loop;
   private final Link source;
@@ -31,14 +32,22 @@ final class CopyDownload {
     loop.execute(() -> pull(0, TRIES));
   }
 
-  /** The other end: answers a pull, if it is for this copy. */
-  static void serve(Link puller, CopyPull pull, CatalogueCopy copy) {
+  /** The other end: answers a pull, if it is for this copy. False once it has sent the end. */
+  static boolean serve(Link puller, CopyPull pull, CatalogueCopy copy) {
     if (pull.getHead().equals(copy.getHead())
         && pull.getNumber() >= 0
         && pull.getNumber() < copy.getPartsCount()) {
       var part = CopyPart.newBuilder().setPull(pull).setContent(copy.getParts(pull.getNumber()));
+      int next = pull.getNumber() + 1;
+      long bytes = part.getContent().size();
+      while (next < copy.getPartsCount() && bytes + copy.getParts(next).size() <= BYTES_AT_ONCE) {
+        bytes += copy.getParts(next).size();
+        part.addFollowing(copy.getParts(next++));
+      }
       send(puller, RecoveryMessage.newBuilder().setPart(part));
+      return next < copy.getPartsCount();
     }
+    return true;
   }
 
   static void send(Link to, RecoveryMessage.Builder message) {
@@ -47,7 +56,7 @@ final class CopyDownload {
 
   void receive(Link from, CopyPart part) {
     if (!over && from.equals(source) && part.getPull().equals(nextPull())) {
-      copy.addParts(part.getContent());
+      copy.addParts(part.getContent()).addAllParts(part.getFollowingList());
       pull(copy.getPartsCount(), TRIES);
     }
   }
@@ -56,7 +65,7 @@ final class CopyDownload {
     if (over || number != copy.getPartsCount()) {
       return;
     }
-    boolean whole = number == copy.getHead().getParts();
+    boolean whole = number >= copy.getHead().getParts();
     over = whole || triesLeft == 0;
     if (over) {
       done.accept(whole ? Optional.of(copy.build()) : Optional.empty());

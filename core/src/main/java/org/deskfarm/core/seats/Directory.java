@@ -38,6 +38,9 @@ public final class Directory implements Network.Receiver {
   private static final long ANSWER_MILLIS = 700;
   private static final long ROLL_CALL_MILLIS = 1_500;
 
+  /** A leader of another branch is turned to after a search of this length, for its refusal. */
+  private static final long STRAY_MILLIS = 2_000;
+
   private static final Comparator<Seating> AGE =
       Comparator.comparingLong(Seating::getEpoch)
           .thenComparingLong(Seating::getTerm)
@@ -58,6 +61,14 @@ public final class Directory implements Network.Receiver {
   private boolean trusted;
   private boolean checking;
   private long heardAt;
+  private long orderedAt = Long.MIN_VALUE / 2;
+  private Runnable branchChanged = () -> {};
+
+  /** The last reign that this process followed on a branch that it has left. */
+  private long forsakenReign;
+
+  /** The last peer that claimed to lead a history which lacks {@link #seen}. */
+  private @Nullable Contact stray;
 
   /** {@code seeds} are configured peers. Their addresses are tried before remembered ones. */
   public Directory(Loop loop, Network network, Memory memory, List<Contact> seeds) {
@@ -80,7 +91,9 @@ public final class Directory implements Network.Receiver {
   public @Nullable Contact leader() {
     if (!trusted) {
       search.begin();
-      return null;
+      return stray != null && search.lastedMillis() >= STRAY_MILLIS
+          ? addresses.current(stray)
+          : null;
     }
     return addresses.current(seating.getLeader());
   }
@@ -186,6 +199,9 @@ public final class Directory implements Network.Receiver {
           search.seatAnswered();
         }
         learn(sender, message.getSeating());
+        if (forkedFrom(message.getSeating()) && outgrows(seating(), message.getSeating())) {
+          tell(from);
+        }
       }
       case REPLY -> {
         see(message.getReply().getSeen());
@@ -194,6 +210,7 @@ public final class Directory implements Network.Receiver {
         }
       }
       case ORDERS -> {
+        orderedAt = leads(sender) ? loop.now() : orderedAt;
         see(message.getOrders().getSeen());
         if (message.getOrders().hasSeating()) {
           learn(sender, message.getOrders().getSeating());
@@ -212,6 +229,7 @@ public final class Directory implements Network.Receiver {
   public void broken(Link link) {
     if (link.remote().role() == Identity.Role.PEER) {
       addresses.failed(link.remote().name());
+      forgetStray(link.remote().name());
       if (leads(link.remote().name())) {
         suspect();
       }
@@ -246,6 +264,21 @@ public final class Directory implements Network.Receiver {
     return trusted;
   }
 
+  /** Whether the leader has given this peer orders within the last {@code millis}. */
+  boolean orderedWithin(long millis) {
+    return trusted && loop.now() - orderedAt <= millis;
+  }
+
+  /** The listener is called when this process has left one branch of history for another. */
+  void onBranchChange(Runnable listener) {
+    branchChanged = listener;
+  }
+
+  /** Shows a peer on another branch what it lacks. */
+  void tell(Link peer) {
+    peer.send(Message.newBuilder().setSeating(seating()).build());
+  }
+
   long epoch() {
     return Math.max(seating.getEpoch(), seen.getEpoch());
   }
@@ -257,20 +290,60 @@ public final class Directory implements Network.Receiver {
 
   /** Only for a position in a history that is known to include {@link #seen}. */
   void see(Position position) {
-    if (Positions.before(seen, position)) {
+    if (Positions.before(seen, position)
+        && (forsakenReign == 0 || position.getReign() != forsakenReign)) {
       seen = position;
       memory.save(saved.toBuilder().setSeen(seen).build());
     }
   }
 
   void learn(String teller, Seating news) {
+    boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
+    forgetStray(teller);
+    if (!forkedFrom(news)) {
+      follow(teller, news, firstHand);
+    } else if (outgrows(news, seating())
+        || (firstHand && !trusted && Lineages.includes(news.getLineage(), seen))) {
+      forsakenReign = Lineages.lacks(news.getLineage(), seen) ? seen.getReign() : 0;
+      seating = Seating.getDefaultInstance();
+      seen = news.getSeen();
+      rumoured = seen;
+      trusted = false;
+      follow(teller, news, firstHand);
+      branchChanged.run();
+    } else {
+      contactsIn(news).forEach(addresses::suggest);
+      stray = firstHand ? news.getLeader() : stray;
+      if (leads(teller)) {
+        suspect();
+      }
+    }
+  }
+
+  /** Whether the news is of another branch of this epoch, where terms say nothing of age. */
+  private boolean forkedFrom(Seating news) {
+    return news.getEpoch() == epoch()
+        && (Lineages.partsFrom(news.getLineage(), seen)
+            || Lineages.partsFrom(seating.getLineage(), news.getSeen()));
+  }
+
+  /** Whether one branch has every client's change of the other, and more. */
+  private static boolean outgrows(Seating one, Seating other) {
+    return Lineages.lacks(other.getLineage(), Positions.change(one.getSeen()))
+        && Lineages.includes(one.getLineage(), Positions.change(other.getSeen()));
+  }
+
+  private void forgetStray(String peer) {
+    stray = stray != null && stray.getName().equals(peer) ? null : stray;
+  }
+
+  private void follow(String teller, Seating news, boolean firstHand) {
     // Hearsay may be of a history from old disks, which would then pass for the true one.
     if (news.getSeen().getEpoch() > seen.getEpoch()) {
       see(news.getSeen());
     } else if (Positions.before(rumoured, news.getSeen())) {
       rumoured = news.getSeen();
     }
-    boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
     boolean newer = AGE.compare(news, seating) > 0;
     boolean sameTerm = news.getEpoch() == seating.getEpoch() && news.getTerm() == seating.getTerm();
     contactsIn(news).forEach(firstHand && newer ? addresses::put : addresses::suggest);

@@ -6,6 +6,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.Keep;
 import org.deskfarm.format.wire.Kept;
+import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class KeeperFeed {
   private final SeatPorts ports;
   private final Machine machine;
   private final AgreedClock clock;
+  private final Lineage lineage;
   private @Nullable Link link;
   private @Nullable Kept kept;
   private @Nullable CopyLabel sent;
@@ -43,7 +45,9 @@ final class KeeperFeed {
 
   private boolean refused;
 
-  KeeperFeed(SeatPorts ports, Machine machine, AgreedClock clock, Contact contact) {
+  KeeperFeed(
+      SeatPorts ports, Machine machine, AgreedClock clock, Lineage lineage, Contact contact) {
+    this.lineage = lineage;
     this.ports = ports;
     this.machine = machine;
     this.clock = clock;
@@ -169,7 +173,7 @@ final class KeeperFeed {
   }
 
   private void send(CopyLabel.Builder label, ByteString content) {
-    sent = label.build();
+    sent = label.setLineage(lineage).build();
     ask(Keep.newBuilder().setPiece(ports.shelf().seal(sent, content)));
   }
 

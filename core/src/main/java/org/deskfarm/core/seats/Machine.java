@@ -117,15 +117,7 @@ final class Machine implements StateMachine {
     if (seen.getEpoch() != epoch) {
       return seen.getEpoch() < epoch;
     }
-    if (seen.getIndex() > position.getIndex()) {
-      return false;
-    }
-    for (Position start : reigns.reversed()) {
-      if (start.getIndex() <= seen.getIndex()) {
-        return start.getReign() == seen.getReign();
-      }
-    }
-    return true;
+    return seen.getIndex() <= position.getIndex() && Lineages.includes(reigns, seen);
   }
 
   @Override
@@ -162,12 +154,7 @@ final class Machine implements StateMachine {
   }
 
   private void apply(ByteString bytes) {
-    LogRecord record;
-    try {
-      record = LogRecord.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    LogRecord record = StoredSeat.parse(bytes);
     Reply reply = replica.apply(record);
     if (ClientChanges.isOne(record, reply)) {
       position = position.toBuilder().setChange(position.toBuilder().clearChange()).build();

@@ -11,6 +11,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.seats.FollowerProgress.Health;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.PeerInfo;
@@ -50,6 +51,7 @@ final class MembershipManager {
   private final FollowerProgress followers;
   private final Readmissions readmissions;
   private final int term;
+  private final Lineage lineage;
   private final Invitations invitations = new Invitations();
   private final List<Member> removed = new ArrayList<>();
   private Membership membership = Membership.getDefaultInstance();
@@ -84,6 +86,7 @@ final class MembershipManager {
     reachability = new Reachability(loop);
     self = charter.getMember();
     term = consensus.term();
+    lineage = consensus.stored().lineage();
     audit = new StateAudit(loop, consensus, digests, self);
     followers = new FollowerProgress(loop, consensus, directory);
     readmissions = new Readmissions(consensus, raftTransport);
@@ -91,6 +94,7 @@ final class MembershipManager {
         Seating.newBuilder()
             .setEpoch(charter.getEpoch())
             .setTerm(term)
+            .setLineage(lineage)
             .setSize(directory.size())
             .setLeader(raftTransport.contact())
             .addAllKeepers(directory.published().getKeepersList())
@@ -426,6 +430,11 @@ final class MembershipManager {
 
   private void send(Member to, SeatMessage.Builder message) {
     raftTransport.send(
-        to, message.setEpoch(seating.getEpoch()).setFrom(self.getId()).setTerm(term));
+        to,
+        message
+            .setEpoch(seating.getEpoch())
+            .setFrom(self.getId())
+            .setTerm(term)
+            .setLineage(lineage));
   }
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.core.seats;
 
 import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.Keep;
@@ -69,13 +70,17 @@ final class MetadataBackupReceiver {
     drafting |= label.getNumber() == 0;
     if (!drafting) {
       shelf.extend(piece, synced -> written(label, synced, false));
-    } else if (SealedCopy.current(label) && !Positions.before(label.getPosition(), copyEnd)) {
+    } else if (SealedCopy.current(label) && supersedesCopy(label)) {
       // Only now, so that a change which this keeper has answered for is never off its disk.
       shelf.draft(
           piece,
           synced -> {
             if (synced) {
-              shelf.install(unreadable, installed -> written(label, installed, false));
+              shelf.install(
+                  unreadable
+                      || (copyEnd.getEpoch() != 0
+                          && copyEnd.getEpoch() < label.getPosition().getEpoch()),
+                  installed -> written(label, installed, false));
             } else {
               written(label, false, true);
             }
@@ -83,6 +88,12 @@ final class MetadataBackupReceiver {
     } else {
       shelf.draft(piece, synced -> written(label, synced, true));
     }
+  }
+
+  private boolean supersedesCopy(CopyLabel label) {
+    var head =
+        CopyHead.newBuilder().setPosition(label.getPosition()).setLineage(label.getLineage());
+    return Lineages.holds(head.build(), Positions.change(copyEnd));
   }
 
   private void written(CopyLabel label, boolean synced, boolean draft) {
@@ -99,7 +110,8 @@ final class MetadataBackupReceiver {
   private void tell(Link leader, long serial) {
     var kept = Kept.newBuilder().setSerial(serial).setDraft(drafting);
     if (last != null) {
-      kept.setLast(last);
+      kept.setLast(last)
+          .setDisowns(drafting && Lineages.lacks(last.getLineage(), Positions.change(copyEnd)));
     }
     CopyDownload.send(leader, RecoveryMessage.newBuilder().setKept(kept));
   }

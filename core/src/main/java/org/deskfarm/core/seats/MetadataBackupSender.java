@@ -1,5 +1,6 @@
 package org.deskfarm.core.seats;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,7 @@ final class MetadataBackupSender {
   private final Map<String, KeeperFeed> feeds = new LinkedHashMap<>();
   private final Map<String, Long> shunnedAt = new LinkedHashMap<>();
 
+  private final Map<String, Long> disownedAt = new HashMap<>();
   private Replica.@Nullable Leadership leadership;
   private long roundAt;
   private long spreadAt;
@@ -82,6 +84,20 @@ final class MetadataBackupSender {
     return spread;
   }
 
+  /** This peer holds, or has seen, a client's change that the leader lacks. */
+  void disownedBy(String peer) {
+    disownedAt.put(peer, loop.now());
+  }
+
+  /**
+   * Whether the seats have evidently been restored from old disks. A laptop's word can't be
+   * checked, so it takes two peers, and more of them than keep this history.
+   */
+  boolean disowned() {
+    disownedAt.values().removeIf(at -> loop.now() - at > 2 * SHUN_MILLIS);
+    return disownedAt.size() >= 2 && disownedAt.size() > spread(0).having().size();
+  }
+
   void storing(Link from, long serial) {
     KeeperFeed feed = feeds.get(from.remote().name());
     if (feed != null) {
@@ -93,6 +109,9 @@ final class MetadataBackupSender {
     KeeperFeed feed = feeds.get(from.remote().name());
     if (feed != null) {
       boolean lacking = feed.answered(answer);
+      if (answer.getDisowns()) {
+        disownedBy(from.remote().name());
+      }
       sendSnapshots();
 
       if (lacking) {
@@ -170,6 +189,8 @@ final class MetadataBackupSender {
   }
 
   private void add(Contact keeper) {
-    feeds.put(keeper.getName(), new KeeperFeed(ports, machine, clock, keeper));
+    feeds.put(
+        keeper.getName(),
+        new KeeperFeed(ports, machine, clock, membershipManager.seating().getLineage(), keeper));
   }
 }

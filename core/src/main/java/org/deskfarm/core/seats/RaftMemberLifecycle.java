@@ -46,6 +46,7 @@ final class RaftMemberLifecycle {
   private final SeatPorts ports;
   private final boolean willing;
   private final StaleLogGuard doubt;
+  private final BranchGuard branch;
 
   /** Null if the peer holds no log. Otherwise exactly one of the next two is set. */
   private @Nullable SeatCharter charter;
@@ -53,6 +54,9 @@ final class RaftMemberLifecycle {
   private @Nullable StoredSeat dormant;
   private @Nullable Seat seat;
   private boolean untrustworthy;
+  private boolean damaged;
+  private boolean copied;
+  private boolean frozen;
   private int unanswered;
   private Member nextMember;
   private @Nullable Runnable left;
@@ -69,13 +73,17 @@ final class RaftMemberLifecycle {
     disk = ports.disk();
     this.willing = willing;
     doubt = new StaleLogGuard(loop);
+    branch = new BranchGuard(directory);
+    directory.onBranchChange(() -> loop.execute(this::retireIfStray));
     nextMember = drawMember();
   }
 
   void start() {
     SeatDisk.Contents contents = disk.load();
     dormant = StoredSeat.read(contents.records());
-    untrustworthy = contents.condition() == SeatDisk.Condition.DAMAGED;
+    damaged = contents.condition() == SeatDisk.Condition.DAMAGED;
+    copied = contents.condition() == SeatDisk.Condition.COPIED;
+    untrustworthy = damaged;
     if (untrustworthy) {
       LOG.warn("This seat's log is damaged. It will not vote until it has joined again.");
     }
@@ -84,6 +92,14 @@ final class RaftMemberLifecycle {
       if (!untrustworthy) {
         doubt.begin(dormant);
       }
+      if (copied) {
+        LOG.warn(
+            "This seat's log is a copy, as from a backup. It will vote once a leader lets it, or"
+                + " all the other seats are on.");
+        doubt.copied(dormant);
+      }
+      branch.found(dormant);
+      retireIfStray();
       inquire();
     } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
       found(1, ports.replicas().get().snapshot());
@@ -96,7 +112,7 @@ final class RaftMemberLifecycle {
 
   /** Whether the peer has a log that votes, or will if it is needed. */
   boolean seated() {
-    return charter != null && !untrustworthy;
+    return charter != null && !untrustworthy && doubt.mayWake();
   }
 
   /** Only while {@link #seated}. */
@@ -116,6 +132,25 @@ final class RaftMemberLifecycle {
     return stored == null || stored.parts().isEmpty() ? null : stored;
   }
 
+  /** Whether the disk has more of a log than could be read. */
+  boolean damaged() {
+    return damaged;
+  }
+
+  /** Takes no part in Raft until {@link #thaw}, so that the log stays as it is. */
+  void freeze() {
+    frozen = true;
+    if (seat != null) {
+      stopSeat(seat);
+      doubt.begin(requireNonNull(dormant));
+    }
+  }
+
+  void thaw() {
+    frozen = false;
+    unanswered = 0;
+  }
+
   /** Begins a new history from this state, as its only member. */
   void found(long epoch, List<ByteString> state) {
     begin(StoredSeat.founding(epoch, nextMember, state));
@@ -131,6 +166,9 @@ final class RaftMemberLifecycle {
   }
 
   void receive(Link link, SeatMessage message) {
+    if (frozen) {
+      return;
+    }
     Member from =
         Member.newBuilder().setName(link.remote().name()).setId(message.getFrom()).build();
     if (!raftTransport.admit(link, from, message)) {
@@ -145,6 +183,9 @@ final class RaftMemberLifecycle {
       begin(StoredSeat.joining(message.getEpoch(), nextMember, from));
     }
     boolean ours = charter != null && message.getTo() == charter.getMember().getId();
+    if (ours && !heeds(link, message)) {
+      return;
+    }
     if (ours && message.hasBeat() && !untrustworthy && hasForgotten(message)) {
       LOG.warn("This seat's log is an old copy. It will not vote until it has joined again.");
       retire();
@@ -152,7 +193,7 @@ final class RaftMemberLifecycle {
     if (message.hasInvitation()) {
       invited(link, message);
     } else if (message.hasInquiry()) {
-      doubt.heard(message.getInquiry().getEnd());
+      doubt.heard(from.getName(), message.getInquiry().getEnd());
       if (seat != null) {
         seat.judge(link, from, message);
       }
@@ -166,6 +207,41 @@ final class RaftMemberLifecycle {
       var echo = SeatEcho.newBuilder().setStanding(standing);
       raftTransport.answer(link, message, SeatMessage.newBuilder().setEcho(echo));
     }
+  }
+
+  /** False for a message from a leader that could take a commit out of this log. */
+  private boolean heeds(Link link, SeatMessage message) {
+    boolean removal = message.getVerdict().getRemoved();
+    if (!message.hasBeat() && !removal) {
+      return seat == null || !branch.holdsBack(message, seat.applied());
+    }
+    // The echo tells a deposed leader of the later term.
+    if (seat != null && message.hasBeat() && message.getTerm() < seat.term()) {
+      return true;
+    }
+    if (branch.refuses(message)) {
+      directory.tell(link);
+      return false;
+    }
+    if ((removal || !untrustworthy) && branch.submitTo(message)) {
+      disk.setAside(log().records());
+    }
+    return true;
+  }
+
+  private void retireIfStray() {
+    if (charter != null
+        && !untrustworthy
+        && branch.strays(log(), seat != null ? seat.applied() : log().base())) {
+      LOG.warn(
+          "This seat's log is of a history that lacks changes which other PCs have, as after a"
+              + " restore from a backup. It will not vote until it has joined again.");
+      retire();
+    }
+  }
+
+  private StoredSeat log() {
+    return seat != null ? seat.stored() : requireNonNull(dormant);
   }
 
   /** Its snapshot on disk may have the damage too, so a restart would not cure it. */
@@ -202,7 +278,7 @@ final class RaftMemberLifecycle {
     SeatVerdict verdict = message.getVerdict();
     unanswered = 0;
     if (verdict.getRemoved()) {
-      erase();
+      erase(message.getLineage().getEpoch() > epoch());
     } else if (verdict.getTwin() && seat != null && directory.leads(judge.getName())) {
       LOG.warn("Another process runs on a copy of this seat's log, so this one stops voting");
       retire();
@@ -217,8 +293,14 @@ final class RaftMemberLifecycle {
   }
 
   private void wake(SeatVote vote) {
-    disk.append(SeatRecord.newBuilder().setVote(vote).build());
-    run(requireNonNull(dormant).with(vote));
+    StoredSeat stored = requireNonNull(dormant).with(vote);
+    if (copied) {
+      copied = false;
+      disk.replace(stored.records());
+    } else {
+      disk.append(SeatRecord.newBuilder().setVote(vote).build());
+    }
+    run(stored);
   }
 
   private void invited(Link link, SeatMessage invitation) {
@@ -226,7 +308,10 @@ final class RaftMemberLifecycle {
       // The inviter may be a deposed leader. Only a verdict, which takes a quorum, erases a log.
       raftTransport.send(link, inquiry(charter));
       deferredAcceptance = () -> invited(link, invitation);
-    } else if (willing && left == null && invitation.getEpoch() >= directory.epoch()) {
+    } else if (willing
+        && left == null
+        && disk.writable()
+        && invitation.getEpoch() >= directory.epoch()) {
       var acceptance = SeatMessage.newBuilder().setAcceptance(SeatAcceptance.getDefaultInstance());
       raftTransport.answer(link, invitation, acceptance.setFrom(nextMember.getId()));
     }
@@ -240,8 +325,20 @@ final class RaftMemberLifecycle {
     nextMember = drawMember();
     untrustworthy = false;
     doubt.end();
-    disk.replace(stored.records());
+    replaceLog(stored.records(), charter != null);
     run(stored);
+  }
+
+  /** A log that is superseded, or can't be read, may have changes that no other has. */
+  private void replaceLog(List<SeatRecord> records, boolean superseded) {
+    if (superseded || damaged) {
+      disk.setAside(records);
+    } else {
+      disk.replace(records);
+    }
+    damaged = false;
+    copied = false;
+    branch.reset();
   }
 
   private void run(StoredSeat stored) {
@@ -259,13 +356,17 @@ final class RaftMemberLifecycle {
     untrustworthy = true;
     doubt.end();
     if (seat != null) {
-      dormant = seat.stored();
-      seat.stop();
-      seat = null;
+      stopSeat(seat);
     }
   }
 
-  private void erase() {
+  private void stopSeat(Seat running) {
+    dormant = running.stored();
+    running.stop();
+    seat = null;
+  }
+
+  private void erase(boolean superseded) {
     LOG.info("This peer no longer holds a seat, nor stands by for one");
     if (seat != null) {
       seat.stop();
@@ -273,7 +374,7 @@ final class RaftMemberLifecycle {
     seat = null;
     dormant = null;
     charter = null;
-    disk.replace(List.of());
+    replaceLog(List.of(), superseded);
     if (left != null) {
       disk.sync(left);
     } else if (deferredAcceptance != null) {
@@ -300,6 +401,9 @@ final class RaftMemberLifecycle {
       return;
     }
     inquireLater();
+    if (frozen) {
+      return;
+    }
     if (own.getEpoch() < directory.epoch()) {
       retire();
     }
@@ -317,7 +421,10 @@ final class RaftMemberLifecycle {
     names.remove(own.getMember().getName());
     names.forEach(
         name -> raftTransport.send(Member.newBuilder().setName(name).build(), inquiry(own)));
-    if (dormant != null && !untrustworthy && ++unanswered > INQUIRIES_BEFORE_WAKING) {
+    if (dormant != null
+        && !untrustworthy
+        && doubt.mayWake()
+        && ++unanswered > INQUIRIES_BEFORE_WAKING) {
       LOG.info("No quorum answers, so this peer takes up its old seat");
       wake(doubt.unusedTerm(dormant));
     }
@@ -327,7 +434,11 @@ final class RaftMemberLifecycle {
     return SeatMessage.newBuilder()
         .setEpoch(own.getEpoch())
         .setFrom(own.getMember().getId())
-        .setInquiry(SeatInquiry.newBuilder().setSeen(directory.seen()).setEnd(doubt.offer()));
+        .setInquiry(
+            SeatInquiry.newBuilder()
+                .setSeen(directory.seen())
+                .setEnd(doubt.offer())
+                .setCopy(!doubt.mayWake()));
   }
 
   private Member drawMember() {

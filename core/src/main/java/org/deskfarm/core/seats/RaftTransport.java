@@ -62,7 +62,9 @@ final class RaftTransport {
     } else if (speaker.boot() != message.getBoot() && current(speaker)) {
       return false;
     }
-    speakers.put(from, new Speaker(message.getBoot(), link, loop.now()));
+    if (!message.getInquiry().getCopy()) {
+      speakers.put(from, new Speaker(message.getBoot(), link, loop.now()));
+    }
     return true;
   }
 

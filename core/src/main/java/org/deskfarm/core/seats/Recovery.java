@@ -2,26 +2,24 @@ package org.deskfarm.core.seats;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.seats.Survey.Source;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Holdings;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Readiness;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refound;
-import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,41 +27,15 @@ import org.jspecify.annotations.Nullable;
  * must be handed every message, after the {@link Directory}. Everything runs on the loop.
  */
 public final class Recovery implements Network.Receiver {
-  /**
-   * The newest state of the catalogue that a peer holds.
-   *
-   * @param sealed it is a sealed copy, not a seat's or standby's log
-   */
-  public record Source(Contact peer, CopyHead head, boolean sealed) {}
-
-  /**
-   * What the peers have.
-   *
-   * @param leader set if the coordinator works, so that there is nothing to recover
-   * @param sources the newest first
-   * @param seen the newest commit that anyone who answered has seen
-   * @param desktops those that answered and may hold a seat
-   * @param silentHolders seats, standbys and keepers that did not answer, and may hold more
-   */
-  public record Survey(
-      @Nullable String leader,
-      List<Source> sources,
-      Position seen,
-      boolean contradicted,
-      int answers,
-      List<Contact> desktops,
-      List<String> silentHolders) {
-    /** Whether someone has seen a commit that this source lacks. */
-    public boolean lacksCommits(Source source) {
-      return contradicted || Positions.before(source.head().getPosition(), seen);
-    }
-
-    /** Who can begin a new epoch from this source. */
-    public Optional<Contact> founder(Source source) {
-      return !source.sealed() || desktops.contains(source.peer())
-          ? Optional.of(source.peer())
-          : desktops.stream().findFirst();
-    }
+  /** How an attempt to begin a new epoch ended. */
+  public enum Outcome {
+    FOUNDED,
+    /** A leader or a newer catalogue has turned up. Nothing was changed. */
+    OVERTAKEN,
+    /** The founder never became ready. Nothing was changed. */
+    UNANSWERED,
+    /** The founder was told to begin, and was not heard to. */
+    UNKNOWN
   }
 
   /** Together, longer than a leader takes to notice that it has no quorum. */
@@ -80,6 +52,14 @@ public final class Recovery implements Network.Receiver {
   private final Map<String, Link> answeredOn = new TreeMap<>();
   private @Nullable CopyDownload download;
   private @Nullable Link founding;
+
+  /** The epoch to be founded, while the peers are kept frozen. */
+  private long frozenFor;
+
+  private Set<Position> considered = Set.of();
+  private @Nullable Source chosen;
+  private Outcome outcome = Outcome.UNANSWERED;
+  private int roundsLeft;
   private CatalogueCopy opened = CatalogueCopy.getDefaultInstance();
 
   public Recovery(Loop loop, Network network, Directory directory) {
@@ -94,28 +74,44 @@ public final class Recovery implements Network.Receiver {
     surveyRound(SURVEY_ROUNDS, done);
   }
 
+  /**
+   * Asks again, and has the peers hold still until {@link #refound} ends or this process does. So
+   * nothing that they report can be added to meanwhile.
+   */
+  public void freeze(Consumer<Survey> done) {
+    long newest =
+        conclude().sources().stream()
+            .mapToLong(source -> source.head().getPosition().getEpoch())
+            .max()
+            .orElse(0);
+    // From the clock, so that a second attempt outranks a first that nobody here has heard of.
+    frozenFor = Math.max(Math.max(directory.epoch(), newest) + 1, loop.wallClock() / 1_000);
+    Set<String> awaited = Set.copyOf(holdings.keySet());
+    holdings.clear();
+    keepFrozen(frozenFor);
+    awaitFrozen(awaited, SURVEY_ROUNDS, done);
+  }
+
   /** Fetches a sealed source. {@code done} gets nothing if its peer stops answering. */
   public void fetch(Source source, Consumer<Optional<CatalogueCopy>> done) {
     download = new CopyDownload(loop, network.to(source.peer()), source.head(), done);
   }
 
   /**
-   * Has the founder begin a new epoch, and tells whether that was seen to happen.
+   * Has the founder begin a new epoch. The source must be one that {@link #freeze} found.
    *
    * @param copy a sealed source, opened; for a log, an empty copy
    */
-  public void refound(Source source, Contact founder, CatalogueCopy copy, Consumer<Boolean> done) {
-    // From the clock, so that a second attempt outranks a first that nobody here has heard of.
-    long epoch =
-        Math.max(
-            Math.max(directory.epoch(), source.head().getPosition().getEpoch()) + 1,
-            loop.wallClock() / 1_000);
-    var order = Refound.newBuilder().setEpoch(epoch);
+  public void refound(Source source, Contact founder, CatalogueCopy copy, Consumer<Outcome> done) {
+    var order = Refound.newBuilder().setEpoch(frozenFor);
     if (source.sealed()) {
       order.setCopy(copy.getHead().toBuilder().setParts(copy.getPartsCount()));
       opened = copy.toBuilder().setHead(order.getCopy()).build();
     }
-    refoundRound(founder, order.build(), REFOUND_ROUNDS, done);
+    chosen = source;
+    outcome = Outcome.UNANSWERED;
+    roundsLeft = REFOUND_ROUNDS;
+    refoundRound(founder, order.build(), done);
   }
 
   @Override
@@ -125,7 +121,10 @@ public final class Recovery implements Network.Receiver {
       answeredOn.put(from.remote().name(), from);
       holdings.put(from.remote().name(), recovery.getHoldings());
     } else if (recovery.hasPull() && from.equals(founding)) {
+      roundsLeft = REFOUND_ROUNDS;
       CopyDownload.serve(from, recovery.getPull(), opened);
+    } else if (recovery.hasReady() && from.equals(founding)) {
+      confirm(from, recovery.getReady());
     } else if (recovery.hasPart() && download != null) {
       download.receive(from, recovery.getPart());
     }
@@ -143,56 +142,73 @@ public final class Recovery implements Network.Receiver {
       done.accept(conclude());
       return;
     }
-    directory.addresses().all().forEach(peer -> asked.put(peer.getName(), peer));
-    for (Contact peer : asked.values()) {
-      directory.ask(peer);
-      CopyDownload.send(network.to(peer), RecoveryMessage.newBuilder().setSurvey(directory.seen()));
-    }
+    askEveryone();
     loop.after(ROUND_MILLIS, () -> surveyRound(left - 1, done));
   }
 
-  private Survey conclude() {
-    String leader = null;
-    List<Source> sources = new ArrayList<>();
-    List<Contact> desktops = new ArrayList<>();
-    for (var answer : holdings.entrySet()) {
-      Contact peer = requireNonNull(asked.get(answer.getKey()));
-      Holdings held = answer.getValue();
-      leader = held.getLeading() && !held.getContradicted() ? peer.getName() : leader;
-      if (held.getMayHoldSeat()) {
-        desktops.add(peer);
-      }
-      if (held.hasLog()) {
-        sources.add(new Source(peer, held.getLog(), false));
-      }
-      if (held.hasCopy()) {
-        sources.add(new Source(peer, held.getCopy(), true));
-      }
+  private void askEveryone() {
+    directory.addresses().all().forEach(peer -> asked.put(peer.getName(), peer));
+    for (Contact peer : asked.values()) {
+      directory.ask(peer);
+      CopyDownload.send(
+          network.to(peer),
+          RecoveryMessage.newBuilder().setSurvey(directory.seen()).setFreezeFor(frozenFor));
     }
-    Comparator<Source> worth =
-        Comparator.comparing((Source source) -> source.head().getPosition(), Positions.ORDER)
-            .thenComparing(source -> !source.sealed());
-    Seating seating = directory.seating();
-    List<String> silent =
-        Stream.of(seating.getSeatsList(), seating.getStandbysList(), seating.getKeepersList())
-            .flatMap(List::stream)
-            .map(Contact::getName)
-            .filter(name -> !holdings.containsKey(name))
-            .toList();
-    sources.sort(worth.reversed());
-    boolean contradicted = holdings.values().stream().anyMatch(Holdings::getContradicted);
-    return new Survey(
-        leader, sources, directory.rumoured(), contradicted, holdings.size(), desktops, silent);
   }
 
-  private void refoundRound(Contact founder, Refound order, int left, Consumer<Boolean> done) {
-    if (directory.epoch() >= order.getEpoch() || left == 0) {
-      done.accept(directory.epoch() == order.getEpoch());
+  private Survey conclude() {
+    return Survey.of(holdings, asked, directory);
+  }
+
+  private void keepFrozen(long epoch) {
+    if (frozenFor == epoch) {
+      askEveryone();
+      loop.after(ROUND_MILLIS, () -> keepFrozen(epoch));
+    }
+  }
+
+  private void awaitFrozen(Set<String> awaited, int left, Consumer<Survey> done) {
+    if (left > 0 && !holdings.keySet().containsAll(awaited)) {
+      loop.after(ROUND_MILLIS, () -> awaitFrozen(awaited, left - 1, done));
+    } else {
+      Survey survey = conclude();
+      considered = survey.sources().stream().map(Source::lastChange).collect(Collectors.toSet());
+      done.accept(survey);
+    }
+  }
+
+  /** Peers may have been switched on since the source was chosen. */
+  private void confirm(Link founder, Readiness ready) {
+    Survey now = conclude();
+    Source source = requireNonNull(chosen);
+    if (outcome == Outcome.UNANSWERED) {
+      boolean overtaken =
+          now.leader() != null
+              || now.sources().stream()
+                  .anyMatch(
+                      other -> !source.covers(other) && !considered.contains(other.lastChange()));
+      outcome = overtaken ? Outcome.OVERTAKEN : Outcome.UNKNOWN;
+    }
+    if (outcome == Outcome.UNKNOWN) {
+      CopyDownload.send(founder, RecoveryMessage.newBuilder().setConfirmed(ready));
+    }
+  }
+
+  private void refoundRound(Contact founder, Refound order, Consumer<Outcome> done) {
+    // A seating shows that the founder leads, and so has its log on disk.
+    long epoch = directory.published().getEpoch();
+    if (epoch >= order.getEpoch()) {
+      outcome = epoch == order.getEpoch() ? Outcome.FOUNDED : Outcome.OVERTAKEN;
+    }
+    if (outcome == Outcome.FOUNDED || outcome == Outcome.OVERTAKEN || roundsLeft-- == 0) {
+      frozenFor = 0;
+      founding = null;
+      done.accept(outcome);
       return;
     }
     founding = network.to(founder);
     CopyDownload.send(founding, RecoveryMessage.newBuilder().setRefound(order));
     directory.ask(founder);
-    loop.after(ROUND_MILLIS, () -> refoundRound(founder, order, left - 1, done));
+    loop.after(ROUND_MILLIS, () -> refoundRound(founder, order, done));
   }
 }

@@ -3,9 +3,10 @@ package org.deskfarm.core.seats;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyPull;
@@ -13,35 +14,75 @@ import org.deskfarm.format.wire.Holdings;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
+import org.deskfarm.format.wire.Readiness;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refound;
+import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A peer's side of recovery: it says what it has, hands its copy over, and founds an epoch. */
+/**
+ * A peer's side of recovery: it says what it has, holds still, hands its copy over, and founds an
+ * epoch.
+ */
 final class Refounder {
   private static final Logger LOG = LoggerFactory.getLogger(Refounder.class);
+  private static final long TICK_MILLIS = 100;
+
+  /**
+   * A freeze that is not renewed lapses. It goes by ticks, since building a state stops the loop.
+   */
+  private static final int FROZEN_TICKS = 50;
+
+  /** A confirmation that took longer may be from a command that has since given up. */
+  private static final long CONFIRMATION_MILLIS = 3_000;
+
+  private static final long IN_TOUCH_MILLIS = 1_200;
 
   private final SeatPorts ports;
+  private final Loop loop;
   private final RaftMemberLifecycle lifecycle;
   private final boolean mayHoldSeat;
 
   /** The copy, while an administrator is pulling it. */
   private @Nullable CatalogueCopy served;
 
-  private @Nullable CopyDownload refounding;
   private boolean reporting;
+  private @Nullable Freeze freeze;
+
+  /** One attempt at recovery, for as long as its command runs. */
+  private static final class Freeze {
+    final long epoch;
+
+    /** Who led when it began. */
+    final Holdings leadership;
+
+    int ticksLeft;
+    @Nullable CopyDownload download;
+    @Nullable List<ByteString> state;
+
+    Freeze(long epoch, Holdings leadership) {
+      this.epoch = epoch;
+      this.leadership = leadership;
+    }
+  }
 
   Refounder(SeatPorts ports, RaftMemberLifecycle lifecycle, boolean mayHoldSeat) {
     this.ports = ports;
     this.lifecycle = lifecycle;
     this.mayHoldSeat = mayHoldSeat;
+    loop = ports.loop();
+  }
+
+  boolean frozen() {
+    return freeze != null;
   }
 
   void receive(Link administrator, RecoveryMessage message) {
     switch (message.getKindCase()) {
       case SURVEY -> {
+        freezeFor(message.getFreezeFor(), message.getSurvey());
         // The survey is repeated faster than a large copy is read.
         if (!reporting) {
           reporting = true;
@@ -49,98 +90,165 @@ final class Refounder {
         }
       }
       case PULL -> serve(administrator, message.getPull());
-      case REFOUND -> refound(administrator, message.getRefound());
+      case REFOUND -> prepare(administrator, message.getRefound());
+      case CONFIRMED -> found(message.getConfirmed());
       case PART -> {
-        if (refounding != null) {
-          refounding.receive(administrator, message.getPart());
+        if (freeze != null && freeze.download != null) {
+          freeze.download.receive(administrator, message.getPart());
         }
       }
       default -> {}
     }
   }
 
+  private void freezeFor(long epoch, Position seen) {
+    if (isNew(epoch) && (freeze == null || freeze.epoch < epoch)) {
+      LOG.warn("Holding still, since an administrator is recovering the coordinator");
+      if (freeze == null) {
+        loop.after(TICK_MILLIS, this::tick);
+      }
+      freeze = new Freeze(epoch, leadership(seen));
+      lifecycle.freeze();
+    }
+    if (freeze != null && freeze.epoch == epoch) {
+      freeze.ticksLeft = FROZEN_TICKS;
+    }
+  }
+
+  private void tick() {
+    if (freeze != null && --freeze.ticksLeft > 0 && isNew(freeze.epoch)) {
+      loop.after(TICK_MILLIS, this::tick);
+    } else {
+      freeze = null;
+      lifecycle.thaw();
+    }
+  }
+
   private void serve(Link to, CopyPull pull) {
     if (served != null && served.getHead().equals(pull.getHead())) {
-      CopyDownload.serve(to, pull, served);
-      served = pull.getNumber() + 1 < served.getPartsCount() ? served : null;
+      served = CopyDownload.serve(to, pull, served) ? served : null;
     } else {
-      ports
-          .shelf()
-          .fetch(
-              copy -> {
-                served = copy;
-                CopyDownload.serve(to, pull, copy);
-              });
+      ports.shelf().fetch(copy -> served = CopyDownload.serve(to, pull, copy) ? copy : null);
     }
   }
 
   private void report(Link to, Position seen, CatalogueCopy copy) {
     reporting = false;
-    Seat seat = lifecycle.seat();
-    var holdings = Holdings.newBuilder().setMayHoldSeat(mayHoldSeat);
-    if (seat != null && seat.lead() != null) {
-      holdings.setLeading(true).setContradicted(seat.contradicted() || !seat.includes(seen));
-    }
+    var holdings =
+        (freeze != null ? freeze.leadership : leadership(seen))
+            .toBuilder()
+                .setMayHoldSeat(mayHoldSeat && ports.disk().writable())
+                .setSeen(ports.directory().seen())
+                .setUnreadable(copy.getUnreadable() || lifecycle.damaged());
     if (copy.hasHead()) {
       holdings.setCopy(copy.getHead());
     }
     StoredSeat log = lifecycle.stored();
     if (log != null) {
-      List<LogRecord> records = log.changes();
-      long time = records.isEmpty() ? 0 : records.getLast().getTimeMillis();
-      holdings.setLog(CopyHead.newBuilder().setPosition(log.end()).setTimeMillis(time));
+      holdings.setLog(describe(log));
     }
     CopyDownload.send(to, RecoveryMessage.newBuilder().setHoldings(holdings));
   }
 
-  private void refound(Link from, Refound order) {
-    long epoch = order.getEpoch();
-    if (refounding != null || !isNew(epoch)) {
+  private Holdings leadership(Position seen) {
+    Seat seat = lifecycle.seat();
+    Seat.Lead lead = seat == null ? null : seat.lead();
+    Seating seating = lead != null ? lead.log().seating() : ports.directory().published();
+    var holdings = Holdings.newBuilder();
+    if (seat != null && lead != null) {
+      holdings
+          .setLeading(true)
+          .setContradicted(
+              seat.contradicted() || lead.backupSender().disowned() || !seat.includes(seen));
+    }
+    if ((seat != null && seat.hasLeader()) || ports.directory().orderedWithin(IN_TOUCH_MILLIS)) {
+      holdings.setLeader(seating.getLeader().getName()).setLineage(seating.getLineage());
+    }
+    return holdings.build();
+  }
+
+  private CopyHead describe(StoredSeat log) {
+
+    CopyHead head =
+        CopyHead.newBuilder()
+            .setPosition(log.end().toBuilder().setChange(log.lastChange()))
+            .setTimeMillis(log.timeMillis())
+            .setLineage(log.lineage())
+            .setCommitted(Positions.change(log.base()))
+            .build();
+    Position seen = Positions.change(ports.directory().seen());
+    return Positions.before(head.getCommitted(), seen) && Lineages.holds(head, seen)
+        ? head.toBuilder().setCommitted(seen).build()
+        : head;
+  }
+
+  /** Builds the new epoch's state in memory, and answers once it has. */
+  private void prepare(Link from, Refound order) {
+    Freeze attempt = freeze;
+    if (attempt == null || attempt.epoch != order.getEpoch() || attempt.download != null) {
       return;
     }
-    if (order.hasCopy()) {
-      refounding =
+    if (attempt.state == null && order.hasCopy()) {
+      attempt.download =
           new CopyDownload(
-              ports.loop(),
+              loop,
               from,
               order.getCopy(),
               copy -> {
-                refounding = null;
-                copy.ifPresent(whole -> found(epoch, whole));
+                attempt.download = null;
+                attempt.state = copy.map(this::replay).orElse(null);
               });
-      return;
-    }
-    StoredSeat log = lifecycle.stored();
-    if (log != null) {
+    } else if (attempt.state == null) {
+      StoredSeat log = lifecycle.stored();
       // Entries not known to be committed are kept too: they may have been, and do no harm if not.
-      found(epoch, Machine.stateIn(log.parts()), log.changes());
+      attempt.state = log == null ? null : replay(Machine.stateIn(log.parts()), log.changes());
+    }
+    if (attempt.state != null) {
+      var ready =
+          Readiness.newBuilder()
+              .setEpoch(attempt.epoch)
+              .setUptimeMillis(loop.now())
+              .setClockMillis(loop.wallClock());
+      CopyDownload.send(from, RecoveryMessage.newBuilder().setReady(ready));
     }
   }
 
-  private void found(long epoch, CatalogueCopy opened) {
+  private List<ByteString> replay(CatalogueCopy opened) {
     List<ByteString> parts = opened.getPartsList();
     int state = parts.size() - opened.getHead().getBatches();
-    List<LogRecord> changes = new ArrayList<>();
+    return replay(
+        parts.subList(0, state), parts.stream().skip(state).flatMap(Refounder::recordsIn));
+  }
+
+  private static Stream<LogRecord> recordsIn(ByteString batch) {
     try {
-      for (ByteString batch : parts.subList(state, parts.size())) {
-        for (ByteString record : RaftBatch.parseFrom(batch).getRecordsList()) {
-          changes.add(LogRecord.parseFrom(record));
-        }
-      }
+      return StoredSeat.recordsIn(RaftBatch.parseFrom(batch));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
-    found(epoch, parts.subList(0, state), changes);
   }
 
-  private void found(long epoch, List<ByteString> state, List<LogRecord> changes) {
-    if (isNew(epoch)) {
-      LOG.warn("Founding epoch {} on an administrator's order", epoch);
-      Replica replica = ports.replicas().get();
-      replica.restore(state);
-      changes.forEach(replica::apply);
-      replica.recovered();
-      lifecycle.found(epoch, replica.snapshot());
+  private List<ByteString> replay(List<ByteString> state, Stream<LogRecord> changes) {
+    Replica replica = ports.replicas().get();
+    replica.restore(state);
+    changes.forEach(replica::apply);
+    replica.recovered();
+    return replica.snapshot();
+  }
+
+  private void found(Readiness confirmed) {
+    // Only the wall clock runs on while a PC is suspended.
+    long delay =
+        Math.max(
+            loop.now() - confirmed.getUptimeMillis(),
+            loop.wallClock() - confirmed.getClockMillis());
+    if (freeze != null
+        && freeze.state != null
+        && freeze.epoch == confirmed.getEpoch()
+        && isNew(freeze.epoch)
+        && delay <= CONFIRMATION_MILLIS) {
+      LOG.warn("Founding epoch {} on an administrator's order", freeze.epoch);
+      lifecycle.found(freeze.epoch, freeze.state);
     }
   }
 

@@ -29,6 +29,7 @@ public final class SealedCopy {
         CopyHead.newBuilder()
             .setPosition(last.getPosition())
             .setTimeMillis(last.getTimeMillis())
+            .setLineage(last.getLineage())
             .setParts(pieces.size())
             .setInPieces(true);
     return CatalogueCopy.newBuilder().setHead(head).addAllParts(pieces).build();
@@ -52,6 +53,7 @@ public final class SealedCopy {
     }
     if (last == null
         || !whole(last)
+        || !last.getLineage().equals(sealed.getHead().getLineage())
         || !last.getPosition().equals(sealed.getHead().getPosition())) {
       throw new IOException("its end is missing");
     }

@@ -54,6 +54,11 @@ final class Search {
     }
   }
 
+  /** How long the present search has gone on. */
+  long lastedMillis() {
+    return loop.now() - begunAt;
+  }
+
   void seatAnswered() {
     seatAnswered = true;
   }

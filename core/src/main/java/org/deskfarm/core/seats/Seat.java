@@ -121,6 +121,11 @@ final class Seat {
     return outvoted;
   }
 
+  /** The last entry applied. */
+  Position applied() {
+    return machine.position();
+  }
+
   StoredSeat stored() {
     return consensus.stored();
   }
@@ -200,7 +205,12 @@ final class Seat {
                 if (inquiry.getEpoch() <= charter.getEpoch()
                     && includes(inquiry.getInquiry().getSeen())) {
                   var verdict = SeatVerdict.newBuilder().setRemoved(!judge.includes(asker));
-                  raftTransport.answer(link, inquiry, SeatMessage.newBuilder().setVerdict(verdict));
+                  raftTransport.answer(
+                      link,
+                      inquiry,
+                      SeatMessage.newBuilder()
+                          .setVerdict(verdict)
+                          .setLineage(judge.seating().getLineage()));
                 }
               });
     }

@@ -25,13 +25,18 @@ public interface SeatDisk {
 
   Contents load();
 
+  /** False while writes are known to fail, or would. */
+  default boolean writable() {
+    return true;
+  }
+
   void append(SeatRecord record);
 
   /** Replaces the log, all at once. With no records, erases it. */
   void replace(List<SeatRecord> records);
 
-  /** Keeps the log where only an administrator will remove it, and goes on with none. */
-  void setAside();
+  /** As {@link #replace}, but the old log is kept until an administrator removes it. */
+  void setAside(List<SeatRecord> records);
 
   /** Offers a shorter form of the log so far, which the disk may swap in when it likes. */
   void compact(List<SeatRecord> records);

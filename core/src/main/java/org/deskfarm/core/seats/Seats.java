@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Seats implements Network.Receiver {
   private static final long LEAVE_MILLIS = 700;
-  private static final long REMINDER_MILLIS = 30_000;
+  static final long REMINDER_MILLIS = 30_000;
 
   private static final String LOST_HISTORY =
-      "the coordinator lacks changes that this PC has seen committed, so its seats must have been"
-          + " restored from old disks. Bring the newer seats back, or accept the loss with"
-          + " 'deskfarm admin recover'";
+      "the coordinator lacks changes that were seen committed, so its seats must have been"
+          + " restored from old disks. Switch on the PCs that have newer ones, and if that does not"
+          + " help, run 'deskfarm admin recover'";
 
   private final Loop loop;
   private final Network network;
@@ -117,7 +117,7 @@ public final class Seats implements Network.Receiver {
         Seat.Lead lead = lead();
         if (from.remote().role() == Identity.Role.ADMIN) {
           refounder.receive(from, recovery);
-        } else if (fromPeer && recovery.hasKeep()) {
+        } else if (fromPeer && recovery.hasKeep() && !refounder.frozen()) {
           keeper.receive(from, recovery.getKeep());
         } else if (fromPeer && recovery.hasKept() && lead != null) {
           lead.backupSender().receive(from, recovery.getKept());
@@ -145,6 +145,9 @@ public final class Seats implements Network.Receiver {
     Seat.Lead lead = lead();
     if (seat == null || lead == null) {
       redirect(from, message);
+    } else if (message.hasRequest() && lead.backupSender().disowned()) {
+      seat.contradict();
+      refuse(from, message);
     } else if (seat.includes(seen)) {
       noteAsker(from);
       lead.leadership().receive(from, message);
@@ -157,6 +160,9 @@ public final class Seats implements Network.Receiver {
           .read(
               () -> {
                 seat.contradict();
+                if (message.hasHello() && !seat.includes(Positions.change(seen))) {
+                  lead.backupSender().disownedBy(from.remote().name());
+                }
                 refuse(from, message);
               });
     }

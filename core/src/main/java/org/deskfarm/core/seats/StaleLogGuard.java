@@ -1,5 +1,7 @@
 package org.deskfarm.core.seats;
 
+import java.util.Set;
+import java.util.TreeSet;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatVote;
@@ -14,7 +16,15 @@ final class StaleLogGuard {
 
   private static final int MOST_TERMS_SKIPPED = 10_000;
 
+  /** A copy that names no other seat waits to be called on by a leader that it has not heard of. */
+  private static final long LONE_COPY_MILLIS = Seats.REMINDER_MILLIS + 5_000;
+
   private final Loop loop;
+
+  /** For a log that is known to be a copy: the other voters that have yet to be heard from. */
+  private final Set<String> unheard = new TreeSet<>();
+
+  private long asleepUntil = Long.MIN_VALUE;
   private boolean doubting;
   private Position offer = Position.getDefaultInstance();
   private Position newest = Position.getDefaultInstance();
@@ -32,13 +42,29 @@ final class StaleLogGuard {
     }
   }
 
+  /**
+   * The log is a backup's or a clone's, so it and a bare majority may all lack a commit. Once every
+   * seat is heard, and none has a leader, the newest log among them wins.
+   */
+  void copied(StoredSeat log) {
+    log.membership().getVotersList().forEach(voter -> unheard.add(voter.getName()));
+    unheard.remove(log.charter().getMember().getName());
+    asleepUntil = unheard.isEmpty() ? loop.now() + LONE_COPY_MILLIS : asleepUntil;
+  }
+
+  /** Whether the log may vote without a leader's consent. */
+  boolean mayWake() {
+    return unheard.isEmpty() && loop.now() >= asleepUntil;
+  }
+
   /** Where this log ends, if others should wait for it. Otherwise a place before all logs. */
   Position offer() {
     return offer;
   }
 
   /** A running peer has a log that ends here, and no leader. */
-  void heard(Position end) {
+  void heard(String peer, Position end) {
+    unheard.remove(peer);
     if (Positions.before(newest, end)) {
       newest = end;
       deferUntil = loop.now() + DEFERENCE_MILLIS;
@@ -68,6 +94,8 @@ final class StaleLogGuard {
   }
 
   void end() {
+    unheard.clear();
+    asleepUntil = Long.MIN_VALUE;
     doubting = false;
     offer = Position.getDefaultInstance();
   }

@@ -5,11 +5,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.RaftSnapshotHead;
 import org.deskfarm.format.wire.Reigns;
@@ -114,18 +117,65 @@ record StoredSeat(
   }
 
   /** The coordinator's records since the snapshot, committed or not. */
-  List<LogRecord> changes() {
-    List<LogRecord> changes = new ArrayList<>();
+  Stream<LogRecord> changes() {
+    return entries.stream().flatMap(entry -> recordsIn(entry.getOperation().getBatch()));
+  }
+
+  /** The date of the last record, or 0 if there is none since the snapshot. */
+  long timeMillis() {
+    return entries.reversed().stream()
+        .flatMap(entry -> entry.getOperation().getBatch().getRecordsList().reversed().stream())
+        .findFirst()
+        .map(record -> parse(record).getTimeMillis())
+        .orElse(0L);
+  }
+
+  /** Parsed one at a time, since together they may not fit in memory. */
+  static Stream<LogRecord> recordsIn(RaftBatch batch) {
+    return batch.getRecordsList().stream().map(StoredSeat::parse);
+  }
+
+  static LogRecord parse(ByteString record) {
     try {
-      for (RaftEntry entry : entries) {
-        for (ByteString record : entry.getOperation().getBatch().getRecordsList()) {
-          changes.add(LogRecord.parseFrom(record));
-        }
-      }
+      return LogRecord.parseFrom(record);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
-    return changes;
+  }
+
+  /**
+   * Where the snapshot was taken, and so the last entry that the log itself shows to be committed.
+   */
+  Position base() {
+    return Machine.positionOf(head(), charter.getEpoch(), snapshot.getIndex());
+  }
+
+  Lineage lineage() {
+    List<Position> reigns = new ArrayList<>(head().getStartsList());
+    for (RaftEntry entry : entries) {
+      if (entry.getOperation().hasReign()) {
+        reigns.add(
+            entry.getOperation().getReign().toBuilder()
+                .setEpoch(charter.getEpoch())
+                .setIndex(entry.getIndex())
+                .build());
+      }
+    }
+    return Lineages.of(charter.getEpoch(), reigns);
+  }
+
+  /** The last entry that is a client's change, or would be if it were committed. */
+  Position lastChange() {
+    for (RaftEntry entry : entries.reversed()) {
+      if (recordsIn(entry.getOperation().getBatch()).anyMatch(ClientChanges::mayBeOne)) {
+        return Positions.of(charter.getEpoch(), entry.getTerm(), entry.getIndex());
+      }
+    }
+    return Positions.change(base());
+  }
+
+  private Reigns head() {
+    return parts.isEmpty() ? Reigns.getDefaultInstance() : Machine.reignsIn(parts);
   }
 
   /** The newest membership in the log, committed or not. */

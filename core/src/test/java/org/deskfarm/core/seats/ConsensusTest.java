@@ -256,7 +256,7 @@ class ConsensusTest {
     public void replace(List<SeatRecord> records) {}
 
     @Override
-    public void setAside() {
+    public void setAside(List<SeatRecord> records) {
       throw new UnsupportedOperationException();
     }
 

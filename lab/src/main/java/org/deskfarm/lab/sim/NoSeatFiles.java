@@ -30,7 +30,7 @@ public final class NoSeatFiles implements SeatDisk, MetadataBackupStore {
   }
 
   @Override
-  public void setAside() {
+  public void setAside(List<SeatRecord> records) {
     throw new UnsupportedOperationException();
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.MetadataBackupStore;
 import org.deskfarm.core.seats.SealedCopy;
@@ -38,7 +39,7 @@ public final class VirtualSeatDisk {
   private LongSupplier syncMicros = () -> 1_000;
   private long seatsChangedAt;
   private final List<List<SeatRecord>> logsSetAside = new ArrayList<>();
-  private int copiesSetAside;
+  private final List<ByteString> piecesSetAside = new ArrayList<>();
 
   public VirtualSeatDisk(Timeline timeline, boolean founding) {
     this.timeline = timeline;
@@ -58,6 +59,16 @@ public final class VirtualSeatDisk {
     image.remembered = remembered;
     image.syncMicros = syncMicros;
     return image;
+  }
+
+  /**
+   * An image as a program that copies files would take, which a peer can tell from the original.
+   */
+  public VirtualSeatDisk fileCopy() {
+    VirtualSeatDisk copied = image();
+    copied.condition =
+        condition == SeatDisk.Condition.INTACT ? SeatDisk.Condition.COPIED : condition;
+    return copied;
   }
 
   /** Makes the log unreadable from a random record on. */
@@ -81,8 +92,13 @@ public final class VirtualSeatDisk {
     return List.copyOf(logsSetAside);
   }
 
-  public int copiesSetAside() {
-    return copiesSetAside;
+  /** Every record and piece that is synced, in use or set aside. */
+  public Stream<ByteString> bytes() {
+    Stream<SeatRecord> records =
+        Stream.concat(log.stream(), logsSetAside.stream().flatMap(List::stream));
+    return Stream.concat(
+        records.map(SeatRecord::toByteString),
+        Stream.concat(copy.stream(), piecesSetAside.stream()));
   }
 
   public boolean holdsLog() {
@@ -160,9 +176,9 @@ public final class VirtualSeatDisk {
     }
 
     @Override
-    public void setAside() {
+    public void setAside(List<SeatRecord> records) {
       unsynced.add(() -> logsSetAside.add(log));
-      replace(List.of());
+      replace(records);
     }
 
     @Override
@@ -216,7 +232,7 @@ public final class VirtualSeatDisk {
       List<ByteString> pieces = draft;
       unsynced.add(
           () -> {
-            copiesSetAside += keepOld ? 1 : 0;
+            piecesSetAside.addAll(keepOld ? copy : List.of());
             copy = pieces;
           });
       sync(() -> done.accept(true));

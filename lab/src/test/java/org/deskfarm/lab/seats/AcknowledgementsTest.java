@@ -103,7 +103,8 @@ class AcknowledgementsTest {
     office.pcs.forEach(Pc::start);
     Client admin = office.admin();
     office.timeline.runFor(3_000);
-    assertThat(admin.recover(admin.survey())).isTrue();
+    assertThat(admin.survey().leader()).isNull();
+    assertThat(admin.recover()).isTrue();
     assertThat(admin.change()).isEqualTo(acknowledged + 1);
   }
 }

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.Recovery;
 import org.deskfarm.core.seats.SealedCopy;
+import org.deskfarm.core.seats.Survey;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Contact;
@@ -34,6 +36,9 @@ final class Client {
   final Directory directory;
   final Recovery recovery;
   private final Caller caller;
+
+  /** Known once it has had an answer. */
+  long id;
 
   /** When each change was acknowledged, in milliseconds. */
   final List<Long> commits = new ArrayList<>();
@@ -112,6 +117,7 @@ final class Client {
         request,
         patienceMillis,
         reply -> {
+          id = reply.getId().getCaller();
           if (reply.hasStatus()) {
             long count = reply.getStatus().getObjects();
             assertThat(count)
@@ -127,18 +133,28 @@ final class Client {
         () -> done.accept(Optional.empty()));
   }
 
-  Recovery.Survey survey() {
+  Survey survey() {
     return await(recovery::survey);
   }
 
-  boolean recover(Recovery.Survey survey) {
-    Recovery.Source source = survey.sources().getFirst();
-    Contact founder = survey.founder(source).orElseThrow();
-    CatalogueCopy copy = source.sealed() ? opened(source) : CatalogueCopy.getDefaultInstance();
-    return this.<Boolean>await(done -> recovery.refound(source, founder, copy, done));
+  /** Recovers from the source that has every change, after a {@link #survey}. */
+  boolean recover() {
+    return recoverFrom(_ -> true);
   }
 
-  private CatalogueCopy opened(Recovery.Source source) {
+  boolean recoverFrom(Predicate<Survey.Source> wanted) {
+    Survey survey = await(recovery::freeze);
+    assertThat(survey.leader()).isNull();
+    return refound(survey, survey.only(wanted).best().orElseThrow()) == Recovery.Outcome.FOUNDED;
+  }
+
+  Recovery.Outcome refound(Survey survey, Survey.Source source) {
+    Contact founder = survey.founder(source).orElseThrow();
+    CatalogueCopy copy = source.sealed() ? opened(source) : CatalogueCopy.getDefaultInstance();
+    return await(done -> recovery.refound(source, founder, copy, done));
+  }
+
+  private CatalogueCopy opened(Survey.Source source) {
     Optional<CatalogueCopy> sealed = await(done -> recovery.fetch(source, done));
     try {
       return SealedCopy.open(sealed.orElseThrow(), piece -> piece.getContent().getCiphertext());

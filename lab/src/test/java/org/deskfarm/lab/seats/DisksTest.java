@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.Recovery;
+import org.deskfarm.core.seats.Survey;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -190,7 +190,7 @@ class DisksTest {
     assertThat(answer.orElseThrow().getRefusal().getMessage()).contains("old disks");
 
     var admin = new Client(office, Identity.Role.ADMIN, office.newDisk(false));
-    Recovery.Survey survey = admin.await(admin.recovery::survey);
+    Survey survey = admin.await(admin.recovery::survey);
     assertThat(survey.leader()).isNull();
     assertThat(survey.lacksCommits(survey.sources().getFirst())).isTrue();
   }

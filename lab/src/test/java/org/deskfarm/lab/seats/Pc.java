@@ -1,6 +1,7 @@
 package org.deskfarm.lab.seats;
 
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.seats.Directory;
@@ -50,7 +51,7 @@ final class Pc {
     seats =
         new Seats(
             own, network, info, mount, mount, () -> tally = new Tally(office, own), directory);
-    network.receiveWith(directory, seats);
+    network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));
     own.execute(seats::start);
@@ -83,6 +84,33 @@ final class Pc {
 
   void moveTo(String host) {
     info = info.toBuilder().setContact(info.getContact().toBuilder().setHost(host)).build();
+  }
+
+  /** As on a real network, a laptop's word about the leader is not believed. */
+  private final class Sceptic implements Network.Receiver {
+    private final Directory directory;
+
+    Sceptic(Directory directory) {
+      this.directory = directory;
+    }
+
+    @Override
+    public void receive(Link from, Message message) {
+      if (!message.hasSeating()
+          || office.laptops().stream().noneMatch(pc -> pc.name().equals(from.remote().name()))) {
+        directory.receive(from, message);
+      }
+    }
+
+    @Override
+    public void broken(Link link) {
+      directory.broken(link);
+    }
+
+    @Override
+    public void found(Contact peer) {
+      directory.found(peer);
+    }
   }
 
   private void stop(boolean noticed) {

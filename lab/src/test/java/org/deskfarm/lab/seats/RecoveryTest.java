@@ -3,16 +3,16 @@ package org.deskfarm.lab.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Recovery;
+import org.deskfarm.core.seats.Survey;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.lab.sim.VirtualNetwork;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +27,64 @@ class RecoveryTest {
   }
 
   @Test
+  void soIsOneWhoseLeaderOnlyTheAdministratorCannotReach() {
+    Set<VirtualNetwork.Port> apart = Set.of(admin.port, office.leader().port);
+    office.network.reachability((from, to) -> !apart.contains(from) || !apart.contains(to));
+
+    assertThat(survey().leader()).isEqualTo(office.leader().name());
+  }
+
+  @Test
+  void seatsThatReturnDuringARecoveryAcknowledgeNothingThatItThenUndoes() {
+    admin.change();
+    List<Pc> away = office.followers().subList(0, 6);
+    office.pcs.stream().filter(pc -> !office.seats().contains(pc)).forEach(Pc::crash);
+    away.forEach(Pc::crash);
+    survey();
+    Survey frozen = admin.await(admin.recovery::freeze);
+    away.subList(0, 4).forEach(Pc::start);
+
+    assertThat(office.client().await(true, 20_000)).isEmpty();
+
+    assertThat(admin.refound(frozen, frozen.best().orElseThrow()))
+        .isEqualTo(Recovery.Outcome.FOUNDED);
+    assertThat(admin.change()).isEqualTo(2);
+  }
+
+  @Test
+  void aFreezeLapsesOnceTheCommandHasEnded() {
+    admin.change();
+    survey();
+    admin.await(admin.recovery::freeze);
+    admin.loop.kill();
+
+    assertThat(office.client().change()).isEqualTo(2);
+  }
+
+  /** It falls asleep with the order, or with the confirmation, on its way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void aFounderThatSleptThroughTheCommandFoundsNothingWhenItWakes(int micros) {
+    admin.change();
+    Pc sleeper = office.followers().getFirst();
+    List<Pc> others = office.pcs.stream().filter(pc -> !pc.equals(sleeper)).toList();
+    others.forEach(Pc::crash);
+    survey();
+    Survey frozen = admin.await(admin.recovery::freeze);
+    office.timeline.atMicros(office.timeline.micros() + micros, () -> sleeper.loop.freeze(false));
+    assertThat(admin.refound(frozen, frozen.best().orElseThrow()))
+        .isEqualTo(micros == 0 ? Recovery.Outcome.UNANSWERED : Recovery.Outcome.UNKNOWN);
+    others.forEach(Pc::start);
+    assertThat(office.client().change()).isEqualTo(2);
+
+    sleeper.loop.thaw();
+    office.timeline.runFor(60_000);
+
+    assertThat(office.client().change()).isEqualTo(3);
+    assertThat(office.seating().getEpoch()).isOne();
+  }
+
+  @Test
   void oneSurvivingSeatRestoresEverything() {
     admin.change();
     admin.change();
@@ -35,7 +93,7 @@ class RecoveryTest {
     office.members().stream().filter(pc -> !pc.equals(survivor)).forEach(Pc::wipe);
     office.pcs.forEach(Pc::start);
 
-    Recovery.Survey survey = survey();
+    Survey survey = survey();
     assertThat(survey.leader()).isNull();
     assertThat(survey.sources().getFirst().peer().getName()).isEqualTo(survivor.name());
     assertThat(survey.lacksCommits(survey.sources().getFirst())).isFalse();
@@ -53,7 +111,7 @@ class RecoveryTest {
     List<Pc> away = office.members();
     away.forEach(Pc::crash);
 
-    Recovery.Survey survey = survey();
+    Survey survey = survey();
     assertThat(survey.sources().getFirst().sealed()).isTrue();
     assertThat(survey.silentHolders()).hasSize(11);
     recover(survey);
@@ -64,6 +122,7 @@ class RecoveryTest {
     office.awaitFullSeats();
     assertThat(office.client().change()).isEqualTo(4);
     assertThat(office.pcs.stream().filter(pc -> pc.disk.holdsLog())).hasSize(11);
+    assertThat(away).allMatch(pc -> pc.disk.logsSetAside().size() == 1);
   }
 
   /**
@@ -149,25 +208,18 @@ class RecoveryTest {
 
   @Test
   void aUserCanNeitherSurveyNorRefound() {
-    Recovery.Source source = survey().sources().getFirst();
+    Survey.Source source = survey().sources().getFirst();
     Client user = office.client();
     assertThat(user.await(user.recovery::survey).answers()).isZero();
     assertThat(
-            user.<Boolean>await(
+            user.<Recovery.Outcome>await(
                 done ->
                     user.recovery.refound(
                         source, source.peer(), CatalogueCopy.getDefaultInstance(), done)))
-        .isFalse();
+        .isNotEqualTo(Recovery.Outcome.FOUNDED);
   }
 
   @Test
-  @KnownBug(
-      slug = "recovery_times_out_on_long_copy",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Over a link with some delay, `admin recover` from a keeper's long copy times out at"
-              + " every try.",
-      failsWith = "Expecting value to be true")
   void aLongCopyIsRecoveredOverALinkWithSomeDelay() {
     for (int change = 0; change < 2_000; change++) {
       admin.change();
@@ -180,11 +232,12 @@ class RecoveryTest {
     assertThat(admin.change()).isEqualTo(2_001);
   }
 
-  private Recovery.Survey survey() {
+  private Survey survey() {
     return admin.survey();
   }
 
-  private void recover(Recovery.Survey survey) {
-    assertThat(admin.recover(survey)).isTrue();
+  private void recover(Survey survey) {
+    assertThat(survey.leader()).isNull();
+    assertThat(admin.recover()).isTrue();
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
@@ -71,8 +72,13 @@ final class Tally implements Replica {
     return record.hasJob() ? COMMITTED : reply().build();
   }
 
+  Set<Long> callers() {
+    return serials.keySet();
+  }
+
   private Reply.Builder reply() {
-    return Reply.newBuilder().setStatus(ClusterStatus.newBuilder().setObjects(count));
+    return Reply.newBuilder()
+        .setStatus(ClusterStatus.newBuilder().setObjects(count).setFeatureLevel(1));
   }
 
   @Override

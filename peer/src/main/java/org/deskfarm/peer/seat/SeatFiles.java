@@ -51,6 +51,8 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private final ExecutorService writer = thread("seat-log");
   private final ExecutorService background = thread("seat-snapshots");
 
+  private volatile boolean failing;
+
   // Only the writer touches these.
   private @Nullable LogFile file;
   private @Nullable Compaction compaction;
@@ -95,29 +97,39 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   @Override
+  public boolean writable() {
+    return !failing && Files.isWritable(folder) && folder.toFile().getUsableSpace() > 0;
+  }
+
+  @Override
   public void append(SeatRecord record) {
     steps.add(new Append(record));
   }
 
   @Override
   public void replace(List<SeatRecord> records) {
-    swap(
-        () -> {
-          compaction = null;
-          persist(() -> install(LogFile.draft(folder, records)));
-        });
+    replace(records, false);
   }
 
   @Override
-  public void setAside() {
+  public void setAside(List<SeatRecord> records) {
+    replace(records, true);
+  }
+
+  private void replace(List<SeatRecord> records, boolean keepOld) {
     swap(
-        () ->
-            persist(
-                () -> {
-                  closeFile();
-                  LogFile.setAside(log);
-                }));
-    replace(List.of());
+        () -> {
+          compaction = null;
+          persist(
+              () -> {
+                LogFile draft = LogFile.draft(folder, records);
+                if (keepOld) {
+                  persist(this::closeFile);
+                  persist(() -> LogFile.setAside(log));
+                }
+                install(draft);
+              });
+        });
   }
 
   @Override
@@ -246,8 +258,10 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     for (int tries = 0; !writer.isShutdown(); tries++) {
       try {
         write.run();
+        failing = false;
         return;
       } catch (IOException e) {
+        failing = true;
         if (tries == 0 && !writer.isShutdown()) {
           LOG.warn(
               "Can't write the seat's log in {}, and will keep trying: {}", folder, e.toString());

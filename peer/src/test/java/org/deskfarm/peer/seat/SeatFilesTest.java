@@ -163,7 +163,7 @@ class SeatFilesTest {
     for (int number = 1; number <= 2; number++) {
       List<SeatRecord> records = records(0, number);
       write(disk -> disk.replace(records));
-      write(SeatDisk::setAside);
+      write(disk -> disk.setAside(List.of()));
     }
 
     assertThat(load(true)).isEqualTo(new Contents(Condition.INTACT, List.of()));

@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobFigures;
@@ -27,8 +28,7 @@ class KeptRunsTest {
     List<String> holders =
         requireNonNull(books.states.get(STATE)).getMapsList().stream()
             .map(map -> requireNonNull(books.holders.get(Books.objects(map).getFirst())))
-            .filter(names -> names.stream().filter(seats::contains).count() < 2)
-            .findFirst()
+            .min(Comparator.comparingLong(names -> names.stream().filter(seats::contains).count()))
             .orElseThrow();
     holders.forEach(name -> scene.office.named(name).crash());
     scene.office.runFor(5_000);

@@ -1,0 +1,61 @@
+package org.deskfarm.core.seats;
+
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.SeatMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a member's log from a leader of another branch of history. Raft would let any later term
+ * cut the log back, even to before entries that are committed.
+ */
+final class BranchGuard {
+  private final Directory directory;
+
+  /**
+   * The last client's change in a log that was found on disk, until it has been held to a leader.
+   */
+  private @Nullable Position unchecked;
+
+  private int vettedTerm;
+
+  BranchGuard(Directory directory) {
+    this.directory = directory;
+  }
+
+  void found(StoredSeat log) {
+    unchecked = log.lastChange();
+  }
+
+  void reset() {
+    unchecked = null;
+    vettedTerm = 0;
+  }
+
+  /** Whether this log is of another branch than the one that its peer follows. */
+  boolean strays(StoredSeat log, Position committed) {
+    return Lineages.partsFrom(log.lineage(), directory.seen())
+        || Lineages.partsFrom(directory.published().getLineage(), committed);
+  }
+
+  /** Whether a leader's beat or verdict shows that it lacks a commit which this peer has seen. */
+  boolean refuses(SeatMessage message) {
+    return Lineages.lacks(message.getLineage(), directory.seen());
+  }
+
+  /** Takes a leader that is not refused. Returns whether the log must be set aside first. */
+  boolean submitTo(SeatMessage message) {
+    boolean loses = unchecked != null && Lineages.lacks(message.getLineage(), unchecked);
+    unchecked = null;
+    vettedTerm = Math.max(vettedTerm, message.getTerm());
+    return loses;
+  }
+
+  /** Whether Raft's message could undo a commit, and must wait for its leader's first beat. */
+  boolean holdsBack(SeatMessage message, Position applied) {
+    long committed = Math.max(applied.getIndex(), directory.seen().getIndex());
+    return message.getTerm() > vettedTerm
+        && (message.hasSnapshotPart()
+            || (message.hasAppend()
+                && (unchecked != null || message.getAppend().getPreviousIndex() < committed)));
+  }
+}

@@ -1,0 +1,69 @@
+package org.deskfarm.core.seats;
+
+import java.util.List;
+import org.deskfarm.format.wire.CopyHead;
+import org.deskfarm.format.wire.Lineage;
+import org.deskfarm.format.wire.Position;
+
+/**
+ * Which history holds what. Seats that are restored from old disks begin a second branch, and then
+ * a later term no longer means more of the same history.
+ */
+final class Lineages {
+  private static final int REIGNS_TOLD = 16;
+
+  private Lineages() {}
+
+  static Lineage of(long epoch, List<Position> reigns) {
+    int from = Math.max(0, reigns.size() - REIGNS_TOLD);
+    return Lineage.newBuilder()
+        .setEpoch(epoch)
+        .addAllReigns(reigns.subList(from, reigns.size()))
+        .build();
+  }
+
+  /** Whether this history has the commit, or has superseded its epoch. */
+  static boolean includes(Lineage lineage, Position commit) {
+    return commit.getEpoch() == lineage.getEpoch()
+        ? includes(lineage.getReignsList(), commit)
+        : commit.getEpoch() < lineage.getEpoch();
+  }
+
+  /** A commit from before all these reigns is too old to check, and is let pass. */
+  static boolean includes(List<Position> reigns, Position commit) {
+    for (Position start : reigns.reversed()) {
+      if (start.getIndex() <= commit.getIndex()) {
+        return commit.getReign() == 0
+            ? start.getTerm() == commit.getTerm()
+            : start.getReign() == commit.getReign();
+      }
+    }
+    return reigns.isEmpty() || commit.getTerm() < reigns.getFirst().getTerm();
+  }
+
+  /**
+   * Whether a history of the commit's own epoch is without it. An older release tells no lineage.
+   */
+  static boolean lacks(Lineage lineage, Position commit) {
+    return lineage.getEpoch() == commit.getEpoch() && !includes(lineage, commit);
+  }
+
+  /** Whether it lacks the commit although its leader came no earlier, which Raft never allows. */
+  static boolean partsFrom(Lineage lineage, Position commit) {
+    return lacks(lineage, commit) && term(lineage) >= commit.getTerm();
+  }
+
+  /** Whether a log or copy holds the commit. */
+  static boolean holds(CopyHead head, Position commit) {
+    Position end = head.getPosition();
+    // A leader of an older release passes on the last lineage that it found in a label.
+    if (commit.getEpoch() != end.getEpoch() || term(head.getLineage()) < end.getTerm()) {
+      return !Positions.before(end, commit);
+    }
+    return commit.getIndex() <= end.getIndex() && includes(head.getLineage(), commit);
+  }
+
+  private static int term(Lineage lineage) {
+    return lineage.getReignsCount() == 0 ? 0 : lineage.getReignsList().getLast().getTerm();
+  }
+}

@@ -1,0 +1,194 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.core.seats.Survey;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seats that come back from backups, or are cloned, and the second history that they can begin. */
+class BranchesTest {
+  @Test
+  void aFounderRestoredFromWhenItWasAloneJoinsTheOfficeThatWentOn() {
+    var office = new Office(1, 6);
+    Pc founder = office.leader();
+    Client client = office.client();
+    client.change();
+    founder.crash();
+    office.timeline.runFor(5_000);
+    office.seeds.removeIf(seed -> !seed.getName().equals(founder.name()));
+    founder.disk = office.firstDisk;
+    founder.start();
+
+    for (int second = 0; second < 40; second++) {
+      office.timeline.runFor(1_000);
+      assertThat(client.await(false, 200).orElseThrow().hasStatus()).isTrue();
+    }
+
+    assertThat(office.client().change()).isEqualTo(2);
+    assertThat(office.members()).contains(founder);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepersKeepWhatRestoredSeatsLackAndRecoveryTakesIt(int desktops) {
+    var office = new Office(1, desktops, 4);
+    office.client().change();
+    office.timeline.runFor(2_000);
+    List<VirtualSeatDisk> backups = office.desktops().stream().map(pc -> pc.disk.image()).toList();
+    office.client().change();
+    restore(office.desktops(), backups);
+    office.desktops().forEach(Pc::start);
+
+    Reply answer = office.client().await(false, 60_000).orElseThrow();
+
+    assertThat(answer.getRefusal().getMessage()).contains("old disks");
+    office.timeline.runFor(60_000);
+    Client admin = office.admin();
+    assertThat(admin.survey().best().orElseThrow().sealed()).isTrue();
+    assertThat(admin.recover()).isTrue();
+    assertThat(admin.change()).isEqualTo(3);
+  }
+
+  @Test
+  void aLogFromABackupMakesNoMajorityWithOneThatWasOff() {
+    var office = new Office(1, 4);
+    List<Pc> early = office.followers();
+    VirtualSeatDisk backup = early.getFirst().disk.fileCopy();
+    early.getLast().crash();
+    office.client().change();
+    office.pcs.forEach(Pc::crash);
+    early.getFirst().disk = backup;
+    early.forEach(Pc::start);
+
+    assertThat(office.client().await(false, 120_000)).isEmpty();
+
+    office.pcs.forEach(Pc::start);
+    assertThat(office.client().change()).isEqualTo(2);
+  }
+
+  @Test
+  void seatsThatWereAllMovedToNewDisksCarryOn() {
+    var office = new Office(1, 5);
+    office.client().change();
+    restore(office.pcs, office.pcs.stream().map(pc -> pc.disk.fileCopy()).toList());
+    office.pcs.forEach(Pc::start);
+
+    assertThat(office.client().change()).isEqualTo(2);
+  }
+
+  @Test
+  void aCloneMakesNoMajorityOnTheFarSideOfACut() {
+    var office = new Office(1, 3);
+    Pc far = office.followers().getFirst();
+    Pc original = office.followers().getLast();
+    var clone = new Pc(office, original.info, original.disk.fileCopy());
+    clone.moveTo("elsewhere");
+    clone.start();
+    Set<VirtualNetwork.Port> side = Set.of(far.port, clone.port);
+    office.network.reachability((from, to) -> side.contains(from) == side.contains(to));
+
+    office.timeline.runFor(60_000);
+
+    assertThat(office.reigns).isEqualTo(1);
+  }
+
+  @Test
+  void aCloneThatMayNotVoteLeavesItsOriginalFreeTo() {
+    var office = new Office(1, 3);
+    Pc original = office.followers().getLast();
+    var clone = new Pc(office, original.info, original.disk.fileCopy());
+    clone.moveTo("elsewhere");
+    clone.start();
+    office.timeline.runFor(5_000);
+
+    office.leader().crash();
+
+    assertThat(office.client().await(true, 10_000)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aHistoryFromDiskImagesYieldsToTheSeatsThatHaveMore(int seed) {
+    var office = new Office(seed, 3);
+    Pc intact = forkBehindOneSeat(office);
+
+    intact.start();
+    office.timeline.runFor(10_000);
+
+    Client admin = office.admin();
+    assertThat(admin.survey().leader()).isNull();
+    assertThat(admin.recover()).isTrue();
+    assertThat(admin.change()).isEqualTo(2);
+  }
+
+  @Test
+  void historiesThatEachHaveAChangeAreLeftToTheAdministratorAndTheLoserIsKept() {
+    var office = new Office(1, 3);
+    Pc intact = forkBehindOneSeat(office);
+    office.acknowledged = 0;
+    office.client().change();
+    office.client().change();
+    office.timeline.runFor(2_000);
+    intact.start();
+    office.timeline.runFor(60_000);
+
+    Client admin = office.admin();
+    Survey survey = admin.survey();
+    assertThat(survey.leader()).isNull();
+    assertThat(survey.best()).isEmpty();
+    assertThat(survey.branches()).hasSize(2);
+
+    office.acknowledged = 0;
+    assertThat(admin.recoverFrom(source -> source.peer().getName().equals(intact.name()))).isTrue();
+    assertThat(admin.change()).isEqualTo(2);
+    office.awaitFullSeats();
+    assertThat(office.pcs).allMatch(pc -> pc.disk.logsSetAside().size() == 1);
+  }
+
+  @Test
+  void aLogWhoseLastChangeNobodyKnewToBeCommittedIsSetAsideBeforeItIsCutBack() {
+    var office = new Office(1, 3);
+    Pc intact = office.leader();
+    List<Pc> others = office.followers();
+    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.image()).toList();
+    office.client().change();
+    intact.cutPower();
+    restore(others, backups);
+    others.forEach(Pc::start);
+    office.timeline.runFor(10_000);
+
+    intact.start();
+    office.timeline.runFor(5_000);
+
+    assertThat(intact.disk.logsSetAside()).hasSize(1);
+  }
+
+  /** Two seats of three are restored from before a change, and lead while the third is off. */
+  private static Pc forkBehindOneSeat(Office office) {
+    Pc intact = office.leader();
+    List<Pc> others = office.followers();
+    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.image()).toList();
+    office.client().change();
+    office.timeline.runFor(2_000);
+    intact.crash();
+    restore(others, backups);
+    others.forEach(Pc::start);
+    office.timeline.runFor(10_000);
+    assertThat(office.reigns).isEqualTo(2);
+    return intact;
+  }
+
+  private static void restore(List<Pc> pcs, List<VirtualSeatDisk> backups) {
+    for (int number = 0; number < pcs.size(); number++) {
+      pcs.get(number).crash();
+      pcs.get(number).disk = backups.get(number);
+    }
+  }
+}
