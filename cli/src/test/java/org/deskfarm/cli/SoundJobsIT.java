@@ -52,14 +52,6 @@ final class SoundJobsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "fold_of_hot_key_runs_out_of_memory",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Under `--incremental`, a job whose combiner keeps replacing one key's text runs out of"
-              + " memory.",
-      failsWith = "ran out of memory",
-      seconds = 120)
   void foldingABusyKeyNeedsRoomOnlyForItsLatestText() throws Exception {
     Path jar =
         jar(

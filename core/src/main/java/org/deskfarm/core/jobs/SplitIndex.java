@@ -38,6 +38,9 @@ final class SplitIndex {
   /** Neighbouring splits are near each other in memory, so this many are looked up together. */
   private static final int BLOCK = 16;
 
+  /** Several maps' worth. Each task that is dealt looks through so many. */
+  private static final int MOST_HELD = 8_000;
+
   private static final long RESURVEY_MILLIS = 1_000;
 
   /** Later rounds only find what has changed, so they look up no more than this at once. */
@@ -153,17 +156,26 @@ final class SplitIndex {
   }
 
   /**
-   * The pending splits that a peer holds, those with the fewest other holders on its floor first.
+   * Some pending splits that a peer holds, those with the fewest other holders on its floor first.
    */
   IntList heldBy(String peer, Backlog backlog) {
     // A peer that has come since the last round needn't wait for this one to end.
     Round round = current.held.containsKey(peer) ? current : next;
     IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());
-    listed.removeIf((int entry) -> backlog.pending(split(entry)) == 0);
     if (round.sorted.add(peer)) {
       listed.unstableSort(null);
     }
-    return IntArrayList.toList(listed.intStream().map(SplitIndex::split));
+    IntList pending = new IntArrayList();
+    int seen = 0;
+    for (; seen < listed.size() && pending.size() < MOST_HELD; seen++) {
+      int entry = listed.getInt(seen);
+      if (backlog.pending(split(entry)) != 0) {
+        listed.set(pending.size(), entry);
+        pending.add(split(entry));
+      }
+    }
+    listed.removeElements(pending.size(), seen);
+    return pending;
   }
 
   /** Splits that can be neither read nor rebuilt. */

@@ -19,13 +19,18 @@ final class Headroom {
   private final Loop loop;
   private long refusedSize;
   private long refusedUntil = Long.MIN_VALUE;
+  private long exhaustedUntil = Long.MIN_VALUE;
 
   Headroom(Loop loop) {
     this.loop = loop;
   }
 
-  /** No three disks had room for an object of this size. */
-  void refused(long size) {
+  /**
+   * No three present disks had room for an object of this size. If {@code lasting}, the absent ones
+   * wouldn't make up three either.
+   */
+  void refused(long size, boolean lasting) {
+    exhaustedUntil = lasting ? loop.now() + REFUSAL_MILLIS : exhaustedUntil;
     refusedSize = Math.max(loop.now() < refusedUntil ? refusedSize : 0, size);
     refusedUntil = loop.now() + REFUSAL_MILLIS;
   }
@@ -43,9 +48,12 @@ final class Headroom {
     return member.freeBytes() < low ? (long) halfway - member.freeBytes() : 0;
   }
 
-  /** Whether a write was refused lately, or evictions have failed to free most disks. */
+  /**
+   * Whether a write was lately refused for lasting want of room, or evictions have failed to free
+   * most disks.
+   */
   boolean exhausted(List<Member> present) {
-    return loop.now() < refusedUntil
+    return loop.now() < exhaustedUntil
         || 2 * present.stream().filter(member -> shortfall(member) > 0).count() > present.size();
   }
 

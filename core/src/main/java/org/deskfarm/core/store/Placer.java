@@ -239,7 +239,7 @@ final class Placer {
     long avoided = present.stream().filter(member -> avoid.contains(member.name())).count();
     boolean forRoom = full > 0 && present.size() >= COPIES;
     if (forRoom) {
-      headroom.refused(request.getSize());
+      headroom.refused(request.getSize(), peers.members() - full < COPIES);
     }
     return new Refused(
         forRoom ? FULL : UNAVAILABLE,

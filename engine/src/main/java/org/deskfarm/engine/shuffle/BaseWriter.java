@@ -63,6 +63,7 @@ public final class BaseWriter {
           more && fold != null && hasKeyOfTotal(records);
           more = records.next()) {
         fold.fold(total, records);
+        total.dropStaleText();
       }
       emit();
       context.alive();

@@ -8,6 +8,8 @@ import org.deskfarm.format.scan.Words;
  * holds its offset and length in one shared array of bytes.
  */
 public final class Rows {
+  private static final int STALE_TEXT_BYTES = 1 << 16;
+
   final int width;
   final int keyFields;
   final boolean[] isText;
@@ -63,6 +65,23 @@ public final class Rows {
     } else {
       System.arraycopy(bytes, offset, text, offset(cell), length);
       columns[field][row] = textCell(offset(cell), length);
+    }
+  }
+
+  /**
+   * For a single row: frees the texts that {@link #replaceText} has left behind, once they are
+   * many.
+   */
+  void dropStaleText() {
+    if (textSize < STALE_TEXT_BYTES
+        || textSize < 2L * Arrays.stream(textFields).map(field -> length(cell(0, field))).sum()) {
+      return;
+    }
+    byte[] stale = Arrays.copyOf(text, textSize);
+    textSize = 0;
+    for (int field : textFields) {
+      long cell = cell(0, field);
+      setText(0, field, stale, offset(cell), length(cell));
     }
   }
 

@@ -40,13 +40,6 @@ class ManyJobsTest {
 
   /** Allocation stands for the leader's work, since it doesn't depend on the machine's load. */
   @Test
-  @KnownBug(
-      slug = "million_maps_stall_coordinator",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "One job of very many maps slows the coordinator for everyone, so that `ls` takes"
-              + " seconds.",
-      failsWith = "bytes allocated to deal 200 maps")
   void dealingAMapCostsNoMoreInAHugeJob() {
     long inASmallJob = costOfDealing(5_000);
 

@@ -99,13 +99,6 @@ class StuckJobsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "one_full_disk_ends_retry",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "One full disk and one refused write throw away the kept work of failed jobs, so `job"
-              + " retry` is refused.",
-      failsWith = "given up to make room")
   void oneFullDiskDoesNotCostAFailedJobItsWork() {
     var scene = new Scene(1, 5);
     long job = scene.submit(scene.job(Code.Kind.HUNGRY, 500, 2));
