@@ -149,13 +149,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_dotted_column_decodes_all",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A job that asks for one Parquet column with a dot in its name decodes them all, and can"
-              + " run out of memory.",
-      failsWith = "bytes allocated")
   void aDottedColumnCostsNoMoreThanAnother() throws IOException {
     // The first reading also loads classes.
     var _ = bytesAllocatedToRead("paid");
