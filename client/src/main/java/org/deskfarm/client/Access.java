@@ -126,9 +126,15 @@ public final class Access {
     ask(AccessRequest.newBuilder().setQuarantine(change));
   }
 
-  /** How many of the peer's objects don't yet have three copies on peers that stay. */
+  /** How many of the peer's objects don't yet have three sound copies on peers that stay. */
   public long stillNeeded(String peer) throws IOException, InterruptedException {
     return ask(AccessRequest.newBuilder().setRelianceOn(peer)).getReliance().getShortOfCopies();
+  }
+
+  /** Has other copies of these peers' objects read, and says how many are still to be. */
+  public long unreadElsewhere(List<String> peers) throws IOException, InterruptedException {
+    var request = AccessRequest.newBuilder().setRelianceOn("").addAllToRevoke(peers);
+    return ask(request).getReliance().getUnread();
   }
 
   public List<Holder> holders() throws IOException, InterruptedException {

@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {ServiceCommands.Install.class, ServiceCommands.Uninstall.class},
     description = "Join or run this PC; list, drain or revoke any.")
 public final class PeerCommand extends AccessCommand {
-  private static final Duration DRAIN_POLL = Duration.ofSeconds(1);
+  private static final Duration DRAIN_POLL = Duration.ofMillis(500);
   private static final int LONGEST_TOKEN = 20_000;
 
   @Command(
@@ -131,7 +131,8 @@ public final class PeerCommand extends AccessCommand {
           for (long left; (left = access.stillNeeded(name)) > 0; Thread.sleep(DRAIN_POLL)) {
             if (left != told) {
               terminal()
-                  .message(Units.count(left, "object") + " to go before each has 3 other copies");
+                  .message(
+                      Units.count(left, "object") + " to go before each has 3 other sound copies");
               told = left;
             }
           }
@@ -187,9 +188,23 @@ public final class PeerCommand extends AccessCommand {
       }
       for (int from = 0; from < names.size(); from += PrincipalRegistry.REVOKED_AT_ONCE) {
         int to = Math.min(names.size(), from + PrincipalRegistry.REVOKED_AT_ONCE);
+        if (!force) {
+          awaitReading(access, names.subList(from, to));
+        }
         access.revokePeers(names.subList(from, to), force);
         terminal().message("Revoked " + String.join(", ", names.subList(from, to)));
       }
+    }
+  }
+
+  /** A copy that has rotted unread would hide that these peers have the only one. */
+  private void awaitReading(Access access, List<String> names)
+      throws IOException, InterruptedException {
+    for (int polls = 0; access.unreadElsewhere(names) > 0; polls++) {
+      if (polls == 1) {
+        terminal().message("Checking that their data is sound elsewhere; --force doesn't wait");
+      }
+      Thread.sleep(DRAIN_POLL);
     }
   }
 }

@@ -103,15 +103,15 @@ final class Batch {
       }
       if (!patience.pause()) {
         Part first = missing.getFirst();
-        throw new IOException(whyMissing(first, transfers.locate(List.of(first.id()))));
+        throw whyMissing(first, transfers.locate(List.of(first.id())));
       }
     }
   }
 
-  private static String whyMissing(Part part, Locations known) {
+  private static IOException whyMissing(Part part, Locations known) {
     String path = part.file().getPath();
     if (known.getLocationsCount() == 0) {
-      return path + " was discarded while it was being read";
+      return new IOException(path + " was discarded while it was being read");
     }
     Location location = known.getLocations(0);
     List<String> holders =
@@ -120,7 +120,10 @@ final class Batch {
             .toList();
     String chunk = path + " can't be read now: its chunk at byte " + part.chunk().getOffset();
     return holders.isEmpty()
-        ? chunk + " has no sound copy on any PC; see `deskfarm fsck`"
-        : chunk + " is only on PCs that are absent or don't answer: " + String.join(", ", holders);
+        ? new ChunkLost(chunk + " has no sound copy on any PC; see `deskfarm fsck`")
+        : new IOException(
+            chunk
+                + " is only on PCs that are absent or don't answer: "
+                + String.join(", ", holders));
   }
 }

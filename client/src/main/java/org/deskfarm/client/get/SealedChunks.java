@@ -72,7 +72,7 @@ final class SealedChunks {
         at += length;
       }
     } catch (DamagedObjectException e) {
-      throw new IOException(part.file().getPath() + " is damaged: " + e.getMessage(), e);
+      throw new ChunkLost(part.file().getPath() + " is damaged: " + e.getMessage());
     }
   }
 }

@@ -144,11 +144,9 @@ public final class Authorizer {
       }
       case REVOKE_PEERS -> remove(request.getRevokePeers().getNamesList(), call, logged);
       case RENEW -> log.read(() -> renew(call));
-      case RELIANCE_ON ->
-          read(call, reply -> reply.setReliance(departures.reliance(request.getRelianceOn())));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case QUARANTINE, RAISE_FEATURE_LEVEL, KIND_NOT_SET ->
+      case QUARANTINE, RELIANCE_ON, RAISE_FEATURE_LEVEL, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");
     }
   }

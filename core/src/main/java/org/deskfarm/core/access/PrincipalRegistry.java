@@ -78,7 +78,7 @@ public final class PrincipalRegistry {
           revokePeers(
               change.getRevokePeers().getNamesList(), change.getRevokePeers().getForce(), now);
       case GRANT_PRIORITY -> grant(change.getGrantPriority());
-      case DRAIN -> catalogue.departures().drain(change.getDrain());
+      case DRAIN -> drain(change.getDrain());
       default -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
@@ -207,6 +207,14 @@ public final class PrincipalRegistry {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
     }
     bar(target, now);
+  }
+
+  /** Nothing would end the drain of a revoked name, and the next PC to take it would inherit it. */
+  private void drain(String name) {
+    if (catalogue.rules().atLeast(2) && isRevoked(new Identity(Role.PEER, name))) {
+      throw new Refused(NOT_FOUND, name + " has been drained or revoked already");
+    }
+    catalogue.departures().drain(name);
   }
 
   private void revokePeers(List<String> names, boolean force, long now) {

@@ -26,6 +26,7 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.seats.Stake;
 import org.deskfarm.core.store.Rules;
 import org.deskfarm.core.store.StoreLeader;
+import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
@@ -274,6 +275,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
                           }));
       if (access.hasQuarantine()) {
         quarantine.handle(access.getQuarantine(), this, logged);
+      } else if (access.hasRelianceOn()) {
+        read(
+            () ->
+                Reply.newBuilder()
+                    .setAccess(AccessReply.newBuilder().setReliance(store.reliance(access))));
       } else {
         authorizer.handle(access, this, logged);
       }

@@ -8,8 +8,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -35,7 +37,7 @@ public final class Catalogue implements JobStorage {
   final Peers peers = new Peers(clock);
   final AvailabilityHistory habits = new AvailabilityHistory(clock, peers);
   final ObjectTable objects = new ObjectTable(peers);
-  final Holdings holdings = new Holdings(objects, peers, leases);
+  final Holdings holdings = new Holdings(objects, peers, leases, rules);
   private final FrozenInputs inputs = new FrozenInputs(holdings);
   private final Trash trash = new Trash(rules, clock, holdings, inputs);
   final Namespace names = new Namespace(rules, clock, trash);
@@ -382,7 +384,9 @@ public final class Catalogue implements JobStorage {
     trash.expire();
     code.expire();
     puts.expire();
-    holdings.groups.regroup();
-    holdings.groups.widen();
+    Set<Long> read = Set.copyOf(passed.getSoundGroupsList());
+    Predicate<Group> sound = group -> !rules.atLeast(2) || read.contains(group.key());
+    holdings.groups.regroup(sound);
+    holdings.groups.widen(sound);
   }
 }

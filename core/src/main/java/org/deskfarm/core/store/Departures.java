@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Reliance;
 
 /** Takes peers out of the store for good. */
 public final class Departures {
@@ -49,22 +48,6 @@ public final class Departures {
       throw new Refused(UNAVAILABLE, "three copies need three other peers; join more first");
     }
     peer.info = peer.info.toBuilder().setDraining(true).build();
-  }
-
-  /** Parity isn't counted: it is rebuilt once the peer has gone. */
-  public Reliance reliance(String name) {
-    var reliance = Reliance.newBuilder();
-    Peer peer = catalogue.peers.named(name);
-    ObjectTable table = catalogue.objects;
-    for (long id : peer == null ? new long[0] : table.objectsOf(peer)) {
-      if (table.kind(id) != Kind.PARITY && table.holds(id) > 0) {
-        List<Peer> holders = table.holders(id);
-        if (holders.stream().filter(Peer::stays).count() < COPIES) {
-          reliance.setShortOfCopies(reliance.getShortOfCopies() + 1);
-        }
-      }
-    }
-    return reliance.build();
   }
 
   /** Counts the peers' copies as lost, so that repair begins at once. */

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 /**
- * Keeps the disks within {@link Layout#DISK_LIMIT} copies' worth of the data. The last of that room
- * is for what has nothing else to fall back on, and of that for what is about to be read.
+ * Keeps the disks within {@link Layout#DISK_LIMIT} copies' worth of the data, but for the copies
+ * that guard against a loss. The last of that room is for what is about to be read.
  */
 final class DiskLimit {
   /** In copies' worth: what covered rescues and moves leave, and the most that results reserve. */
@@ -36,10 +36,15 @@ final class DiskLimit {
       // The room that map output leaves unused would be gone when its job ends.
       return false;
     }
-    // A full list of holders drops the one that has been away longest.
+    // A full list of holders drops the one that has been away longest, or one that is draining.
+    boolean vital = need.urgent() || need == Need.LOST_COPY;
     if (table.copies(id) == ObjectTable.MAX_HOLDERS
-        && !(need.urgent() && table.anyHolder(id, holder -> holder.away))) {
+        && !(vital && table.anyHolder(id, holder -> holder.away || !holder.stays()))) {
       return false;
+    }
+    if (vital && need != Need.THIN_COVER) {
+      // The limit charges for the copies of absent peers, whose disks may be gone.
+      return true;
     }
     if (table.kind(id) == Kind.CODE) {
       // Its own six copies leave a store of little else no room, and no job can do without it.

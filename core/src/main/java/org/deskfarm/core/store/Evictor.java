@@ -22,6 +22,7 @@ final class Evictor {
   private final Headroom headroom;
   private final PendingRepairs underway;
   private final Trimmer trimmer;
+  private final GroupChecks groupChecks;
   private final Function<Member, Reconciler> reconcilers;
 
   Evictor(
@@ -30,12 +31,14 @@ final class Evictor {
       Headroom headroom,
       PendingRepairs underway,
       Trimmer trimmer,
+      GroupChecks groupChecks,
       Function<Member, Reconciler> reconcilers) {
     this.table = table;
     this.members = members;
     this.headroom = headroom;
     this.underway = underway;
     this.trimmer = trimmer;
+    this.groupChecks = groupChecks;
     this.reconcilers = reconcilers;
   }
 
@@ -57,7 +60,6 @@ final class Evictor {
   private void evict(Member member, long now) {
     member.evictedAt = now;
     member.reportsSinceEviction = 0;
-    Reconciler reconciler = reconcilers.apply(member);
     long shortfall = headroom.shortfall(member);
     long[] held = table.objectsOf(member.peer);
     Map<Group, Boolean> needless = new HashMap<>();
@@ -77,12 +79,30 @@ final class Evictor {
           shortfall -= table.size(id);
           trimmer.trim(member, id, keepers, begin(member, id));
         } else if (parity
-            && needless.computeIfAbsent(requireNonNull(table.group(id)), this::needsNoParity)) {
+            && needless.computeIfAbsent(
+                requireNonNull(table.group(id)),
+                group -> needsNoParity(group) && groupChecks.haveRoom(group))) {
           shortfall -= table.size(id);
-          reconciler.dropParity(id, begin(member, id));
+          dropParity(member, id, begin(member, id));
         }
       }
     }
+  }
+
+  private void dropParity(Member member, long id, Runnable done) {
+    Group group = requireNonNull(table.group(id));
+    groupChecks.check(
+        group,
+        sound -> {
+          if (sound
+              && needsNoParity(group)
+              && member.reconciled
+              && reconcilers.apply(member).canTrim()) {
+            reconcilers.apply(member).dropParity(id, done);
+          } else {
+            done.run();
+          }
+        });
   }
 
   /** Whether these copies are enough for the promise, and leave nothing to rescue. */

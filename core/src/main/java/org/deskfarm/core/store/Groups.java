@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.GroupFact;
@@ -20,7 +22,7 @@ import org.deskfarm.format.wire.StoreFact;
 
 /** Which chunks share parity: how groups are planned, planned again and dissolved. */
 final class Groups {
-  private static final int WIDENED_AT_ONCE = 64;
+  static final int PLANNED_AT_ONCE = 64;
 
   private final ObjectTable table;
   private final Peers peers;
@@ -60,27 +62,40 @@ final class Groups {
    * Gives the survivors of broken groups new parity, which frees the dead chunks. A group whose
    * survivors are short of copies waits, since it may be what can still rebuild them.
    */
-  void regroup() {
-    replan(
-        broken.values().stream()
-            .filter(group -> survivors(group).allMatch(this::safeWithoutParity))
-            .toList());
+  void regroup(Predicate<Group> sound) {
+    replan(mendable().filter(sound).toList());
   }
 
   /**
    * Regroups what the cluster has outgrown. Chunks have only their copies until the new parity is
    * built, so it takes a few groups at a time, and none that a job reads or that has holders away.
    */
-  void widen() {
+  void widen(Predicate<Group> sound) {
+    replan(outgrown().stream().filter(sound).toList());
+  }
+
+  /** What {@link #regroup} and {@link #widen} would take now, if it were found sound. */
+  List<Group> dueForPlanning() {
+    return Stream.concat(outgrown().stream(), mendable()).toList();
+  }
+
+  boolean isBroken(Group group) {
+    return broken.containsKey(group.key());
+  }
+
+  private Stream<Group> mendable() {
+    return broken.values().stream()
+        .filter(group -> survivors(group).allMatch(this::safeWithoutParity));
+  }
+
+  private List<Group> outgrown() {
     int width = Layout.width(peers.members());
     List<Group> outgrown =
         narrow.values().stream()
             .filter(group -> group.widthLimit < width && group.data().allMatch(this::atRest))
-            .limit(WIDENED_AT_ONCE)
+            .limit(PLANNED_AT_ONCE)
             .toList();
-    if (!outgrown.isEmpty() && newestParityIsBuilt()) {
-      replan(outgrown);
-    }
+    return outgrown.isEmpty() || newestParityIsBuilt() ? outgrown : List.of();
   }
 
   /** Plans parity for what was committed while the cluster was too small to have any. */
@@ -188,7 +203,7 @@ final class Groups {
 
   private boolean newestParityIsBuilt() {
     return groups.descendingMap().values().stream()
-        .limit(WIDENED_AT_ONCE)
+        .limit(PLANNED_AT_ONCE)
         .allMatch(group -> group.parity().allMatch(id -> table.copies(id) > 0));
   }
 

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
@@ -28,12 +29,14 @@ final class Holdings {
 
   private final ObjectTable table;
   private final Peers peers;
+  private final Rules rules;
   final Groups groups;
   final DeferredWork deferred;
   private long repairBytes;
   private @Nullable Watcher watcher;
 
-  Holdings(ObjectTable table, Peers peers, Leases leases) {
+  Holdings(ObjectTable table, Peers peers, Leases leases, Rules rules) {
+    this.rules = rules;
     this.table = table;
     this.peers = peers;
     groups = new Groups(table, peers, leases, this::changed, this::discard);
@@ -181,6 +184,7 @@ final class Holdings {
       table.holders(id).stream()
           .filter(holder -> holder.away)
           .min(Comparator.comparingLong(holder -> holder.awaySince))
+          .or(() -> displacedBy(peer, id))
           .ifPresent(holder -> table.dropCopy(id, holder));
     }
     table.addCopy(id, peer);
@@ -188,6 +192,13 @@ final class Holdings {
       table.setDamaged(id, false);
     }
     changed(id);
+  }
+
+  /** Or holders that are being drained could leave no place for the copies that they wait for. */
+  private Optional<Peer> displacedBy(Peer peer, long id) {
+    return rules.atLeast(2) && peer.stays()
+        ? table.holders(id).stream().filter(holder -> !holder.stays()).findFirst()
+        : Optional.empty();
   }
 
   private void lose(long id, Peer peer) {

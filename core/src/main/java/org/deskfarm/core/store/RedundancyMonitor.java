@@ -203,10 +203,22 @@ final class RedundancyMonitor {
       present = counted(holders, members::here);
     }
     Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
+    if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
+      return Need.LOST_COPY;
+    }
     if (need != null || !committed) {
       return need;
     }
     return overdrawn(id, present) ? Need.SURPLUS : misplacement(id, demand, holders, present);
+  }
+
+  /** A drain or a purge waits for copies that can be read, and absent holders may take days. */
+  private boolean holdsUpARemoval(long id, int present) {
+    Group group = table.group(id);
+    boolean awaited =
+        (present < COPIES && table.anyHolder(id, holder -> !holder.stays()))
+            || (present == 0 && group != null && catalogue.holdings.groups.isBroken(group));
+    return awaited && (present > 0 || locator.rebuildable(id));
   }
 
   private static int counted(List<Peer> holders, Predicate<Peer> test) {

@@ -63,6 +63,8 @@ final class Repairer {
   final PendingRepairs underway;
   final Witnesses witnesses;
   final Trimmer trimmer;
+  final Regrouper regrouper;
+  final Handovers handovers;
   private final Evictor evictor;
   private final Demands demands;
   private final DiskLimit diskLimit;
@@ -95,7 +97,11 @@ final class Repairer {
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     witnesses = new Witnesses(loop, table, members);
     trimmer = new Trimmer(catalogue, witnesses, reconcilers);
-    evictor = new Evictor(table, members, placer.headroom, underway, trimmer, reconcilers);
+    var groupChecks = new GroupChecks(table, witnesses);
+    regrouper = new Regrouper(catalogue, groupChecks);
+    handovers = new Handovers(loop, catalogue, members, locator, witnesses);
+    evictor =
+        new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
   }
@@ -139,6 +145,8 @@ final class Repairer {
     underway.giveUpOnHopeless();
     witnesses.giveUpOnHopeless();
     evictor.tick(now);
+    regrouper.tick();
+    handovers.tick();
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
     demands.tick(now);

@@ -123,7 +123,8 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   void logIfChanged(String name) {
     Session session = sessionManager.session(name);
     Peer peer = catalogue.peers.named(name);
-    if (session == null || (peer != null && !peer.away && peer.info.equals(session.info()))) {
+    if (session == null
+        || (peer != null && !peer.away && !peer.lost && peer.info.equals(session.info()))) {
       return;
     }
     recorder.append(

@@ -16,11 +16,13 @@ import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.AbortPut;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
@@ -144,6 +146,9 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     if (unloggedMillis >= CLOCK_STEP_MILLIS || catalogue.holdings.deferred.pending()) {
       logTime();
       abortSilentPutsIfFull();
+      replicaReports.repairer.regrouper.look();
+    } else if (replicaReports.repairer.regrouper.hasBatch()) {
+      logTime();
     }
   }
 
@@ -179,6 +184,13 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
                 .thenComparingDouble(this::absence))
         .map(Session::info)
         .toList();
+  }
+
+  public Reliance reliance(AccessRequest request) {
+    Handovers handovers = replicaReports.repairer.handovers;
+    return request.getToRevokeCount() > 0
+        ? handovers.ofRevoked(request.getToRevokeList())
+        : handovers.ofDraining(request.getRelianceOn());
   }
 
   /** How many peers that may hold a seat are present or away. */
@@ -335,6 +347,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         TimePassed.newBuilder()
             .setMillis(unloggedMillis)
             .addAllAway(away)
+            .addAllSoundGroups(replicaReports.repairer.regrouper.takeBatch())
             .addAllRead(demands.takeUnloggedReads());
     unloggedMillis = 0;
     // One of them may be back before the record is applied.

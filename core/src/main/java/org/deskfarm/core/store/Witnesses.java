@@ -32,7 +32,10 @@ final class Witnesses {
   private final Loop loop;
   private final ObjectTable table;
   private final Members members;
-  private final Long2ObjectMap<Reading> readings = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Each object's, oldest first, which is the order in which a holder answers. */
+  private final Long2ObjectMap<List<Reading>> readings = new Long2ObjectLinkedOpenHashMap<>();
+
   boolean shuffling;
 
   Witnesses(Loop loop, ObjectTable table, Members members) {
@@ -59,16 +62,9 @@ final class Witnesses {
             .allMatch(reader -> reader.verifyingUntil <= loop.now() + BOOKED_AHEAD_MILLIS);
   }
 
-  boolean areReading(long id) {
-    return readings.containsKey(id);
-  }
-
-  /**
-   * {@code verdict} hears once whether every reader found its copy sound. It is false at once if
-   * there are no readers, or if the object is being read already.
-   */
+  /** {@code verdict} hears once whether there were readers, and each found its copy sound. */
   void read(long id, List<Member> readers, Consumer<Boolean> verdict) {
-    if (readers.isEmpty() || areReading(id)) {
+    if (readers.isEmpty()) {
       verdict.accept(false);
       return;
     }
@@ -79,15 +75,19 @@ final class Witnesses {
       readBy = Math.max(readBy, reader.verifyingUntil);
       reader.session.order(StoreOrder.newBuilder().setVerify(id).build());
     }
-    readings.put(id, new Reading(id, new ArrayList<>(readers), readBy + PATIENCE_MILLIS, verdict));
+    readings
+        .computeIfAbsent(id, _ -> new ArrayList<>())
+        .add(new Reading(id, new ArrayList<>(readers), readBy + PATIENCE_MILLIS, verdict));
   }
 
   void answered(Member reader, long id, boolean sound) {
-    Reading reading = readings.get(id);
-    if (reading != null
-        && reading.awaited.remove(reader)
-        && (!sound || reading.awaited.isEmpty())) {
-      end(reading, sound);
+    for (Reading reading : readings.getOrDefault(id, List.of())) {
+      if (reading.awaited.remove(reader)) {
+        if (!sound || reading.awaited.isEmpty()) {
+          end(reading, sound);
+        }
+        return;
+      }
     }
   }
 
@@ -95,6 +95,7 @@ final class Witnesses {
   void giveUpOnHopeless() {
     long now = loop.now();
     readings.values().stream()
+        .flatMap(List::stream)
         .filter(
             each -> each.deadline < now || !each.awaited.stream().allMatch(one -> one.reconciled))
         .toList()
@@ -102,7 +103,11 @@ final class Witnesses {
   }
 
   private void end(Reading reading, boolean sound) {
-    readings.remove(reading.id);
+    List<Reading> ofObject = readings.get(reading.id);
+    ofObject.remove(reading);
+    if (ofObject.isEmpty()) {
+      readings.remove(reading.id);
+    }
     reading.verdict.accept(sound);
   }
 }

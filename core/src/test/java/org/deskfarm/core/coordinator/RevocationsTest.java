@@ -10,6 +10,7 @@ import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,5 +38,18 @@ class RevocationsTest {
             "",
             "the coordinator needs 3's seat; first start or join more desktops",
             "the coordinator needs 4's seat; first start or join more desktops");
+  }
+
+  @Test
+  void aRevokedNameIsNotLeftDrainingForItsNextHolder() {
+    var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
+    seat.have(ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
+    var revoke =
+        AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setPeer(true).setName("4"));
+    seat.have(ADMIN, Request.newBuilder().setAccess(revoke));
+
+    var drain = Request.newBuilder().setAccess(AccessRequest.newBuilder().setDrain("4"));
+
+    assertThat(seat.ask(ADMIN, drain).getRefusal().getMessage()).contains("revoked already");
   }
 }

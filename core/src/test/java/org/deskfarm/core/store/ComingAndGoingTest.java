@@ -19,32 +19,6 @@ import org.junit.jupiter.api.Test;
 /** The store after drains, revocations, absences and recoveries. */
 class ComingAndGoingTest {
   @Test
-  @KnownBug(
-      slug = "drains_hang_on_eight_holders",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Draining several PCs at once never ends if six of them hold one object, as they do any"
-              + " job's code.",
-      failsWith = "objects that the drain waits for")
-  void sixHoldersOfOneObjectCanBeDrainedTogether() {
-    var office = new FakeOffice(14, 1);
-    List<FakePeer> going = office.peers.subList(0, 6);
-    office.publish("/code", 1, _ -> going);
-
-    going.forEach(peer -> office.catalogue.departures().drain(peer.name));
-    office.run(300_000);
-
-    assertThat(office.catalogue.departures().reliance("0").getShortOfCopies())
-        .as("objects that the drain waits for")
-        .isZero();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "quick_rejoin_stays_lost",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "A revoked PC that joins again within seconds stays `lost`, and stores nothing.",
-      failsWith = "the members")
   void aRevokedPcThatJoinsAgainAtOnceIsAMember() {
     var office = new FakeOffice(4, 1);
     FakePeer pc = office.peer("3");
@@ -59,13 +33,6 @@ class ComingAndGoingTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "purge_waits_for_absent_neighbour",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "`rm --purge` frees nothing while the holders of another file that shares its parity are"
-              + " away.",
-      failsWith = "present PCs that still have the purged file")
   void aPurgedFileLeavesThePresentPcsWhileItsNeighboursHoldersAreAway() {
     var office = new FakeOffice(12, 1);
     int lease = office.begin(BeginPut.newBuilder().setPath("/day")).getLease();

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Purpose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeparturesTest {
   @Test
@@ -19,5 +23,80 @@ class DeparturesTest {
     assertThat(departures.members()).hasSize(12);
     departures.dismiss(holders, true);
     assertThat(departures.members()).hasSize(12 - holders.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aDrainEndsOnlyWithThreeSoundCopiesElsewhere(int rotten) {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.peers.subList(1, 1 + rotten).forEach(peer -> peer.rotten.add(id));
+
+    drain(office, office.peer("0"));
+
+    assertThat(stillNeeded(office, office.peer("0"))).isZero();
+    assertThat(office.peers.subList(1, 4)).allMatch(peer -> peer.canRead(id));
+  }
+
+  @Test
+  void aDrainDoesNotWaitForAbsentHoldersNorCountOnThem() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    List<FakePeer> holders = office.holders(id);
+    holders.subList(2, 5).forEach(FakePeer::wipe);
+
+    drain(office, holders.getFirst());
+
+    assertThat(stillNeeded(office, holders.getFirst())).isZero();
+    assertThat(office.holders(id)).hasSize(1 + 3);
+  }
+
+  @Test
+  void aDrainWaitsForAHolderThatDoesNotAnswer() {
+    var office = new FakeOffice(4, 1);
+    office.putProtected("/claims", 1);
+    office.peer("3").answersVerify = false;
+    drain(office, office.peer("0"));
+    assertThat(stillNeeded(office, office.peer("0"))).isOne();
+
+    office.peer("3").answersVerify = true;
+    assertThat(stillNeeded(office, office.peer("0"))).isZero();
+  }
+
+  @Test
+  void allSixHoldersOfAJobsCodeCanBeDrainedAtOnce() {
+    var office = new FakeOffice(14, 1);
+    List<FakePeer> six = office.peers.subList(0, 6);
+    long id = office.store(Purpose.CODE, six);
+
+    six.forEach(peer -> drain(office, peer));
+
+    assertThat(six).allMatch(peer -> stillNeeded(office, peer) == 0);
+    assertThat(office.holders(id)).filteredOn(peer -> !six.contains(peer)).hasSizeBetween(3, 6);
+  }
+
+  @Test
+  void aRevocationIsRefusedIfTheOtherCopiesHaveRotted() {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.peers.subList(2, 4).forEach(peer -> peer.rotten.add(id));
+    List<String> leaving = List.of("0", "1");
+
+    var question = AccessRequest.newBuilder().addAllToRevoke(leaving);
+    assertThat(office.awaitHandover(question, 60_000).getUnread()).isZero();
+
+    assertThatThrownBy(() -> office.catalogue.departures().dismiss(leaving, false))
+        .hasMessageContaining("every copy of 1 objects");
+  }
+
+  private static void drain(FakeOffice office, FakePeer peer) {
+    office.catalogue.departures().drain(peer.name);
+    peer.info = peer.info.toBuilder().setDraining(true).build();
+  }
+
+  private static long stillNeeded(FakeOffice office, FakePeer peer) {
+    var question = AccessRequest.newBuilder().setRelianceOn(peer.name);
+    return office.awaitHandover(question, 120_000).getShortOfCopies();
   }
 }

@@ -20,6 +20,7 @@ import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
@@ -41,6 +42,7 @@ import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
@@ -270,6 +272,17 @@ final class FakeOffice {
             .setRemove(Remove.newBuilder().setPath(path).setRecursive(true).setPurge(true)));
   }
 
+  /** Asks as often as the command does, until nothing is left or the time is up. */
+  Reliance awaitHandover(AccessRequest.Builder question, long millis) {
+    for (long waited = 0; ; waited += 500) {
+      Reliance left = leader().reliance(question.build());
+      if (waited >= millis || left.getShortOfCopies() + left.getUnread() == 0) {
+        return left;
+      }
+      run(500);
+    }
+  }
+
   FsckReport fsck() {
     return ask(StoreRequest.newBuilder().setFsck(Fsck.getDefaultInstance())).getFsck();
   }
@@ -305,7 +318,7 @@ final class FakeOffice {
   byte @Nullable [] read(long id, List<Contact> sources) {
     return sources.stream()
         .map(source -> peer(source.getName()))
-        .filter(peer -> peer.up && peer.disk.containsKey(id))
+        .filter(peer -> peer.up && peer.canRead(id))
         .findFirst()
         .map(peer -> peer.disk.get(id))
         .orElse(null);

@@ -140,15 +140,20 @@ final class FakePeer {
     }
   }
 
+  /** Rot is found out when a copy is read. */
+  boolean canRead(long id) {
+    if (rotten.remove(id)) {
+      damage(id);
+    }
+    return disk.containsKey(id);
+  }
+
   private void verify(long id) {
     if (!answersVerify) {
       return;
     }
-    if (rotten.remove(id)) {
-      damage(id);
-    }
     var answer = StoreEvent.newBuilder();
-    report(List.of((disk.containsKey(id) ? answer.setSound(id) : answer.setUnsound(id)).build()));
+    report(List.of((canRead(id) ? answer.setSound(id) : answer.setUnsound(id)).build()));
   }
 
   private void finish(Acquire order) {

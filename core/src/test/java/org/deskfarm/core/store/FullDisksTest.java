@@ -87,6 +87,23 @@ class FullDisksTest {
     assertThat(office.orders).anyMatch(given -> given.order().hasDelete());
   }
 
+  @Test
+  void parityStaysUntilAChunkWhoseCopiesHaveRottedIsRebuilt() {
+    List<Long> claims = office.putProtected("/claims", 100);
+    long id = claims.getFirst();
+    office.peers.forEach(peer -> peer.diskBytes = peer.disk.size() * CHUNK_BYTES * 8 / 7);
+    office.holders(id).getFirst().diskBytes = CHUNK_BYTES;
+    office.run(60_000);
+    assertThat(office.holders(id)).hasSize(3).allMatch(peer -> peer.rotten.add(id));
+
+    office.peers.forEach(peer -> peer.diskBytes = (peer.disk.size() + 1) * CHUNK_BYTES);
+    var large = Place.newBuilder().setCount(1).setSize(50 * CHUNK_BYTES);
+    assertThatThrownBy(() -> office.place(large)).isInstanceOf(Refused.class);
+    office.run(120_000);
+
+    assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
+  }
+
   @ParameterizedTest
   @CsvSource({"100, 300", "250, 0"})
   void aPutWhoseClientHasDiedIsKeptOnlyWhileThereIsRoom(int chunks, int kept) {

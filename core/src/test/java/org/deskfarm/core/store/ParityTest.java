@@ -195,9 +195,47 @@ class ParityTest {
   void outputIsProtectedWhileJobsRunAndRegroupedWhenPartOfItGoes() {
     var office = new FakeOffice(12, 5);
     office.leader().shuffling(true);
+    List<Long> ids = protectedParts(office, 8);
+    assertThat(office.copiesOnDisks()).isEqualTo(8 * 4 + 12);
+
+    office.purge("/out/part-0");
+    office.purge("/out/part-1");
+    office.run(30_000);
+    assertThat(office.holders(ids.getFirst())).isEmpty();
+    assertThat(office.copiesOnDisks()).isEqualTo(6 * 4 + 9);
+    assertThat(office.fsck().getUnprotected()).isZero();
+  }
+
+  @Test
+  void aPurgeDoesNotDissolveTheParityThatARottenNeighbourNeeds() {
+    var office = new FakeOffice(12, 5);
+    List<Long> ids = protectedParts(office, 8);
+    long rotten = ids.getLast();
+    office.holders(rotten).forEach(peer -> peer.rotten.add(rotten));
+
+    office.purge("/out/part-0");
+    office.run(120_000);
+
+    assertThat(office.fetch(rotten, "low")).isEqualTo(office.truth.get(rotten));
+    assertThat(office.holders(ids.getFirst())).isEmpty();
+  }
+
+  @Test
+  void aGrowingClusterDoesNotDissolveItEither() {
+    var office = new FakeOffice(7, 5);
+    long rotten = office.putProtected("/claims", 16).getFirst();
+    office.holders(rotten).forEach(peer -> peer.rotten.add(rotten));
+
+    office.add(5);
+    office.run(120_000);
+
+    assertThat(office.fetch(rotten, "low")).isEqualTo(office.truth.get(rotten));
+  }
+
+  private static List<Long> protectedParts(FakeOffice office, int parts) {
     var files = new ArrayList<NamedFile>();
     var ids = new ArrayList<Long>();
-    for (List<FakePeer> targets : office.place(Place.newBuilder().setCount(8))) {
+    for (List<FakePeer> targets : office.place(Place.newBuilder().setCount(parts))) {
       long id = office.store(Purpose.FILE, targets);
       var manifest =
           Manifest.newBuilder()
@@ -209,13 +247,6 @@ class ParityTest {
     office.catalogue.publish(office.catalogue.reserve("/out", FakeOffice.ANN, false), "ann", files);
     ids.forEach(office.catalogue::release);
     office.run(20_000);
-    assertThat(office.copiesOnDisks()).isEqualTo(8 * 4 + 12);
-
-    office.purge("/out/part-0");
-    office.purge("/out/part-1");
-    office.run(30_000);
-    assertThat(office.holders(ids.getFirst())).isEmpty();
-    assertThat(office.copiesOnDisks()).isEqualTo(6 * 4 + 9);
-    assertThat(office.fsck().getUnprotected()).isZero();
+    return ids;
   }
 }

@@ -402,4 +402,19 @@ class RepairTest {
     }
     assertThat(office.status().getRepairBytes()).isPositive();
   }
+
+  @ParameterizedTest
+  @CsvSource({"FILE, 13", "FILE, 24", "MAP_OUTPUT, 24"})
+  void aLastCopyIsRescuedHoweverManyDeadPeersAreListed(Purpose purpose, int peers) {
+    var office = new FakeOffice(peers, 1);
+    long id =
+        purpose == Purpose.FILE
+            ? office.putProtected("/claims", 1).getFirst()
+            : office.store(purpose, office.peers.subList(0, 3));
+    for (int deaths = 0; deaths < peers - 2; deaths++) {
+      office.holders(id).getFirst().wipe();
+      office.run(15_000);
+      assertThat(office.holders(id)).hasSizeGreaterThan(1);
+    }
+  }
 }

@@ -148,8 +148,9 @@ public final class ObjectWriter {
   public static int compressedSize(byte[] bytes, int offset, int length) {
     int room = (int) Zstd.compressBound(length);
     try (Workspace workspace = Workspace.borrow()) {
-      return workspace.compressor.compressByteArray(
-          workspace.buffer(room), 0, room, bytes, offset, length);
+      return workspace
+          .compressor()
+          .compressByteArray(workspace.buffer(room), 0, room, bytes, offset, length);
     }
   }
 
@@ -215,7 +216,8 @@ public final class ObjectWriter {
     int packed = length;
     if (tryCompressing) {
       try (Workspace workspace = Workspace.borrow()) {
-        packed = workspace.compressor.compressByteArray(output, body, room, bytes, offset, length);
+        packed =
+            workspace.compressor().compressByteArray(output, body, room, bytes, offset, length);
       }
     }
     if (packed >= length) {

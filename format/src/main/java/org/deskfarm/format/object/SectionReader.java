@@ -314,8 +314,9 @@ public final class SectionReader {
       throws DamagedObjectException {
     try {
       int unpacked =
-          workspace.decompressor.decompressByteArray(
-              into, offset, length, bytes, Frame.HEADER_BYTES, packed);
+          workspace
+              .decompressor()
+              .decompressByteArray(into, offset, length, bytes, Frame.HEADER_BYTES, packed);
       if (unpacked != length) {
         throw damaged("has a frame of the wrong length");
       }

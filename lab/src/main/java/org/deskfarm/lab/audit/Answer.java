@@ -1,5 +1,10 @@
 package org.deskfarm.lab.audit;
 
+import java.io.IOException;
+import org.deskfarm.client.get.ChunkLost;
+import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.CorruptionException;
+
 /**
  * What a client got back.
  *
@@ -32,6 +37,15 @@ record Answer(Kind kind, String detail) {
 
   static Answer wrong(String why) {
     return new Answer(Kind.WRONG, why);
+  }
+
+  /** A loss must be caught now, since the file may be purged before the last check. */
+  static Answer failed(IOException failure) {
+    return switch (failure) {
+      case Unreachable _ -> UNKNOWN;
+      case ChunkLost _, CorruptionException _ -> wrong("promise 1: " + failure.getMessage());
+      default -> new Answer(Kind.FAILED, failure.toString());
+    };
   }
 
   /** Whether it says something about the names at one moment. */

@@ -202,10 +202,8 @@ final class Clerk implements AutoCloseable {
     Answer answer;
     try {
       answer = action.run();
-    } catch (Unreachable _) {
-      answer = Answer.UNKNOWN;
     } catch (IOException e) {
-      answer = new Answer(Answer.Kind.FAILED, e.toString());
+      answer = Answer.failed(e);
     } catch (Refused refused) {
       answer =
           switch (refused.reason()) {

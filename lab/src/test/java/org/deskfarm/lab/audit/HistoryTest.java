@@ -6,9 +6,11 @@ import static org.deskfarm.lab.audit.Answer.EXISTS;
 import static org.deskfarm.lab.audit.Answer.NOT_FOUND;
 import static org.deskfarm.lab.audit.Answer.UNKNOWN;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.deskfarm.client.get.ChunkLost;
 import org.junit.jupiter.api.Test;
 
 /** The checker must pass every history that could happen, and no doctored one. */
@@ -30,6 +32,16 @@ final class HistoryTest {
   void aLostPutIsCaught() {
     add(0, 1, new Call.Put("a", 1), DONE);
     assertCaughtBy(2, 3, new Call.Get("a"), NOT_FOUND);
+  }
+
+  @Test
+  void aLossIsCaughtThoughTheFileIsThenRemoved() {
+    add(0, 1, new Call.Put("a", 1), DONE);
+    add(2, 3, new Call.Get("a"), Answer.failed(new IOException("its holders are absent")));
+    add(6, 7, new Call.Remove("a"), DONE);
+    assertSound();
+    add(4, 5, new Call.Get("a"), Answer.failed(new ChunkLost("no sound copy")));
+    assertThat(history.violations(true)).singleElement().asString().contains("no sound copy");
   }
 
   @Test

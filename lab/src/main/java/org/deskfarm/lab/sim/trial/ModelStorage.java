@@ -114,9 +114,12 @@ final class ModelStorage implements Storage {
   }
 
   private void verify(long object) {
-    var event = StoreEvent.newBuilder();
-    events.accept(
-        (read(object).isPresent() ? event.setSound(object) : event.setUnsound(object)).build());
+    var event = StoreEvent.newBuilder().setUnsound(object);
+    if (read(object).isPresent()) {
+      station.office.readings.vouchedFor(object);
+      event.setSound(object);
+    }
+    events.accept(event.build());
   }
 
   private void delete(long object) {
@@ -132,6 +135,7 @@ final class ModelStorage implements Storage {
       station.office.trace.note(station.name(), "deletes", Trace.object(object));
       disk.delete(object, station.office.now());
       station.office.fences.deleted(object, station.name());
+      station.office.readings.deleted(object, station.name());
     }
   }
 
@@ -151,6 +155,7 @@ final class ModelStorage implements Storage {
 
     void start() {
       acquisitions.add(this);
+      station.office.readings.building(order);
       reader.readAny(
           order.getObject(),
           order.getSourcesList(),

@@ -23,6 +23,7 @@ final class Office {
   final Contents contents = new Contents(this);
   final Ledger ledger;
   final Fences fences = new Fences(this);
+  final Readings readings = new Readings(this);
   final History history;
   final Upgrade upgrade = new Upgrade(this);
   final List<Pc> pcs = new ArrayList<>();

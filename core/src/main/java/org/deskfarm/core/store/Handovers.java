@@ -1,0 +1,133 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.Reliance;
+
+/**
+ * Tells an administrator what the store would miss without some peers, going by the other copies
+ * that have been read since the asking began. Each asking has more of them read.
+ */
+final class Handovers {
+  /** After this long without an asking, what was read is old news. */
+  private static final long FORGOTTEN_MILLIS = 10_000;
+
+  /** The other holders of one object, by what has become of their reading. */
+  private static final class Readers {
+    final List<Peer> asked = new ArrayList<>();
+    final List<Peer> sound = new ArrayList<>();
+    final List<Peer> failed = new ArrayList<>();
+  }
+
+  private static final class Handover {
+    final Long2ObjectMap<Readers> objects = new Long2ObjectOpenHashMap<>();
+    long askedAt;
+  }
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final Witnesses witnesses;
+  private final Map<List<String>, Handover> handovers = new HashMap<>();
+
+  Handovers(Loop loop, Catalogue catalogue, Members members, Locator locator, Witnesses witnesses) {
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    this.witnesses = witnesses;
+    table = catalogue.objects;
+  }
+
+  void tick() {
+    handovers.values().removeIf(each -> loop.now() - each.askedAt > FORGOTTEN_MILLIS);
+  }
+
+  /** For a drain, which needs three sound copies of everything on peers that stay. */
+  Reliance ofDraining(String name) {
+    Peer peer = catalogue.peers.named(name);
+    Handover handover = handover(List.of(name));
+    long wanting = 0;
+    for (long id : peer == null ? new long[0] : table.objectsOf(peer)) {
+      if (table.kind(id) == Kind.PARITY) {
+        wanting += servesARebuild(id) ? 1 : 0;
+      } else if (table.holds(id) > 0) {
+        Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
+        List<Peer> staying = table.holders(id).stream().filter(Peer::stays).toList();
+        if (!read(id, readers, staying, COPIES)) {
+          readers.failed.clear();
+        }
+        wanting += readers.sound.size() < COPIES ? 1 : 0;
+      }
+    }
+    return Reliance.newBuilder().setShortOfCopies(wanting).build();
+  }
+
+  /**
+   * For a revocation, which is refused if the peers have every copy of something. Another copy of
+   * each is read first, so that the catalogue no longer lists those that have rotted. A peer that
+   * is absent may have been stolen, and is not kept waiting for that.
+   */
+  Reliance ofRevoked(List<String> names) {
+    List<Peer> leaving =
+        names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
+    Handover handover = handover(names);
+    long unread = 0;
+    for (Member member : members.reconciled(leaving)) {
+      for (long id : table.objectsOf(member.peer)) {
+        if (table.kind(id) != Kind.PARITY && table.holds(id) > 0) {
+          List<Peer> others = table.holders(id);
+          others.removeAll(leaving);
+          Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
+          unread += read(id, readers, others, 1) ? 1 : 0;
+        }
+      }
+    }
+    return Reliance.newBuilder().setUnread(unread).build();
+  }
+
+  private Handover handover(List<String> names) {
+    Handover handover = handovers.computeIfAbsent(List.copyOf(names), _ -> new Handover());
+    handover.askedAt = loop.now();
+    return handover;
+  }
+
+  /** Otherwise it is simply built again once its peer has gone. */
+  private boolean servesARebuild(long parity) {
+    return Objects.requireNonNull(table.group(parity))
+        .data()
+        .anyMatch(id -> table.holds(id) > 0 && table.copies(id) == 0 && locator.rebuildable(id));
+  }
+
+  /** Has more of these holders read, if need be. False if there is nothing more to wait for. */
+  private boolean read(long id, Readers readers, List<Peer> holders, int needed) {
+    readers.sound.retainAll(holders);
+    List<Peer> untried = new ArrayList<>(holders);
+    List.of(readers.asked, readers.sound, readers.failed).forEach(untried::removeAll);
+    int more = Math.max(0, needed - readers.sound.size() - readers.asked.size());
+    List<Member> next = witnesses.among(untried, more);
+    if (!next.isEmpty() && witnesses.haveTime(next)) {
+      for (Member reader : next) {
+        readers.asked.add(reader.peer);
+        witnesses.read(
+            id,
+            List.of(reader),
+            sound -> {
+              readers.asked.remove(reader.peer);
+              (sound ? readers.sound : readers.failed).add(reader.peer);
+            });
+      }
+    }
+    return !next.isEmpty() || !readers.asked.isEmpty();
+  }
+}
