@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.PriorityGrant;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.RecordedChange;
+import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.RevokePeers;
@@ -131,10 +132,10 @@ public final class Access {
     return ask(AccessRequest.newBuilder().setRelianceOn(peer)).getReliance().getShortOfCopies();
   }
 
-  /** Has other copies of these peers' objects read, and says how many are still to be. */
-  public long unreadElsewhere(List<String> peers) throws IOException, InterruptedException {
+  /** Has other copies of these peers' objects read, and says how far that has come. */
+  public Reliance beforeRevoking(List<String> peers) throws IOException, InterruptedException {
     var request = AccessRequest.newBuilder().setRelianceOn("").addAllToRevoke(peers);
-    return ask(request).getReliance().getUnread();
+    return ask(request).getReliance();
   }
 
   public List<Holder> holders() throws IOException, InterruptedException {

@@ -14,6 +14,7 @@ import org.deskfarm.core.access.PrincipalRegistry;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Keys;
 import org.deskfarm.net.PolicyFile;
@@ -200,11 +201,17 @@ public final class PeerCommand extends AccessCommand {
   /** A copy that has rotted unread would hide that these peers have the only one. */
   private void awaitReading(Access access, List<String> names)
       throws IOException, InterruptedException {
-    for (int polls = 0; access.unreadElsewhere(names) > 0; polls++) {
+    Reliance reliance;
+    for (int polls = 0; (reliance = access.beforeRevoking(names)).getUnread() > 0; polls++) {
       if (polls == 1) {
         terminal().message("Checking that their data is sound elsewhere; --force doesn't wait");
       }
       Thread.sleep(DRAIN_POLL);
+    }
+    if (reliance.getShortOfCopies() > 0) {
+      throw new IOException(
+          "a lost PC may have the only copy of %s; switch it on and drain it, or give --force"
+              .formatted(Units.count(reliance.getShortOfCopies(), "object")));
     }
   }
 }

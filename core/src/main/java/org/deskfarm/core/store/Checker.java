@@ -44,6 +44,7 @@ final class Checker {
     private final List<Member> takers =
         members.everyReconciled().stream().filter(member -> !member.failing()).toList();
     private final Set<String> silent;
+    private final String noCopyLeft = noCopyLeft();
 
     Check(FileList files, Set<String> silent) {
       super(files);
@@ -77,7 +78,7 @@ final class Checker {
         }
       }
       if (!locator.readableWithout(id, silent)) {
-        unreadable(path, chunk, report);
+        unreadable(path, chunk, noCopyLeft, report);
       }
     }
 
@@ -92,7 +93,13 @@ final class Checker {
     }
   }
 
-  private void unreadable(String path, Chunk chunk, FsckReport.Builder report) {
+  private String noCopyLeft() {
+    return catalogue.peers.all().stream().anyMatch(peer -> peer.lost)
+        ? "no copy is left, unless on a PC that `peer list --state lost` shows"
+        : "no copy is left";
+  }
+
+  private void unreadable(String path, Chunk chunk, String noCopyLeft, FsckReport.Builder report) {
     long id = chunk.getObject().getId();
     report.setUnreachable(report.getUnreachable() + 1);
     report.setCorrupt(report.getCorrupt() + (table.damaged(id) ? 1 : 0));
@@ -102,7 +109,7 @@ final class Checker {
           where(path, chunk)
               + " can't be read: "
               + (table.damaged(id) ? "a copy was damaged, and " : "")
-              + (away.isEmpty() ? "no copy is left" : "it waits for one of the peers " + away));
+              + (away.isEmpty() ? noCopyLeft : "it waits for one of the peers " + away));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Reliance;
 
@@ -20,6 +21,9 @@ final class Handovers {
   /** After this long without an asking, what was read is old news. */
   private static final long FORGOTTEN_MILLIS = 10_000;
 
+  /** A count takes a look at every object. */
+  private static final long RECOUNT_MILLIS = 5_000;
+
   /** The other holders of one object, by what has become of their reading. */
   private static final class Readers {
     final List<Peer> asked = new ArrayList<>();
@@ -27,9 +31,13 @@ final class Handovers {
     final List<Peer> failed = new ArrayList<>();
   }
 
+  private record Question(boolean drain, List<String> peers) {}
+
   private static final class Handover {
     final Long2ObjectMap<Readers> objects = new Long2ObjectOpenHashMap<>();
     long askedAt;
+    long lacking;
+    long recountAt = Long.MIN_VALUE;
   }
 
   private final Loop loop;
@@ -38,7 +46,7 @@ final class Handovers {
   private final Members members;
   private final Locator locator;
   private final Witnesses witnesses;
-  private final Map<List<String>, Handover> handovers = new HashMap<>();
+  private final Map<Question, Handover> handovers = new HashMap<>();
 
   Handovers(Loop loop, Catalogue catalogue, Members members, Locator locator, Witnesses witnesses) {
     this.loop = loop;
@@ -56,8 +64,8 @@ final class Handovers {
   /** For a drain, which needs three sound copies of everything on peers that stay. */
   Reliance ofDraining(String name) {
     Peer peer = catalogue.peers.named(name);
-    Handover handover = handover(List.of(name));
-    long wanting = 0;
+    Handover handover = handover(true, List.of(name));
+    long wanting = peer == null ? 0 : mayHaveUnlisted(peer, handover, COPIES);
     for (long id : peer == null ? new long[0] : table.objectsOf(peer)) {
       if (table.kind(id) == Kind.PARITY) {
         wanting += servesARebuild(id) ? 1 : 0;
@@ -81,7 +89,7 @@ final class Handovers {
   Reliance ofRevoked(List<String> names) {
     List<Peer> leaving =
         names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
-    Handover handover = handover(names);
+    Handover handover = handover(false, names);
     long unread = 0;
     for (Member member : members.reconciled(leaving)) {
       for (long id : table.objectsOf(member.peer)) {
@@ -93,11 +101,34 @@ final class Handovers {
         }
       }
     }
-    return Reliance.newBuilder().setUnread(unread).build();
+    long only =
+        leaving.stream().mapToLong(peer -> mayHaveUnlisted(peer, handover, 1)).max().orElse(0);
+    return Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
   }
 
-  private Handover handover(List<String> names) {
-    Handover handover = handovers.computeIfAbsent(List.copyOf(names), _ -> new Handover());
+  /**
+   * The catalogue forgets a lost peer's copies, and learns of them again only from its inventory.
+   * Until then the peer may have any object that has fewer than this many copies.
+   */
+  private long mayHaveUnlisted(Peer peer, Handover handover, int copies) {
+    if (members.counts(peer) || table.count(peer) > 0) {
+      return 0;
+    }
+    if (loop.now() >= handover.recountAt) {
+      handover.recountAt = loop.now() + RECOUNT_MILLIS;
+      handover.lacking =
+          IntStream.range(0, table.rows())
+              .mapToLong(table::idAt)
+              .filter(id -> id != 0 && table.copies(id) < copies && table.holds(id) > 0)
+              .filter(id -> table.kind(id) != Kind.PARITY && table.kind(id) != Kind.MAP_OUTPUT)
+              .count();
+    }
+    return handover.lacking;
+  }
+
+  private Handover handover(boolean drain, List<String> names) {
+    Handover handover =
+        handovers.computeIfAbsent(new Question(drain, List.copyOf(names)), _ -> new Handover());
     handover.askedAt = loop.now();
     return handover;
   }

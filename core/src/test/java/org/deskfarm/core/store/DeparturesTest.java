@@ -90,6 +90,26 @@ class DeparturesTest {
         .hasMessageContaining("every copy of 1 objects");
   }
 
+  @Test
+  void aLostPeerIsNeededWhileItMayHaveWhatOthersLack() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    List<FakePeer> holders = office.holders(id);
+    holders.forEach(FakePeer::leave);
+    office.run(StoreLeader.CLOCK_STEP_MILLIS);
+    office.skip(Peers.LOST_AFTER_MILLIS);
+    FakePeer lost = holders.getFirst();
+
+    var revocation = AccessRequest.newBuilder().addToRevoke(lost.name);
+    assertThat(office.awaitHandover(revocation, 0).getShortOfCopies()).isOne();
+    drain(office, lost);
+    assertThat(stillNeeded(office, lost)).isOne();
+
+    holders.getLast().join();
+    assertThat(stillNeeded(office, lost)).isZero();
+    assertThat(office.holders(id)).filteredOn(peer -> peer.up).hasSizeGreaterThan(2);
+  }
+
   private static void drain(FakeOffice office, FakePeer peer) {
     office.catalogue.departures().drain(peer.name);
     peer.info = peer.info.toBuilder().setDraining(true).build();

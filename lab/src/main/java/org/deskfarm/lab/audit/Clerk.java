@@ -1,6 +1,7 @@
 package org.deskfarm.lab.audit;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Clerk implements AutoCloseable {
   private final History history;
   private final Cluster cluster;
   private final Path local;
+  private int removals;
 
   Clerk(int number, Setting setting, Duration patience) throws IOException {
     this.number = number;
@@ -102,15 +104,38 @@ final class Clerk implements AutoCloseable {
         });
   }
 
-  /** Skips the trash, so that holders' deletes race with everything else. */
+  /** Goes on to purge it, so that holders' deletes race with everything else. */
   void remove(int shelf, String name) throws InterruptedException {
-    record(
-        shelf,
-        new Call.Remove(name),
-        () -> {
-          cluster.names().remove(path(shelf, name), true, true);
-          return Answer.DONE;
-        });
+    Answer answer =
+        record(
+            shelf,
+            new Call.Remove(name),
+            () -> {
+              cluster.names().remove(path(shelf, name), true, false);
+              return Answer.DONE;
+            });
+    if (answer.equals(Answer.DONE)) {
+      readAndPurge(path(shelf, name));
+    }
+  }
+
+  /** A purge would hide a loss for good, so it comes after a last reading under a private name. */
+  private void readAndPurge(String removed) throws InterruptedException {
+    String own = setting.root + "/removed-" + number + "-" + removals++;
+    try {
+      cluster.names().restore(removed, own);
+      try {
+        cluster.store().cat(List.of(own), OutputStream.nullOutputStream());
+      } catch (IOException e) {
+        if (Answer.failed(e).kind() == Answer.Kind.WRONG) {
+          history.complaints.add(
+              "promise 1: what was at " + removed + " is lost: " + e.getMessage());
+        }
+      }
+      cluster.names().remove(own, true, true);
+    } catch (Unreachable | Refused _) {
+      // It goes with everything else at the end of the run.
+    }
   }
 
   /** Submits a job, and waits for its end however long that takes. */

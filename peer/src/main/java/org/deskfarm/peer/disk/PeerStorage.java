@@ -13,6 +13,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.TrunkUse;
@@ -159,6 +160,14 @@ public final class PeerStorage implements Storage, Closeable {
    */
   public void check(long id) throws InterruptedException {
     store.check(id);
+  }
+
+  /**
+   * Whether an extent lay in this peer's own copy, and that has been deleted or set aside since.
+   */
+  public boolean hasGivenUp(Extent extent) {
+    long id = extent.getObject();
+    return !holdings.contains(id) && extent.getFile().equals(folder.fileOf(id).toString());
   }
 
   /** Stops the background work, waits for it and unlocks the folder. */

@@ -78,11 +78,21 @@ final class AttemptRun implements Runnable {
   public void run() {
     tools.transfers().grace().attemptBegan();
     try {
-      TaskResult result = compute(fetch());
+      Workload workload = fetch();
+      TaskResult result = compute(workload);
       if (result.hasOutput()) {
         store(result.getOutput());
       } else if (result.getFailure().getBlame() == Blame.NOBODY) {
-        distrustInput(result.getFailure().getDamagedObject());
+        long damaged = result.getFailure().getDamagedObject();
+        boolean givenUp =
+            workload.getExtentsList().stream()
+                .anyMatch(
+                    extent -> extent.getObject() == damaged && tools.storage().hasGivenUp(extent));
+        distrustInput(damaged);
+        if (givenUp) {
+          // The store had a copy to spare, and took it from under the task. That is no failure.
+          return;
+        }
       }
       done.setResult(result);
     } catch (InterruptedException | ChunkFetcher.OutOfReach givenUp) {

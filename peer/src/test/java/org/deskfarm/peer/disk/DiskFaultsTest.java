@@ -1,5 +1,6 @@
 package org.deskfarm.peer.disk;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +12,12 @@ import java.util.List;
 import java.util.Random;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.DeleteObjects;
+import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.CopyCheck;
+import org.deskfarm.transfer.Piece;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +120,19 @@ class DiskFaultsTest extends OfficeTest {
   void aCopyThatIsNotHeldIsNotSound() throws Exception {
     peer(0).delete(samples.getFirst().id());
     assertThat(office.client.checkCopies(ids()).soundOn(3)).hasSameElementsAs(ids().subList(1, 20));
+  }
+
+  @Test
+  void aCopyThatIsDeletedUnderATaskIsToldFromADamagedOne() throws Exception {
+    Piece piece = samples.getFirst().piece(0);
+    Extent own = requireNonNull(office.fetch(peer(0), List.of(piece)).found().get(piece));
+    assertThat(peer(0).storage.hasGivenUp(own)).isFalse();
+
+    peer(0).delete(piece.object());
+
+    assertThat(peer(0).storage.hasGivenUp(own)).isTrue();
+    Extent fetched = requireNonNull(office.fetch(peer(0), List.of(piece)).found().get(piece));
+    assertThat(peer(0).storage.hasGivenUp(fetched)).isFalse();
   }
 
   @Test
