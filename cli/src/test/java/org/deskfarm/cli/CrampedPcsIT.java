@@ -42,14 +42,6 @@ final class CrampedPcsIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "full_temp_folder_ends_rebuilds",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "A peer whose temporary folder was full for a moment can't serve its parity until it is"
-              + " restarted.",
-      failsWith = "no sound copy",
-      seconds = 180)
   void parityIsServedOnceTheTemporaryFolderHasRoomAgain() throws Exception {
     Path temporary = Files.createDirectory(folder.resolve("temporary"));
     tune("java_options = -Djava.io.tmpdir=" + temporary);

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.engine.process.Folders;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,14 +13,6 @@ final class ReplacedPcIT {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "drain_again_after_revoke",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "After `peer drain` is run twice, a new PC that joins under that name is given nothing to"
-              + " store.",
-      failsWith = "\"d\"=\"draining\"",
-      seconds = 180)
   void itDoesNotInheritADrainThatWasRunTwice() throws Exception {
     try (var office = new Rollout(Deskfarm.LAUNCHER, folder)) {
       office.found("a");

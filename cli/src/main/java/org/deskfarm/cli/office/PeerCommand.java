@@ -201,12 +201,13 @@ public final class PeerCommand extends AccessCommand {
   /** A copy that has rotted unread would hide that these peers have the only one. */
   private void awaitReading(Access access, List<String> names)
       throws IOException, InterruptedException {
-    Reliance reliance;
-    for (int polls = 0; (reliance = access.beforeRevoking(names)).getUnread() > 0; polls++) {
+    Reliance reliance = access.beforeRevoking(names);
+    for (int polls = 0; reliance.getUnread() > 0; polls++) {
       if (polls == 1) {
         terminal().message("Checking that their data is sound elsewhere; --force doesn't wait");
       }
       Thread.sleep(DRAIN_POLL);
+      reliance = access.beforeRevoking(names);
     }
     if (reliance.getShortOfCopies() > 0) {
       throw new IOException(

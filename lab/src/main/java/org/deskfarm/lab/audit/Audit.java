@@ -86,7 +86,7 @@ public final class Audit {
       history.write(setting.scratch().resolve("history.txt"));
       List<String> violations = history.violations(victim != null);
       if (violations.isEmpty()) {
-        auditor.cluster().names().remove(setting.root(), true, true);
+        auditor.cluster().names().remove(setting.root(), true, false);
         auditor.cluster().names().emptyTrash(setting.root());
       }
       return verdict(violations);
