@@ -14,9 +14,6 @@ final class DiskLimit {
   /** For the results that are in no parity group, whose size isn't known. */
   private static final double LEAST_RESERVE = 0.05;
 
-  /** What other rescues leave, so that those of last copies seldom pass the limit. */
-  private static final double FOR_LAST_COPIES = 0.03;
-
   /** More copies than an exodus of three quarters of the PCs makes of a result. */
   private static final int RESCUES_PER_RESULT = 3;
 
@@ -54,12 +51,14 @@ final class DiskLimit {
       return true;
     }
     double data = (double) table.dataBytes();
-    double room = Layout.DISK_LIMIT * data - table.storedBytes() - underway.bytes();
+    double room =
+        (double) Layout.usualLimit(table.dataBytes(), table.size(id))
+            - table.storedBytes()
+            - underway.bytes();
     long growth = borrows(id, need) ? 0 : table.size(id);
     if (need == Need.COVERED_LAST_COPY || need == Need.MOVE) {
       return room - growth >= RESERVE * data;
     }
-    room -= need.protection() ? 0 : FOR_LAST_COPIES * data;
     boolean first = demand == Demand.RESULT || demand == Demand.RUNNING_JOB || need.protection();
     double forResults = (double) RESCUES_PER_RESULT * demands.resultBytes();
     return room >= growth

@@ -7,6 +7,9 @@ final class Layout {
   /** The most that the disks hold, over one copy of the data. */
   static final int DISK_LIMIT = 6;
 
+  /** The part of that limit that is kept for last copies, whose rescue may pass it. */
+  private static final double LAST_COPY_ROOM = 0.15;
+
   /** The part of that limit that a layout leaves for rescued copies. */
   private static final double RESCUE_ROOM = 0.25;
 
@@ -29,6 +32,12 @@ final class Layout {
   private static final int NEARLY_WIDE = 24;
 
   private Layout() {}
+
+  /** What the disks may hold with one more copy of this size that could be done without. */
+  static long usualLimit(long dataBytes, long size) {
+    long lastCopies = (long) (LAST_COPY_ROOM * dataBytes / Math.max(1, size));
+    return DISK_LIMIT * dataBytes - lastCopies * size;
+  }
 
   /** Whether a cluster has a peer for each block of the widest group. */
   static boolean office(int peers) {
