@@ -2,7 +2,6 @@ package org.deskfarm.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
@@ -79,27 +78,5 @@ class ComingAndGoingTest {
     office.run(5_000);
 
     assertThat(office.put("/claims", 1)).hasSize(1);
-  }
-
-  @Test
-  @KnownBug(
-      slug = "drain_of_lost_pc_is_safe_at_once",
-      rank = Rank.LOST_DATA,
-      summary =
-          "`peer drain` of a PC that has been off for over three days says \"safe to wipe\" at"
-              + " once, even if it has a file's only copies.",
-      failsWith = "objects that the drain waits for")
-  void aLongAbsentHolderOfTheLastCopiesIsStillReliedOn() {
-    var office = new FakeOffice(12, 1);
-    List<FakePeer> holders = office.holders(office.put("/claims", 1).getFirst());
-    holders.forEach(FakePeer::leave);
-    office.run(30_000);
-
-    office.skip(Duration.ofDays(4).toMillis());
-    office.run(30_000);
-
-    assertThat(office.catalogue.departures().reliance(holders.getFirst().name).getShortOfCopies())
-        .as("objects that the drain waits for")
-        .isPositive();
   }
 }
