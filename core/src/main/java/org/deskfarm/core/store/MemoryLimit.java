@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.util.Comparator;
 import java.util.Objects;
@@ -72,8 +73,9 @@ final class MemoryLimit {
       if (fitsSoon && !shortening) {
         shortenLog();
       }
+      // A put that is refused as unavailable can be resumed.
       throw new Refused(
-          INVALID,
+          fitsSoon ? UNAVAILABLE : INVALID,
           "%s would need %d MB of the coordinator's memory, and %d MB of the limit of %d MB are in use (the seat on PC %s). %s"
               .formatted(
                   what,

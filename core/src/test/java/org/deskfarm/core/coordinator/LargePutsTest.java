@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -107,7 +108,9 @@ class LargePutsTest {
   void aLongLogIsWeighedAndThenShortened() {
     seat.tailBytes = () -> seat.records.size() < 200 ? 30_000_000 : 0;
     var put = BeginPut.newBuilder().setPath("/late");
-    assertThat(seat.ask(ANN, begin(put)).getRefusal().getMessage()).contains("in a few minutes");
+    Refusal refusal = seat.ask(ANN, begin(put)).getRefusal();
+    assertThat(refusal.getMessage()).contains("in a few minutes");
+    assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.UNAVAILABLE);
     seat.loop.run(3_000);
     seat.have(ANN, begin(put));
     assertThat(seat.records.size()).isLessThan(210);
