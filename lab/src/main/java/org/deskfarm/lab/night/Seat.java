@@ -19,6 +19,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobStatus;
@@ -68,6 +69,9 @@ final class Seat implements Replica.Log, Loop {
     this.timeline = timeline;
     random = timeline.random().split();
     coordinator = new Coordinator(this);
+    var level =
+        AccessRequest.newBuilder().setRaiseFeatureLevel(Releases.own().getHighestFeatureLevel());
+    coordinator.apply(LogRecord.newBuilder().setAccess(level).build());
     Contact self = Contact.newBuilder().setName(NAME).build();
     seating = Seating.newBuilder().setTerm(1).setLeader(self).addSeats(self).setSize(peers).build();
   }
