@@ -8,6 +8,6 @@
 
 **Fix.** Submits are decided behind the barrier: see [deciding in turn](../deciding-in-turn.md).
 
-**Test.** `JobsTest.ofTwoSubmitsAtOnceWithOneTokenOneIsAdmitted`.
+**Test.** `JobsTest.ofTwoSubmitsAtOnceWithOneTokenOneIsAdmitted` and `ManyJobsTest.ofTwoSubmitsAtOnceWithOneTokenOneIsRefused`.
 
 **Cost.** Each submit takes a commit of its own.

@@ -10,4 +10,4 @@
 
 **Test.** `LargePutsTest.theFoldersOnTheWayAreWeighed`.
 
-**Cost.** Such a put is refused before it sends anything.
+**Cost.** Such a put is refused before it sends anything. The estimate errs high: those seats now also refuse 100,000 files that each have one folder, at 125 MB of their 113 to spare, though that put did them no harm.

@@ -92,6 +92,7 @@ final class Admission {
                     .map(Admission::shortened)
                     .toList())
             .addAllAfter(typed.getAfterList().stream().limit(MAX_RUNNING).toList())
+            .setToken(shortened(typed.getToken()))
             .setPriority(typed.getPriority())
             .setCurrentInput(typed.getCurrentInput())
             .setOutput(shortened(typed.getOutput()))

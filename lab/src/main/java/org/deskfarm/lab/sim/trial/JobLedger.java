@@ -205,6 +205,7 @@ final class JobLedger {
         spec.getReplace() && jobs.values().stream().anyMatch(job -> wrote(job, output));
     boolean allowed =
         !reserved(output)
+            && !tokenTaken(spec)
             && (replaceable || !names.exists(output))
             && !spec.getInputsList().contains(output)
             && grants.allow(logged, spec.getPriority())
@@ -267,6 +268,13 @@ final class JobLedger {
     if (job.phase == Phase.SUSPENDED) {
       job.outcomes.add(Optional.of(status));
     }
+  }
+
+  /** The model's users repeat no submit, so a token that is in use is another job's. */
+  private boolean tokenTaken(SubmitJob spec) {
+    return !spec.getToken().isEmpty()
+        && live.values().stream()
+            .anyMatch(job -> job.unfinished() && job.spec.getToken().equals(spec.getToken()));
   }
 
   private boolean cannotStart(Job job) {

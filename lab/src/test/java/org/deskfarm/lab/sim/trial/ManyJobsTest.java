@@ -8,8 +8,6 @@ import java.util.List;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What one job may cost the others. */
@@ -49,11 +47,6 @@ class ManyJobsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "one_token_admits_two_jobs",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "Two submits at once with one `--token` and different outputs both run.",
-      failsWith = "refusals")
   void ofTwoSubmitsAtOnceWithOneTokenOneIsRefused() {
     var scene = new Scene(1, 3);
     List<Reply> replies = new ArrayList<>();
