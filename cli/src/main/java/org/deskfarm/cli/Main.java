@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.deskfarm.cli.command.EarlyConnection;
@@ -101,6 +102,13 @@ public final class Main {
 
   public static void main(String[] given) throws Exception {
     String[] arguments = Platform.WINDOWS ? TypedArguments.after(Main.class, given) : given;
+    Optional<String> garbled = Platform.WINDOWS ? Optional.empty() : GarbledArguments.first(given);
+    if (garbled.isPresent()) {
+      Terminal.standard()
+          .message(
+              "deskfarm: " + garbled.get() + " is not valid UTF-8, or the locale is not UTF-8");
+      System.exit(ExitStatus.USAGE);
+    }
     NativeLibraries.chooseFolder();
     if (arguments.length == 4 && List.of(arguments).subList(0, 3).equals(SERVICE)) {
       System.exit(runService(Path.of(arguments[3])));

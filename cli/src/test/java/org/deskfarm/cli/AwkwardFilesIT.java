@@ -98,12 +98,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "folder_with_icon_file_refused",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A folder with macOS's `Icon` file, whose name ends in a carriage return, can't be put.",
-      failsWith = "exit status.*Icon")
   void aFolderWithACustomIconIsStored() throws Exception {
     write("mac/Icon\r", "");
     write("mac/may.csv", "claim\n");
@@ -114,13 +108,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "links_skip_drops_real_file",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "`put --links skip` can store a file under the link that it says it skipped, and not in"
-              + " its real folder.",
-      failsWith = "/linked/real/old.csv")
   void aSkippedLinkTakesNoFileFromItsFolder() throws Exception {
     Path real = write("linked/real/new.csv", "new\n").getParent();
     Files.createSymbolicLink(real.resolve("old.csv"), write("elsewhere/old.csv", "old\n"));
@@ -132,13 +119,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "put_acks_mix_of_mapped_file",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "`put` can store a mix of two versions of a file that a program is changing through a"
-              + " memory map.",
-      failsWith = "the end's version less the start's")
   void aFileThatChangesThroughAMapIsRefusedOrOfOneVersion() throws Throwable {
     int size = 30_000_000;
     try (var file =

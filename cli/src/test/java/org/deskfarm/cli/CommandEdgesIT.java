@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Progress;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -13,13 +18,6 @@ import org.junit.jupiter.api.Test;
 /** Commands in surroundings that are a little wrong, and at the edges of what they accept. */
 final class CommandEdgesIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "missing_locale_garbles_arguments",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "If one LC_* variable names a locale that isn't installed, every accented argument is"
-              + " garbled, and commands still exit 0.",
-      failsWith = "to contain:.*Zo")
   void anAccentSurvivesALocaleThatIsNotInstalled() throws Throwable {
     write("zoe", "a\n");
 
@@ -32,13 +30,6 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "non_utf8_store_names_collide",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "Two store names that are typed in Latin-1 can become one, so `put --replace` replaces"
-              + " the wrong file.",
-      failsWith = "to contain:.*first")
   void twoNamesInAnotherEncodingDoNotBecomeOne() throws Exception {
     write("first", "first\n");
     write("second", "second\n");
@@ -52,12 +43,6 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "put_from_closed_stdin_stores_runtime",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "`put -` with standard input closed can store a file of the Java runtime, or crash.",
-      failsWith = "the status|the size")
   void aClosedStandardInputIsEmptyOrRefused() throws Exception {
     farm.ok("put", write("rates", "old\n"), "/rates");
 
@@ -84,11 +69,6 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "get_interrupted_leaves_hidden_folder",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "Ctrl-C during the `get` of many files can leave its hidden folder behind.",
-      failsWith = ".deskfarm-get-")
   void anInterruptedGetOfManyFilesLeavesNothing() throws Exception {
     for (int file = 0; file < 4_000; file++) {
       write("many/%02d/%d/claim".formatted(file / 100, file), "x");
@@ -101,13 +81,6 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "get_interrupted_shows_partial_tree",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "Ctrl-C during the `get` of a tree with many empty folders can leave a part of it under"
-              + " the final name.",
-      failsWith = "entries under the final name")
   void anInterruptedGetOfManyFoldersIsWholeOrAbsent() throws Exception {
     for (int leaf = 0; leaf < 10_000; leaf++) {
       Files.createDirectories(folder.resolve("bare/%02d/%d".formatted(leaf / 100, leaf)));
@@ -146,16 +119,48 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "user_add_onto_full_disk_uses_up_name",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "`user add` onto a full disk fails, and yet uses up the name.",
-      failsWith = "is taken")
   void aProfileThatCannotBeWrittenLeavesTheNameFree() throws Exception {
     // No file may grow past half a kilobyte.
     bash("prlimit --fsize=512 deskfarm user add carla 2>/dev/null").expect(1);
 
     farm.ok("user", "add", "carla");
+  }
+
+  @Test
+  void theSignForAnUndecodableByteMayItselfBeTyped() throws Exception {
+    write("sign", "a\n");
+    bash("deskfarm put sign $'/\\xef\\xbf\\xbd' --timeout 30s").expect(0);
+  }
+
+  @Test
+  void aClosedStandardOutputIsAFailure() throws Exception {
+    farm.ok("put", write("unseen", "a\n"), "/unseen");
+    bash("deskfarm cat /unseen >&- 2>&-").expect(1);
+  }
+
+  @Test
+  void uninviteRevokesNobody() throws Exception {
+    farm.ok("user", "add", "dora");
+    assertThat(farm.run("admin", "uninvite", "dora").expect(1).err()).contains("user revoke");
+    farm.ok("ls", "--profile", "dora.profile");
+  }
+
+  /** Linux may tell a descriptor nothing of a write that failed before it was opened. */
+  @Test
+  void getSyncsEveryChunkThatItWrites() throws Exception {
+    farm.ok(
+        "put", Samples.random(folder.resolve("tenths"), 10_000), "/tenths", "--chunk-size=1000");
+    Path events = folder.resolve("syncs.jfr");
+    try (var recording = new Recording();
+        Cluster cluster = Cluster.connect(farm.profile(), Duration.ofSeconds(30))) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      cluster.store().get("/tenths", folder.resolve("synced"), Progress.IGNORED);
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .filteredOn(event -> String.valueOf(event.getString("path")).endsWith("/draft"))
+        .hasSizeGreaterThanOrEqualTo(10);
   }
 
   /** Ends a get as soon as its draft has a folder of this name, and returns the target's parent. */

@@ -30,14 +30,6 @@ final class DashboardVerdictIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "dashboard_selection_freezes_verdict",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "The dashboard's \"In reach\" stays green for as long as it is selected, even after the"
-              + " input has gone.",
-      failsWith = "the wait until the verdict changes",
-      seconds = 120)
   void aSelectedVerdictStillChanges(@TempDir Path profile) throws Exception {
     farm.ok("put", write("may.csv", "a\n"), "/claims/");
     try (var browser = new Browser(profile)) {

@@ -9,20 +9,11 @@ import java.util.TimeZone;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.client.JobRun;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The Java client, as a guest in somebody else's program. */
 final class EmbeddedClientIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "java_client_close_hangs_callers",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Closing the Java client leaves its calls on other threads, and later calls, waiting for"
-              + " ever.",
-      failsWith = "the call has ended")
   void aCallAfterTheCloseFails() throws Exception {
     var client = org.deskfarm.client.Deskfarm.connect(farm.profile(), Duration.ofSeconds(1));
     client.close();
@@ -35,13 +26,6 @@ final class EmbeddedClientIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "java_submit_hijacks_host_stdout_and_zone",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "The Java client's `submit` swaps the calling program's System.out for a moment, and"
-              + " resets its time zone.",
-      failsWith = "Pacific/Chatham")
   void aSubmitLeavesTheProgramsZoneAlone() throws Exception {
     Path jar =
         jar(
@@ -61,11 +45,6 @@ final class EmbeddedClientIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "java_await_gives_up_without_quorum",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "The Java client's `await` throws if the quorum is away as it begins.",
-      failsWith = "Unreachable")
   void anAwaitThatBeginsWithoutAQuorumWaitsForOne() throws Exception {
     farm.ok("put", write("line", "a\n"), "/line");
     long job =
@@ -86,21 +65,15 @@ final class EmbeddedClientIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "java_replace_into_folder_swaps_it_all",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "The Java client ignores a trailing slash, so a `replace` into a folder sends all of that"
-              + " folder to the trash.",
-      failsWith = "/claims/may.csv")
   void aTrailingSlashMeansIntoTheFolder() throws Exception {
     farm.ok("put", write("may.csv", "may\n"), "/claims/");
     try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
       Path june = write("june/june.csv", "june\n").getParent();
-      // A refusal is right too.
-      var _ = catchThrowable(() -> client.replace(june, "/claims/"));
+      assertThat(catchThrowable(() -> client.replace(june, "/claims/")))
+          .isInstanceOf(org.deskfarm.client.Deskfarm.RefusedException.class);
+      client.replace(june.resolve("june.csv"), "/claims/");
     }
 
-    assertThat(farm.lines("/claims/may.csv")).containsExactly("may");
+    assertThat(farm.lines("/claims")).containsExactly("june", "may");
   }
 }

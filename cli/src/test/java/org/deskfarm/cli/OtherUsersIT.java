@@ -38,13 +38,6 @@ final class OtherUsersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "metrics_prints_control_characters",
-      rank = Rank.SECURITY,
-      summary =
-          "`deskfarm metrics` prints a job's name raw, so another user's escape sequences reach the"
-              + " terminal.",
-      failsWith = "not to contain pattern")
   void aJobsNameCannotSteerTheTerminalThroughTheMetrics() throws Throwable {
     farm.ok("put", write("one", "a\n"), "/one");
 

@@ -9,8 +9,6 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,13 +17,6 @@ class PackageCacheTest {
   @TempDir Path home;
 
   @Test
-  @KnownBug(
-      slug = "unpacked_package_keeps_stale_cache",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "Unpacking a package over an old one can leave the old start-up cache, so each command"
-              + " prints errors.",
-      failsWith = "Making deskfarm")
   void anotherJarGetsANewCacheWhateverItsDate() throws Exception {
     Path root = Deskfarm.LAUNCHER.getParent();
     Samples.text(home.resolve("runtime/bin/java"), "#!/bin/sh\necho \"$@\"\n")
@@ -38,7 +29,9 @@ class PackageCacheTest {
             StandardCopyOption.COPY_ATTRIBUTES);
     Path jar = Samples.text(home.resolve("lib/deskfarm.jar"), "the old release");
     Files.copy(root.resolve("tools/compiler.sh"), home.resolve("lib/compiler.sh"));
+    Files.copy(root.resolve("tools/surroundings.sh"), home.resolve("lib/surroundings.sh"));
     new Deskfarm(launcher, home, Map.of(), "ls").await().expect(0);
+    assertThat(new Deskfarm(launcher, home, Map.of(), "ls").await().expect(0).err()).isEmpty();
 
     // tar gives a file the date on which it was packed.
     Files.setLastModifiedTime(

@@ -38,9 +38,11 @@ public final class Deskfarm implements AutoCloseable {
   }
 
   private final Cluster cluster;
+  private final Calls calls;
 
   private Deskfarm(Cluster cluster) {
     this.cluster = cluster;
+    calls = new Calls(cluster::close);
   }
 
   public static Deskfarm connect(Path profile) throws IOException {
@@ -52,7 +54,10 @@ public final class Deskfarm implements AutoCloseable {
     return new Deskfarm(Cluster.connect(profile, timeout));
   }
 
-  /** Stores a file or a folder under a new name, whole or not at all. */
+  /**
+   * Stores a file or a folder under a new name, whole or not at all. A file goes into a {@code
+   * remote} that ends in a slash.
+   */
   public void put(Path local, String remote) throws IOException, InterruptedException {
     put(local, remote, PutOptions.DEFAULT);
   }
@@ -88,7 +93,8 @@ public final class Deskfarm implements AutoCloseable {
 
   /** Waits until the job has ended, however it ends, through any failover or loss of quorum. */
   public JobReport await(long job) throws IOException, InterruptedException {
-    return JobReport.of(ask(() -> cluster.jobs().await(cluster.jobs().status(job), SILENT)));
+    JobStatus unknown = JobStatus.newBuilder().setJob(job).build();
+    return JobReport.of(ask(() -> cluster.jobs().await(unknown, SILENT)));
   }
 
   /** Carries a failed job on from its finished tasks. */
@@ -105,19 +111,27 @@ public final class Deskfarm implements AutoCloseable {
     ask(() -> cluster.jobs().cancel(job));
   }
 
+  /** Calls that are under way on other threads, and later calls, throw an IOException. */
   @Override
   public void close() {
-    cluster.close();
+    calls.close();
   }
 
   private void put(Path local, String remote, PutOptions options)
       throws IOException, InterruptedException {
-    ask(() -> cluster.store().put(Source.of(local), remote, options, Progress.IGNORED));
+    Source source = Source.of(local);
+    String name;
+    try {
+      name = source.nameAt(remote, options.replace());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()), e);
+    }
+    ask(() -> cluster.store().put(source, name, options, Progress.IGNORED));
   }
 
-  private static <T> T ask(Patience.Call<T> call) throws IOException, InterruptedException {
+  private <T> T ask(Patience.Call<T> call) throws IOException, InterruptedException {
     try {
-      return call.run();
+      return calls.run(call);
     } catch (Refused refused) {
       throw new RefusedException(refused.toMessage().getMessage(), refused);
     }

@@ -3,8 +3,10 @@ package org.deskfarm.client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.job.InvalidJobException;
+import org.deskfarm.engine.job.JobInspector;
 import org.deskfarm.format.wire.SubmitJob;
 
 /** A Java job to submit. Each method stands for the option of {@code deskfarm run} of its name. */
@@ -96,7 +98,13 @@ public final class JobRun {
     if (options.getOutput().isEmpty()) {
       throw new IllegalArgumentException("the job has no output");
     }
-    JavaJob program = JavaJob.inspect(jar, className, parameters);
+    var program =
+        new JavaJob(
+            jar,
+            List.of(),
+            className,
+            parameters,
+            JobInspector.inspectApart(jar, className, parameters));
     SubmitJob job = program.toSubmit().mergeFrom(options.build()).build();
     program.check(job);
     return job;

@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -29,6 +30,7 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(folder, ".", ".tmp");
     try {
       Files.writeString(draft, text, WRITE, SYNC);
+      keepOwner(file, draft);
       BusyFiles.retrying(() -> Files.move(draft, file, ATOMIC_MOVE));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -37,5 +39,15 @@ public final class PrivateFiles {
       Files.deleteIfExists(draft);
     }
     FolderSync.sync(folder);
+  }
+
+  /** Root may run a command with somebody's profile, which must stay theirs. */
+  private static void keepOwner(Path file, Path draft) throws IOException {
+    if (file.getFileSystem().supportedFileAttributeViews().contains("unix")
+        && Files.exists(file)
+        && Files.getAttribute(draft, "unix:uid").equals(0)) {
+      Files.setAttribute(
+          draft, "unix:uid", Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS), NOFOLLOW_LINKS);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.cli.dashboard;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summingDouble;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.deskfarm.cli.text.Escapes;
 import org.deskfarm.core.jobs.JobStates;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobState;
@@ -53,7 +56,7 @@ final class Metrics {
 
   private void addPeers(List<PeerStatus> peers) {
     Function<PeerStatus, Labels> floor =
-        peer -> Labels.of("floor", peer.getInfo().getContact().getFloor());
+        peer -> Labels.of("floor", label(peer.getInfo().getContact().getFloor()));
     sum("peers", "PCs.", peers, p -> floor.apply(p).add("state", word(p.getPresence())), _ -> 1);
     var present = peers.stream().filter(peer -> peer.getPresence() == Presence.PRESENT).toList();
     sum("slots", "Task slots of present PCs.", present, floor, p -> p.getInfo().getSlots());
@@ -84,7 +87,7 @@ final class Metrics {
     sum("jobs", "Remembered jobs.", jobs, job -> Labels.of("state", JobStates.word(job)), _ -> 1);
     var running = jobs.stream().filter(job -> job.getState() == JobState.RUNNING).toList();
     Function<JobStatus, Labels> named =
-        job -> Labels.of("id", Long.toString(job.getJob()), "name", job.getName());
+        job -> Labels.of("id", Long.toString(job.getJob()), "name", label(job.getName()));
     sum("job_progress_ratio", "Of a running job.", running, named, JobStatus::getProgress);
     sum("job_seconds", "Since its submit.", running, named, job -> job.getElapsedMillis() / 1e3);
     var forecast = running.stream().filter(JobStatus::hasMillisLeft).toList();
@@ -134,6 +137,11 @@ final class Metrics {
     var text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, all.build());
     return text.toByteArray();
+  }
+
+  /** The format escapes line feeds, but no other control character. */
+  private static String label(String text) {
+    return Stream.of(text.split("\n", -1)).map(Escapes::line).collect(joining("\n"));
   }
 
   private static String word(Enum<?> constant) {

@@ -86,7 +86,7 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
         .forEach(
             link ->
                 terminal()
-                    .message("skipped the link " + link + ", whose files the put has already"));
+                    .message("skipped " + link + ", which leads to what the put has already"));
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "put")) {
       PutResult put = cluster.store().put(source, target, options, progress);
@@ -103,24 +103,12 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  /**
-   * A folder is never put into REMOTE, as `cp` would if REMOTE existed: repeating the command would
-   * then store its files twice.
-   */
-  private String target(Source source) {
-    if (!remote.endsWith("/")) {
-      return remote;
+  private String target(Source source) throws IOException {
+    try {
+      return source.nameAt(remote, replace);
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
     }
-    if (source.isFolder()) {
-      require(
-          !replace,
-          "--replace would swap out all of "
-              + remote
-              + "; leave off the slash if you mean that, or add the new folder's name");
-      return remote;
-    }
-    require(source.isRepeatable(), remote + " is a folder, and a stream needs a name in it");
-    return remote + Path.of(local).getFileName();
   }
 
   private static String remark(PutResult put) {

@@ -9,7 +9,10 @@ import java.util.List;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.RecordedChange;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Tokens;
 import picocli.CommandLine.Command;
@@ -67,7 +70,19 @@ public final class AdminCommand extends AccessCommand {
   void uninvite(
       @Parameters(paramLabel = "INVITATION", description = "As in `user list`.") String name)
       throws IOException, InterruptedException {
-    withAccess(access -> access.revoke(name));
+    withAccess(
+        access -> {
+          if (access.holders().stream()
+              .noneMatch(
+                  it -> it.getName().equals(name) && it.getRole().equals(Role.GUEST.name()))) {
+            throw new Refused(
+                Reason.NOT_FOUND,
+                "no invitation is called "
+                    + name
+                    + "; see `user list`, or `user revoke` for a person");
+          }
+          access.revoke(name);
+        });
   }
 
   @Command(name = "changes", description = "List the latest changes, and who asked for them.")

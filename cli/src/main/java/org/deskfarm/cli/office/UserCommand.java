@@ -14,6 +14,7 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.format.wire.Holder;
+import org.deskfarm.net.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,17 @@ public final class UserCommand extends AccessCommand {
     // Made first, so that a file which exists or can't be written doesn't cost the name.
     Files.createFile(file);
     try {
-      withAccess(access -> access.addUser(name, admin).write(file));
+      withAccess(
+          access -> {
+            Profile profile = access.addUser(name, admin);
+            try {
+              profile.write(file);
+            } catch (IOException unwritten) {
+              // Nobody will ever have this key, and revoking it frees the name.
+              access.revoke(name);
+              throw unwritten;
+            }
+          });
     } finally {
       if (Files.size(file) == 0) {
         Files.delete(file);

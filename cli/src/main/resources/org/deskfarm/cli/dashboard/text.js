@@ -9,14 +9,17 @@ export function element(tag, className, ...children) {
   return made;
 }
 
-/** Gives a parent these children, but leaves alone those that are unchanged or hold a selection. */
+/** Gives a parent these children. It keeps what is unchanged, so that a selection there lasts. */
 export function fill(parent, ...children) {
   const selection = getSelection();
   const old = [...parent.childNodes];
   children.forEach((child, place) => {
-    const held = old[place] && !selection.isCollapsed && selection.containsNode(old[place], true);
-    if (!old[place]) parent.append(child);
-    else if (!held && !old[place].isEqualNode(child)) old[place].replaceWith(child);
+    const was = old[place];
+    if (!was) parent.append(child);
+    else if (was.isEqualNode(child)) return;
+    else if (selection.containsNode(was, true) && was.cloneNode().isEqualNode(child.cloneNode())) {
+      fill(was, ...child.childNodes);
+    } else was.replaceWith(child);
   });
   old.slice(children.length).forEach(child => child.remove());
 }

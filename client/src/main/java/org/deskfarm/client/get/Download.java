@@ -1,5 +1,6 @@
 package org.deskfarm.client.get;
 
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedOutputStream;
@@ -11,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
@@ -25,9 +25,6 @@ import org.deskfarm.transfer.Transfers;
 public final class Download {
   /** Stored bytes in flight: enough to keep a port, or a dozen cores, busy. */
   private static final int BUDGET = Crew.transferBudget() / 4;
-
-  /** A chunk this large is synced as it arrives, so that the disk works while the network does. */
-  private static final int EARLY_SYNC_BYTES = 4 << 20;
 
   /** Where in a local file a stored file goes. */
   private record Target(Path path, long start) {}
@@ -44,19 +41,14 @@ public final class Download {
     int depth = Paths.names(opened.getBase()).size();
     try (var draft = new Draft(local)) {
       if (opened.getFolder()) {
-        Files.createDirectory(draft.path());
+        draft.makeFolder(draft.path());
       }
       for (String folder : opened.getEmptyFoldersList()) {
-        Files.createDirectories(below(draft.path(), folder, depth));
+        draft.makeFolder(below(draft.path(), folder, depth));
       }
       List<Target> targets = new ArrayList<>();
       for (NamedFile file : opened.getFilesList()) {
-        Path path = below(draft.path(), file.getPath(), depth);
-        Path folder = Objects.requireNonNull(path.getParent());
-        if (!Files.isDirectory(folder)) {
-          Files.createDirectories(folder);
-        }
-        targets.add(new Target(Files.createFile(path), 0));
+        targets.add(new Target(draft.makeFile(below(draft.path(), file.getPath(), depth)), 0));
       }
       write(opened.getFilesList(), targets, progress);
       draft.publish();
@@ -67,16 +59,22 @@ public final class Download {
   public void toFile(List<NamedFile> files, Path local, byte[] header, Progress progress)
       throws IOException, InterruptedException {
     try (var draft = new Draft(local)) {
-      Files.write(draft.path(), header);
-      List<Target> targets = new ArrayList<>();
-      long start = header.length;
-      for (NamedFile file : files) {
-        targets.add(new Target(draft.path(), start));
-        start += file.getManifest().getSize();
-      }
-      write(files, targets, progress);
+      join(files, draft.makeFile(draft.path()), header, progress);
       draft.publish();
     }
+  }
+
+  /** Fills an empty file with a header and then these. */
+  void join(List<NamedFile> files, Path empty, byte[] header, Progress progress)
+      throws IOException, InterruptedException {
+    Files.write(empty, header, WRITE, DSYNC);
+    List<Target> targets = new ArrayList<>();
+    long start = header.length;
+    for (NamedFile file : files) {
+      targets.add(new Target(empty, start));
+      start += file.getManifest().getSize();
+    }
+    write(files, targets, progress);
   }
 
   /** Fetches ahead, and writes in order. */
@@ -109,30 +107,41 @@ public final class Download {
       throws IOException, InterruptedException {
     long total = files.stream().mapToLong(file -> file.getManifest().getSize()).sum();
     var done = new AtomicLong();
-    try (var crew = new Crew(BUDGET)) {
+    try (var syncs = new Crew(Crew.MOST_TASKS);
+        var crew = new Crew(BUDGET)) {
       for (Batch batch : Batch.of(files)) {
         crew.start(
             batch.storedBytes(),
             () -> {
               SealedChunks chunks = batch.fetch(transfers);
               for (Batch.Part part : batch.parts()) {
-                write(chunks, part, targets.get(part.number()));
+                write(chunks, part, targets.get(part.number()), syncs);
                 progress.update(done.addAndGet(part.chunk().getLength()), total);
               }
             });
       }
       crew.finish();
+      syncs.finish();
     }
   }
 
-  private static void write(SealedChunks chunks, Batch.Part part, Target target)
-      throws IOException {
-    try (FileChannel file = FileChannel.open(target.path(), WRITE)) {
+  /** Leaves the file to {@code syncs}, so that the disk works while the network does. */
+  private static void write(SealedChunks chunks, Batch.Part part, Target target, Crew syncs)
+      throws IOException, InterruptedException {
+    FileChannel file = FileChannel.open(target.path(), WRITE);
+    try {
       file.position(target.start() + part.chunk().getOffset());
       chunks.unseal(part, Channels.newOutputStream(file));
-      if (part.chunk().getLength() >= EARLY_SYNC_BYTES) {
-        file.force(false);
-      }
+      syncs.start(
+          1,
+          () -> {
+            try (file) {
+              file.force(false);
+            }
+          });
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      file.close();
+      throw e;
     }
   }
 

@@ -9,9 +9,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.deskfarm.client.Crew;
-import org.deskfarm.client.Scratch;
 import org.deskfarm.net.FolderSync;
 
 /** A local file or folder that is written under a hidden name, and gets its own only when whole. */
@@ -34,6 +34,20 @@ final class Draft implements AutoCloseable {
     return folder.path().resolve("draft");
   }
 
+  /** Makes a folder at or under {@link #path}, with its parents. */
+  void makeFolder(Path inside) throws IOException {
+    folder.change(() -> Files.isDirectory(inside) ? inside : Files.createDirectories(inside));
+  }
+
+  /**
+   * Makes an empty file at, under or beside {@link #path}, with its parents. Whoever writes to it
+   * must sync before closing it, since a later descriptor may not be told of a write that failed.
+   */
+  Path makeFile(Path inside) throws IOException {
+    makeFolder(Objects.requireNonNull(inside.getParent()));
+    return folder.change(() -> Files.createFile(inside));
+  }
+
   /** Syncs first, or a power cut could leave the name on a file that has holes. */
   void publish() throws IOException, InterruptedException {
     try (var crew = new Crew(Crew.MOST_TASKS);
@@ -43,7 +57,7 @@ final class Draft implements AutoCloseable {
       }
       crew.finish();
     }
-    folder.moveOut(path(), target);
+    folder.change(() -> Files.move(path(), target));
     try {
       FolderSync.sync(folder.path().resolveSibling("."));
     } catch (AccessDeniedException _) {

@@ -1,8 +1,10 @@
 package org.deskfarm.client.get;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,16 +58,17 @@ public final class TableDownload {
       Download download, List<NamedFile> files, TextOptions options, Path local, Progress progress)
       throws IOException, InterruptedException {
     try (var draft = new Draft(local)) {
-      Path fetched = draft.path().resolveSibling("fetched");
-      download.toFile(files, fetched, new byte[0], progress);
-      try (OutputStream out = Files.newOutputStream(draft.path())) {
-        var table = new CsvExport(options, out);
+      Path fetched = draft.makeFile(draft.path().resolveSibling("fetched"));
+      download.join(files, fetched, new byte[0], progress);
+      try (FileChannel out = FileChannel.open(draft.makeFile(draft.path()), WRITE)) {
+        var table = new CsvExport(options, Channels.newOutputStream(out));
         long start = 0;
         for (NamedFile file : files) {
           table.add(Source.ofFetched(file, fetched, start));
           start += file.getManifest().getSize();
         }
         table.finish();
+        out.force(false);
       } catch (TaskException e) {
         throw new IOException(e.getMessage(), e);
       }

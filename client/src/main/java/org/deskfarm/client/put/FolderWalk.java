@@ -6,6 +6,7 @@ import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,12 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
    * @param link the last link on the way to it, if any
    */
   private record Met(Path path, Path real, @Nullable Path link) {}
+
+  /** Holds a folder's picture on macOS. */
+  private static final String ICON = "Icon\r";
+
+  /** The store takes no control characters, so it is named as Windows's shares name it. */
+  private static final String STORED_ICON = "Icon\uF00D";
 
   final List<SourceFile> files = new ArrayList<>();
   final SortedSet<String> emptyFolders = new TreeSet<>();
@@ -50,7 +58,12 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
     linked.sort(Comparator.comparing(Met::path));
     Path realRoot = root.toRealPath();
     Map<Path, Path> firstPaths = new HashMap<>();
+    Set<Path> leftOut = new HashSet<>();
     for (Met met : linked) {
+      if (leftOut.contains(met.path.getParent())) {
+        leftOut.add(met.path);
+        continue;
+      }
       Path first =
           met.real.startsWith(realRoot)
               ? root.resolve(realRoot.relativize(met.real))
@@ -58,7 +71,8 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
       if (first == null || links == Links.FOLLOW) {
         add(met.path, Files.isDirectory(met.path));
       } else {
-        skip(met.link == null ? met.path : met.link, first);
+        skip(met, first);
+        leftOut.add(met.path);
       }
     }
     files.sort(Comparator.comparing(SourceFile::name));
@@ -120,26 +134,41 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
     return above.element().real.resolve(path.getFileName());
   }
 
-  private void skip(Path link, Path first) throws IOException {
+  private void skip(Met met, Path first) throws IOException {
     if (links == Links.REFUSE) {
       throw new IOException(
           "the link %s leads to %s, which this put has already, so a job would read it twice; add --links skip, or --links follow to store both"
-              .formatted(link, first));
+              .formatted(met.link, first));
     }
-    skippedLinks.add(link);
+    skippedLinks.add(met.path);
   }
 
   private void add(Path path, boolean folder) throws IOException {
-    Path relative = root.relativize(path);
-    String name = relative.toString().replace(root.getFileSystem().getSeparator(), "/");
-    if (!relative.equals(root.getFileSystem().getPath(name))) {
-      throw new IOException("the name of " + path + " is not valid UTF-8");
-    }
+    String name = storedName(path, root.relativize(path));
     emptyFolders.remove(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
     if (folder) {
       emptyFolders.add(name);
     } else {
       files.add(SourceFile.Regular.of(name, path));
+    }
+  }
+
+  /** The store's spelling of the last names of a path. */
+  static String storedName(Path path, Path relative) throws IOException {
+    String name = relative.toString().replace(path.getFileSystem().getSeparator(), "/");
+    if (!spells(name, relative)) {
+      throw new IOException("the name of " + path + " is not valid UTF-8, or Java's locale isn't");
+    }
+    return ("/" + name).endsWith("/" + ICON)
+        ? name.substring(0, name.length() - ICON.length()) + STORED_ICON
+        : name;
+  }
+
+  private static boolean spells(String name, Path relative) {
+    try {
+      return relative.equals(relative.getFileSystem().getPath(name));
+    } catch (InvalidPathException notInThisLocale) {
+      return false;
     }
   }
 }

@@ -57,6 +57,26 @@ public final class Source {
     return files.size() != 1 || !files.getFirst().name().isEmpty();
   }
 
+  /**
+   * The name that this gets, where a slash at the end of {@code remote} means a folder. A folder is
+   * never put into it, as `cp` would if it existed: a repeat would then store its files twice.
+   *
+   * @throws IllegalArgumentException if the slash leaves that in doubt
+   */
+  public String nameAt(String remote, boolean replace) throws IOException {
+    if (!remote.endsWith("/") || (isFolder() && !replace)) {
+      return remote;
+    } else if (isFolder()) {
+      throw new IllegalArgumentException(
+          "--replace would swap out all of "
+              + remote
+              + "; leave off the slash if you mean that, or add the new folder's name");
+    } else if (files.getFirst() instanceof SourceFile.Regular file) {
+      return remote + FolderWalk.storedName(file.path(), file.path().getFileName());
+    }
+    throw new IllegalArgumentException(remote + " is a folder, and a stream needs a name in it");
+  }
+
   /** Whether it can be read a second time, as resuming needs. */
   public boolean isRepeatable() {
     return files.stream().allMatch(SourceFile.Regular.class::isInstance);

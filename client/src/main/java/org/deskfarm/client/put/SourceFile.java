@@ -2,6 +2,7 @@ package org.deskfarm.client.put;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,12 @@ sealed interface SourceFile {
   /** Refuses bytes that may be a mix of two versions. */
   void requireUnchanged(long bytesRead) throws IOException;
 
+  /**
+   * Reads it again, and refuses unless that gives this {@link SummedStream#sum}. A write through a
+   * memory map need change none of a file's times.
+   */
+  void requireSum(long sum) throws IOException;
+
   /** A file on disk, as it was when the put began. */
   record Regular(String name, Path path, long size, String stamp) implements SourceFile {
     static Regular of(String name, Path path) throws IOException {
@@ -57,8 +64,22 @@ sealed interface SourceFile {
     @Override
     public void requireUnchanged(long bytesRead) throws IOException {
       if (bytesRead != size || !equals(of(name, path))) {
-        throw new IOException(path + " changed while it was being read; nothing was stored");
+        throw changed();
       }
+    }
+
+    @Override
+    public void requireSum(long sum) throws IOException {
+      try (var again = new SummedStream(open())) {
+        again.transferTo(OutputStream.nullOutputStream());
+        if (again.sum() != sum) {
+          throw changed();
+        }
+      }
+    }
+
+    private IOException changed() {
+      return new IOException(path + " changed while it was being read; nothing was stored");
     }
   }
 
@@ -86,5 +107,8 @@ sealed interface SourceFile {
 
     @Override
     public void requireUnchanged(long bytesRead) {}
+
+    @Override
+    public void requireSum(long sum) {}
   }
 }

@@ -156,48 +156,46 @@ public final class Upload {
       TextOptions reading = options.reading();
       boolean needsWhole = reading != null && TextOptionsCheck.needsWholeFile(reading);
       List<Long> cuts = file.parquetCuts(options.chunkSize());
-      PutFile.Builder put =
-          cuts.isEmpty() ? readWhole(number, file, needsWhole) : readRuns(number, file, cuts);
-      file.requireUnchanged(put.getSize());
+      PutFile.Builder put;
+      try (var in = new SummedStream(file.open())) {
+        put = cuts.isEmpty() ? readWhole(number, file, in, needsWhole) : readRuns(number, in, cuts);
+        file.requireUnchanged(put.getSize());
+        file.requireSum(in.sum());
+      }
       put.setName(file.name()).setIndivisible(put.getIndivisible() || needsWhole);
       return (reading == null ? put : put.setReading(reading)).build();
     }
 
     /** Each run of row groups starts a chunk, and is one record there. The tail has no record. */
-    private PutFile.Builder readRuns(int number, SourceFile file, List<Long> cuts)
+    private PutFile.Builder readRuns(int number, InputStream in, List<Long> cuts)
         throws IOException {
       PutChunk place = PutChunk.newBuilder().setFile(number).build();
       long size = 0;
-      try (InputStream in = file.open()) {
-        for (int run = 0; run < cuts.size(); run++) {
-          long start = size;
-          boolean tail = run == cuts.size() - 1;
-          var cutter =
-              new ChunkCutter(
-                  options.chunkSize(), spareCuts, cut -> dispatch(place, cut.inRun(start, !tail)));
-          long length = tail ? Long.MAX_VALUE : cuts.get(run + 1) - start;
-          cutter.readFrom(
-              BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get());
-          cutter.close();
-          size += cutter.size();
-        }
+      for (int run = 0; run < cuts.size(); run++) {
+        long start = size;
+        boolean tail = run == cuts.size() - 1;
+        var cutter =
+            new ChunkCutter(
+                options.chunkSize(), spareCuts, cut -> dispatch(place, cut.inRun(start, !tail)));
+        long length = tail ? Long.MAX_VALUE : cuts.get(run + 1) - start;
+        cutter.readFrom(BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get());
+        cutter.close();
+        size += cutter.size();
       }
       return PutFile.newBuilder().setSize(size).setTailOffset(cuts.getLast());
     }
 
-    private PutFile.Builder readWhole(int number, SourceFile file, boolean needsWhole)
-        throws IOException {
+    private PutFile.Builder readWhole(
+        int number, SourceFile file, InputStream in, boolean needsWhole) throws IOException {
       var cutter = cutter(number, false);
       long unpackedSize = 0;
-      try (InputStream in = file.open()) {
-        boolean large =
-            file instanceof SourceFile.Piped || file.size() >= UnpackedCopy.SMALLEST_FILE_BYTES;
-        if (large && options.unpacks() && !needsWhole) {
-          var text = cutter(number, true);
-          unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
-        } else {
-          cutter.readFrom(in);
-        }
+      boolean large =
+          file instanceof SourceFile.Piped || file.size() >= UnpackedCopy.SMALLEST_FILE_BYTES;
+      if (large && options.unpacks() && !needsWhole) {
+        var text = cutter(number, true);
+        unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
+      } else {
+        cutter.readFrom(in);
       }
       cutter.close();
       return PutFile.newBuilder()

@@ -35,4 +35,26 @@ final class DraftTest {
 
     assertThat(target).hasContent("theirs");
   }
+
+  @Test
+  void deletingADraftNeedsNoNewName() throws IOException {
+    Path hidden;
+    try (var draft = new Draft(folder.resolve("claims"))) {
+      hidden = draft.makeFile(draft.path()).getParent();
+      // As on a full disk, the folder could not be renamed.
+      Files.createFile(hidden.resolveSibling(hidden.getFileName() + "-deleted"));
+    }
+    assertThat(hidden).doesNotExist();
+  }
+
+  @Test
+  void threadsThatRunOnAfterTheCleaningMakeNothing() throws IOException {
+    var draft = new Draft(folder.resolve("result"));
+    draft.makeFolder(draft.path().resolve("a"));
+    draft.close();
+    assertThatThrownBy(() -> draft.makeFolder(draft.path().resolve("b"))).hasMessage("interrupted");
+    assertThatThrownBy(() -> draft.makeFile(draft.path().resolve("c/d"))).hasMessage("interrupted");
+    assertThatThrownBy(draft::publish).isInstanceOf(IOException.class);
+    assertThat(folder).isEmptyDirectory();
+  }
 }

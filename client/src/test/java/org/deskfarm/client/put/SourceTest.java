@@ -9,7 +9,12 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,5 +105,58 @@ final class SourceTest {
 
       assertThat(Source.of(june).fingerprint(100)).isNotEqualTo(Source.of(may).fingerprint(100));
     }
+  }
+
+  @Test
+  void skippingLinksStoresEachFileThatCanBeReachedOnceAndUnderNoSkippedName() throws IOException {
+    var random = new Random(1);
+    for (int trial = 0; trial < 300; trial++) {
+      Path top = Files.createDirectory(folder.resolve("trial" + trial));
+      Path put = Files.createDirectory(top.resolve("put"));
+      List<Path> folders = new ArrayList<>(List.of(put, Files.createDirectory(top.resolve("out"))));
+      List<Path> targets = new ArrayList<>(folders);
+      for (int step = 0; step < 12; step++) {
+        Path path =
+            folders.get(random.nextInt(folders.size())).resolve(random.nextInt(9) + "-" + step);
+        switch (random.nextInt(3)) {
+          case 0 -> targets.add(Files.createFile(path));
+          case 1 -> Files.createSymbolicLink(path, targets.get(random.nextInt(targets.size())));
+          default -> {
+            folders.add(Files.createDirectory(path));
+            targets.add(path);
+          }
+        }
+      }
+      Source source = Source.of(put, Links.SKIP);
+      List<Path> stored = new ArrayList<>();
+      for (SourceFile file : source.files) {
+        Path path = put.resolve(file.name());
+        assertThat(source.skippedLinks()).noneMatch(path::startsWith);
+        stored.add(path.toRealPath());
+      }
+      assertThat(stored)
+          .containsExactlyInAnyOrderElementsOf(
+              reachable(put, new HashSet<>()).stream().filter(Files::isRegularFile).toList());
+    }
+  }
+
+  @Test
+  void aSlashMeansAFolder() throws IOException {
+    Source file = Source.of(Files.createFile(folder.resolve("may")));
+    assertThat(file.nameAt("/claims/", true)).isEqualTo("/claims/may");
+    assertThat(file.nameAt("/claims", true)).isEqualTo("/claims");
+    assertThat(Source.of(folder).nameAt("/claims/", false)).isEqualTo("/claims/");
+    assertThatThrownBy(() -> Source.of(folder).nameAt("/claims/", true))
+        .hasMessageContaining("all of");
+    assertThatThrownBy(() -> file.requireStorableAt("/half\uD83D")).hasMessageContaining("Unicode");
+  }
+
+  private static Set<Path> reachable(Path path, Set<Path> found) throws IOException {
+    if (found.add(path.toRealPath()) && Files.isDirectory(path)) {
+      for (String name : path.toFile().list()) {
+        reachable(path.toRealPath().resolve(name), found);
+      }
+    }
+    return found;
   }
 }

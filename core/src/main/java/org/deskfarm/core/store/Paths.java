@@ -26,6 +26,10 @@ public final class Paths {
     if (path.codePoints().anyMatch(Character::isISOControl)) {
       throw invalid(path, "a name can't hold a line break or another control character");
     }
+    // On its way to the leader, half of a character would become a question mark.
+    if (path.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw invalid(path, "a name must be valid Unicode");
+    }
     List<String> names = names(path);
     String tidy = ROOT + String.join("/", names);
     if (tidy.getBytes(UTF_8).length > PATH_BYTES) {

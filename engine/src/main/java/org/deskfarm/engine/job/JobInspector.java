@@ -51,6 +51,23 @@ public final class JobInspector {
       Map<String, String> parameters,
       Provider files)
       throws InvalidJobException {
+    return inspect(jar, libraries, className, parameters, files, true);
+  }
+
+  /** For a guest in somebody else's program, whose output, locale and zone are not ours to swap. */
+  public static Inspection inspectApart(Path jar, String className, Map<String, String> parameters)
+      throws InvalidJobException {
+    return inspect(jar, List.of(), className, parameters, Provider.NOTHING, false);
+  }
+
+  private static Inspection inspect(
+      Path jar,
+      List<Path> libraries,
+      String className,
+      Map<String, String> parameters,
+      Provider files,
+      boolean ownProcess)
+      throws InvalidJobException {
     if (!Files.isRegularFile(jar)) {
       throw new InvalidJobException("There is no jar at " + jar + ".", null);
     }
@@ -58,7 +75,7 @@ public final class JobInspector {
         JobLoader loader = code.newLoader()) {
       requireClass(jar, className);
       Reach reach = code.reachFrom(className);
-      if (reach.exceeds(Reach.CLASSES)) {
+      if (!ownProcess || reach.exceeds(Reach.CLASSES)) {
         return new Inspection(SetUpProcess.shape(jar, className, parameters, files), reach);
       }
       // This code can't tell which process it is in, and a new JVM would take a third of a second.
