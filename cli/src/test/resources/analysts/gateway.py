@@ -13,6 +13,7 @@ import botocore.session
 import pandas as pd
 import pyarrow.dataset as ds
 import pyarrow.fs
+import s3fs
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -118,5 +119,24 @@ def versions() -> None:
     assert pd.read_csv("s3://deskfarm/alone.csv").version[0] == 2
 
 
+def days() -> None:
+    """A pattern over several folders never leaves out one that was replaced."""
+    def matches(bucket: str) -> int:
+        return len(s3fs.S3FileSystem(skip_instance_cache=True).glob(bucket + "/days/*/part-*"))
+
+    os.mkdir("day")
+    Path("day/part-0").write_text("1\n")
+    put("day", "/days/1")
+    put("day", "/days/2")
+    assert matches("deskfarm") == 2
+    Path("day/part-0").write_text("2\n")
+    put("day", "/days/1", "--replace")
+    assert matches("deskfarm-days") == 2
+    try:
+        sys.exit(f"found {matches('deskfarm')} of 2, with no error")
+    except ValueError as error:
+        assert "/days/1 has changed" in str(error), error
+
+
 if __name__ == "__main__":
-    {"files": files, "protocol": protocol, "versions": versions}[sys.argv[1]]()
+    {"files": files, "protocol": protocol, "versions": versions, "days": days}[sys.argv[1]]()

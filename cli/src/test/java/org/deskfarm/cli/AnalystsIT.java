@@ -99,6 +99,30 @@ class AnalystsIT {
   }
 
   @Test
+  void aGlobLeavesOutNoReplacedFolder() throws Exception {
+    bash("python \"$SCRIPTS/gateway.py\" days");
+  }
+
+  @Test
+  void rcloneSyncFetchesAFileThatTookANameAndNoOther() throws Exception {
+    bash(
+        """
+        mkdir pair
+        echo 1 >pair/a; echo 2 >pair/b; echo 3 >pair/c
+        deskfarm put pair /pair
+        export RCLONE_CONFIG=/dev/null RCLONE_S3_ENDPOINT=$AWS_ENDPOINT_URL RCLONE_S3_ENV_AUTH=true
+        export RCLONE_S3_PROVIDER=Other
+        unset AWS_CA_BUNDLE
+        rclone sync :s3:deskfarm-1/pair synced
+        deskfarm rm /pair/a
+        deskfarm mv /pair/b /pair/a
+        echo 4 >marked; touch -r synced/c marked; mv marked synced/c
+        rclone sync :s3:deskfarm-2/pair synced
+        [ "$(cat synced/* | xargs)" = "2 4" ]
+        """);
+  }
+
+  @Test
   void parquetGivesWhatTheSameRowsGiveAsCsv() throws Exception {
     bash(
         """

@@ -98,13 +98,6 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "output_at_path_limit_cannot_be_restored",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "An `--output` at the limit of 64 names commits parts beyond it, which `trash restore`"
-              + " then refuses.",
-      failsWith = "trash, restore")
   void anOutputThatIsAcceptedCanBeRestored() throws Throwable {
     farm.ok("put", write("line", "a\n"), "/line");
     String output = "/d".repeat(64);

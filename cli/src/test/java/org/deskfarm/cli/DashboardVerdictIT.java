@@ -5,21 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.nio.file.Path;
 import org.deskfarm.cli.dashboard.Browser;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the dashboard says of tonight's input. */
 final class DashboardVerdictIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "dashboard_green_for_input_job_refuses",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "The dashboard calls a folder \"In reach\" that has only an unfinished download, which a"
-              + " job refuses.",
-      failsWith = "not to contain:.*In reach")
   void aFolderWithNothingThatAJobReadsIsNotInReach(@TempDir Path profile) throws Exception {
     farm.ok("put", write("may.csv.crdownload", "a\n"), "/downloads/");
     try (var browser = new Browser(profile)) {

@@ -3,10 +3,9 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.HttpURLConnection;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,34 +19,22 @@ final class GatewayReadersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_hangs_behind_paused_readers",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Ten readers that have each begun a large file, and not read on, stop the gateway for"
-              + " everyone.",
-      failsWith = "Read timed out")
   void readersThatPauseHoldNobodyElseUp() throws Exception {
     farm.ok("put", write("large", ("x".repeat(99) + "\n").repeat(230_000)), "/large");
     List<HttpURLConnection> paused = new ArrayList<>();
     try {
       for (int each = 0; each < 12; each++) {
         paused.add(reader.request("/deskfarm/large"));
-        assertThat(paused.getLast().getResponseCode()).isIn(200, 503);
+        assertThat(paused.getLast().getResponseCode()).isEqualTo(200);
       }
+      assertThat(paused.getFirst().getInputStream())
+          .hasBinaryContent(Files.readAllBytes(folder.resolve("large")));
     } finally {
       paused.forEach(HttpURLConnection::disconnect);
     }
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_lists_unreadable_kept_state",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "The gateway lists an incremental job's kept state as a file that can't be read, so"
-              + " copying its folder fails.",
-      failsWith = "risk/state")
   void everyListedKeyCanBeRead() throws Exception {
     farm.ok("put", write("in", "a\t1\n"), "/in");
     farm.ok(
@@ -68,13 +55,6 @@ final class GatewayReadersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_shown_subfolder_vanishes_silently",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A folder that the gateway has shown in a listing is listed as empty, with no error, once"
-              + " it has been moved.",
-      failsWith = "expected: 412")
   void aFolderThatWasShownAndThenMovedIsNotJustEmpty() throws Exception {
     farm.ok("put", write("may", "a\n"), "/claims/inbox/may");
     String listing = "/deskfarm?delimiter=%2F&list-type=2&prefix=claims%2F";
@@ -86,13 +66,6 @@ final class GatewayReadersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_says_not_modified_after_restore",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "The gateway answers \"not modified\" for a name that `mv` or `trash restore` has given"
-              + " to an older file.",
-      failsWith = "but was: 304")
   void aNameThatAnOlderFileHasTakenIsModified() throws Exception {
     String seen = swapForAnOlderFile("rates");
 
@@ -103,13 +76,6 @@ final class GatewayReadersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "rclone_sync_keeps_file_after_move",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "After `mv` puts a file of the same size and date under a name, `rclone sync` through the"
-              + " gateway keeps the old content.",
-      failsWith = "the date by which a copy is kept")
   void aNameThatAnotherFileOfTheSamePutHasTakenHasAnotherDate() throws Exception {
     write("pair/a", "1\n");
     write("pair/b", "2\n");

@@ -77,10 +77,17 @@ public final class Names {
   }
 
   FsckReport fsck(String path, List<String> silentPeers) throws Unreachable, InterruptedException {
-    var fsck =
-        StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath(path).addAllAvoid(silentPeers));
+    return fsck(Fsck.newBuilder().setPath(path).addAllAvoid(silentPeers));
+  }
+
+  /** Of the files that a job would read there. */
+  public FsckReport fsckInput(String path) throws Unreachable, InterruptedException {
+    return fsck(Fsck.newBuilder().setPath(path).setAsInput(true));
+  }
+
+  private FsckReport fsck(Fsck.Builder fsck) throws Unreachable, InterruptedException {
     // Each page has the totals so far.
-    return pages(fsck).getLast().getFsck();
+    return pages(StoreRequest.newBuilder().setFsck(fsck)).getLast().getFsck();
   }
 
   public OpenedFiles open(String path) throws Unreachable, InterruptedException {

@@ -95,7 +95,8 @@ final class Readings implements Server.Source {
     for (String path : inputs.isEmpty() && doubt ? List.of("/") : inputs) {
       var input = new JsonObject();
       try {
-        FsckReport report = cluster.names().fsck(path);
+        FsckReport report =
+            inputs.isEmpty() ? cluster.names().fsck(path) : cluster.names().fsckInput(path);
         input.addProperty("chunks", report.getObjects());
         input.addProperty("unreachable", report.getUnreachable());
         input.add("problems", JsonOption.strings(report.getProblemsList()));

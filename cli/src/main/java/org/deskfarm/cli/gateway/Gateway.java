@@ -1,6 +1,7 @@
 package org.deskfarm.cli.gateway;
 
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -129,9 +130,25 @@ final class Gateway implements AutoCloseable {
       throw new IOException(refusal);
     }
     exchange.getResponseHeaders().clear();
+    if (wouldBePassedOver(exchange, refusal)) {
+      // Where a date belongs, the message raises a ValueError that quotes it.
+      new Xml("ListBucketResult")
+          .begin("Contents")
+          .add("LastModified", refusal.code + ": " + refusal.getMessage())
+          .send(exchange, 200);
+      return;
+    }
     new Xml("Error")
         .add("Code", refusal.code)
         .add("Message", String.valueOf(refusal.getMessage()))
         .send(exchange, refusal.status);
+  }
+
+  /** s3fs's glob and walk take a folder for empty if its listing gets any status of error. */
+  private static boolean wouldBePassedOver(HttpExchange exchange, S3Exception refusal) {
+    String agent = String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"));
+    return agent.contains("aiobotocore")
+        && String.valueOf(exchange.getRequestURI().getRawQuery()).contains("list-type=")
+        && (refusal.status == HTTP_PRECON_FAILED || refusal.status == HTTP_UNAVAILABLE);
   }
 }

@@ -3,8 +3,6 @@ package org.deskfarm.cli.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -47,7 +45,6 @@ final class Listings {
             token.isEmpty() ? after : keyOf(token));
     int most = mostKeys(request.query().getOrDefault("max-keys", "" + MOST_KEYS));
     Page page = page(view, query, most);
-    page.files().forEach(view::show);
 
     boolean encoded = request.parameter("encoding-type").equals("url");
     UnaryOperator<String> shown = encoded ? S3Request::encodePath : key -> key;
@@ -68,7 +65,7 @@ final class Listings {
     for (Entry file : page.files()) {
       xml.begin("Contents")
           .add("Key", shown.apply(file.getPath().substring(1)))
-          .add("LastModified", modified(file))
+          .add("LastModified", Dates.modified(file))
           .add("ETag", Files.entityTag(file))
           .add("Size", file.getSize())
           .add("StorageClass", "STANDARD")
@@ -78,11 +75,6 @@ final class Listings {
         .filter(item -> item.file() == null)
         .forEach(item -> xml.begin("CommonPrefixes").add("Prefix", shown.apply(item.key())).end());
     return xml;
-  }
-
-  /** In whole seconds, as the header of a read has it. */
-  static Instant modified(Entry file) {
-    return Instant.ofEpochMilli(file.getCreatedMillis()).truncatedTo(ChronoUnit.SECONDS);
   }
 
   private Page page(View view, Walk.Query query, int most)

@@ -4,9 +4,7 @@ import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -25,9 +23,6 @@ final class Reads {
   private static final DateTimeFormatter HTTP_DATE =
       DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.US)
           .withZone(ZoneOffset.UTC);
-
-  /** The JDK's server copies each write, and keeps the largest copy for the connection's life. */
-  private static final int WRITE_BYTES = 256 << 10;
 
   private record Range(long from, long to) {}
 
@@ -55,7 +50,8 @@ final class Reads {
       throws IOException, InterruptedException {
     Headers headers = exchange.getResponseHeaders();
     headers.set("ETag", Files.entityTag(file));
-    headers.set("Last-Modified", HTTP_DATE.format(Listings.modified(file)));
+    headers.set("Last-Modified", HTTP_DATE.format(Dates.modified(file)));
+    headers.set("x-amz-meta-mtime", Dates.exactTime(file));
     if (readerHasIt(request, file)) {
       exchange.sendResponseHeaders(304, -1);
       return;
@@ -75,7 +71,7 @@ final class Reads {
           }
           exchange.sendResponseHeaders(
               asked != null ? 206 : 200, request.isHead() || length == 0 ? -1 : length);
-          return inSmallWrites(exchange.getResponseBody());
+          return exchange.getResponseBody();
         };
     if (request.isHead()) {
       target.open();
@@ -111,9 +107,7 @@ final class Reads {
   private static void requireUnchanged(S3Request request, Entry file) {
     String tags = request.header("If-Match");
     Instant since = date(request.header("If-Unmodified-Since"));
-    if (tags.isEmpty()
-        ? since != null && Listings.modified(file).isAfter(since)
-        : !names(tags, file)) {
+    if (tags.isEmpty() ? since != null && !Dates.unchangedSince(file, since) : !names(tags, file)) {
       throw S3Exception.changed(file.getPath() + " is not the version that was asked for.");
     }
   }
@@ -121,9 +115,7 @@ final class Reads {
   private static boolean readerHasIt(S3Request request, Entry file) {
     String tags = request.header("If-None-Match");
     Instant since = date(request.header("If-Modified-Since"));
-    return tags.isEmpty()
-        ? since != null && !Listings.modified(file).isAfter(since)
-        : names(tags, file);
+    return tags.isEmpty() ? since != null && Dates.unchangedSince(file, since) : names(tags, file);
   }
 
   /** Some clients take the quotes off a tag. */
@@ -141,16 +133,5 @@ final class Reads {
     } catch (DateTimeParseException e) {
       return null;
     }
-  }
-
-  private static OutputStream inSmallWrites(OutputStream body) {
-    return new FilterOutputStream(body) {
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        for (int done = 0; done < length; done += WRITE_BYTES) {
-          body.write(bytes, offset + done, Math.min(WRITE_BYTES, length - done));
-        }
-      }
-    };
   }
 }

@@ -73,7 +73,8 @@ final class StoredFiles implements Files {
   private List<Entry> matches(String path, boolean itself)
       throws IOException, InterruptedException {
     try {
-      return itself ? names.find(path) : names.list(path);
+      List<Entry> entries = itself ? names.find(path) : names.list(path);
+      return entries.stream().filter(entry -> !entry.getKeptState()).toList();
     } catch (Refused refused) {
       if (refused.reason() == Reason.NOT_FOUND || refused.reason() == Reason.INVALID) {
         return List.of();

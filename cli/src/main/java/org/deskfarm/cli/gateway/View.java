@@ -1,11 +1,14 @@
 package org.deskfarm.cli.gateway;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.Naming;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,21 +23,30 @@ final class View {
   private final Files files;
 
   /**
-   * By path, with a slash after a folder's. Replacing a folder makes a new one, with a new date.
+   * What tells a folder from any other that has had its path, given that its parent is the same.
    */
+  private record Folder(Naming naming, long createdMillis) {
+    Folder(Entry folder) {
+      this(folder.getNaming(), folder.getCreatedMillis());
+    }
+  }
+
+  private final Map<String, Folder> folders = new ConcurrentHashMap<>();
   private final Map<String, Long> versions = new ConcurrentHashMap<>();
 
   View(Files files) {
     this.files = files;
   }
 
-  /** The files that go into an answer must be {@link #show shown}. */
+  /** What goes into an answer must be {@link #show shown}. */
   List<Entry> list(String folder) throws IOException, InterruptedException {
     while (true) {
-      int known = foldersKnown(folder);
+      boolean known = pinFolders(folder);
       List<Entry> entries = files.list(folder);
-      if (checkFolders(folder) == known) {
-        return entries;
+      checkFolders(folder);
+      if (known || entries.isEmpty()) {
+        Naming above = latestNaming(folder);
+        return entries.stream().map(entry -> dated(entry, above)).toList();
       }
     }
   }
@@ -42,20 +54,27 @@ final class View {
   /** Null unless a file has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException {
     while (true) {
-      int known = foldersKnown(path);
+      boolean known = pinFolders(path);
       Entry file = files.find(path);
-      if (file == null || file.getFolder()) {
+      // Bytes that were shown before are of the pinned folders, wherever they are now.
+      if (file == null || file.getFolder() || file.getSize() == 0 || !isOnlyVersion(file)) {
         checkFolders(path);
+      }
+      if (file == null || file.getFolder()) {
         return null;
-      } else if (isOnlyVersion(file) || checkFolders(path) == known) {
+      } else if (known) {
         show(file);
-        return file;
+        return dated(file, latestNaming(path));
       }
     }
   }
 
-  void show(Entry file) {
-    versions.merge(file.getPath(), versionOf(file), (a, b) -> a.equals(b) ? a : SEVERAL);
+  void show(Entry entry) {
+    if (entry.getFolder()) {
+      folders.putIfAbsent(entry.getPath(), new Folder(entry));
+    } else {
+      versions.merge(entry.getPath(), versionOf(entry), (a, b) -> a.equals(b) ? a : SEVERAL);
+    }
   }
 
   /**
@@ -68,34 +87,54 @@ final class View {
   }
 
   int size() {
-    return versions.size();
+    return folders.size() + versions.size();
   }
 
   private boolean isOnlyVersion(Entry file) {
     return versions.getOrDefault(file.getPath(), SEVERAL) == versionOf(file);
   }
 
-  /** A look-up counts only if its folders were known before it, and are the same after it. */
-  private int foldersKnown(String path) {
-    return (int) foldersOf(path).stream().filter(each -> versions.containsKey(each + "/")).count();
+  /**
+   * A look-up counts only if all its folders were known before it, and are the same after it. False
+   * if one doesn't exist.
+   */
+  private boolean pinFolders(String path) throws IOException, InterruptedException {
+    return foldersOf(path).stream().allMatch(folders::containsKey) || checkFolders(path);
   }
 
-  /** Refuses if a folder on the way to this path has been replaced. Returns how many exist. */
-  private int checkFolders(String path) throws IOException, InterruptedException {
-    int existing = 0;
+  /** Refuses if a folder on the way to this path has been replaced. True if they all exist. */
+  private boolean checkFolders(String path) throws IOException, InterruptedException {
     for (String each : foldersOf(path)) {
+      boolean known = folders.containsKey(each);
       Entry folder = files.find(each);
-      if (folder != null && folder.getFolder()) {
-        existing++;
-        long made = folder.getCreatedMillis();
-        if (versions.computeIfAbsent(each + "/", _ -> made) != made) {
+      if (folder == null || !folder.getFolder()) {
+        if (known) {
           throw replaced(each);
         }
-      } else if (versions.containsKey(each + "/")) {
+        return false;
+      }
+      show(folder);
+      if (!new Folder(folder).equals(folders.get(each))) {
         throw replaced(each);
       }
     }
-    return existing;
+    return true;
+  }
+
+  private Naming latestNaming(String path) {
+    return foldersOf(path).stream()
+        .map(folders::get)
+        .filter(Objects::nonNull)
+        .map(Folder::naming)
+        .max(Comparator.comparingLong(Naming::getSerial))
+        .orElse(Naming.getDefaultInstance());
+  }
+
+  /** A file got its whole path when it, or a folder above it, was last named. */
+  private static Entry dated(Entry entry, Naming above) {
+    return entry.getFolder() || entry.getNaming().getSerial() >= above.getSerial()
+        ? entry
+        : entry.toBuilder().setNaming(above).build();
   }
 
   private static List<String> foldersOf(String path) {

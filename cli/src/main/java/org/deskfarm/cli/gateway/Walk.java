@@ -26,8 +26,8 @@ final class Walk {
   private final View view;
   private final Query query;
 
-  /** In order. Those with no file are folders. */
-  private final Deque<Item> pending = new ArrayDeque<>();
+  /** In order. */
+  private final Deque<Entry> pending = new ArrayDeque<>();
 
   private String last;
 
@@ -41,7 +41,8 @@ final class Walk {
   /** The next item, which stays the next until it is {@link #take taken}. Null at the end. */
   @Nullable Item peek() throws IOException, InterruptedException {
     while (!pending.isEmpty()) {
-      Item item = pending.getFirst();
+      Entry entry = pending.getFirst();
+      var item = new Item(keyOf(entry), entry.getFolder() ? null : entry);
       int cut =
           query.delimiter.isEmpty() ? -1 : item.key.indexOf(query.delimiter, query.prefix.length());
       Item shown =
@@ -53,6 +54,7 @@ final class Walk {
       }
       pending.removeFirst();
       if (descend && (isNew || last.startsWith(item.key))) {
+        view.show(entry);
         enter(item.key);
       }
     }
@@ -61,6 +63,7 @@ final class Walk {
 
   void take(Item item) {
     last = item.key;
+    view.show(pending.getFirst());
   }
 
   /** The query for what is left. */
@@ -70,13 +73,12 @@ final class Walk {
 
   private void enter(String folder) throws IOException, InterruptedException {
     view.list("/" + folder).stream()
-        .map(
-            entry ->
-                entry.getFolder()
-                    ? new Item(entry.getPath().substring(1) + "/", null)
-                    : new Item(entry.getPath().substring(1), entry))
-        .filter(item -> item.key.startsWith(query.prefix))
-        .sorted(Comparator.comparing(Item::key, BY_BYTES.reversed()))
+        .filter(entry -> keyOf(entry).startsWith(query.prefix))
+        .sorted(Comparator.comparing(Walk::keyOf, BY_BYTES.reversed()))
         .forEach(pending::addFirst);
+  }
+
+  private static String keyOf(Entry entry) {
+    return entry.getPath().substring(1) + (entry.getFolder() ? "/" : "");
   }
 }

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.Naming;
 import org.jspecify.annotations.Nullable;
 
 /** Names without content. */
@@ -22,9 +23,7 @@ class FakeFiles implements Files {
       for (int end = path.indexOf('/', 1); end > 0; end = path.indexOf('/', end + 1)) {
         folders.putIfAbsent(path.substring(0, end), commits);
       }
-      files.put(
-          path,
-          Entry.newBuilder().setPath(path).setStart(commits).setCreatedMillis(commits).build());
+      files.put(path, Entry.newBuilder().setPath(path).setStart(commits).setSize(1).build());
     }
   }
 
@@ -42,12 +41,7 @@ class FakeFiles implements Files {
         .map(
             file -> {
               int slash = file.getPath().indexOf('/', folder.length());
-              return slash < 0
-                  ? file
-                  : Entry.newBuilder()
-                      .setPath(file.getPath().substring(0, slash))
-                      .setFolder(true)
-                      .build();
+              return slash < 0 ? file : folder(file.getPath().substring(0, slash));
             })
         .distinct()
         .toList();
@@ -55,10 +49,20 @@ class FakeFiles implements Files {
 
   @Override
   public @Nullable Entry find(String path) {
-    Long made = folders.get(path);
-    return made == null
-        ? files.get(path)
-        : Entry.newBuilder().setPath(path).setFolder(true).setCreatedMillis(made).build();
+    return folders.containsKey(path) ? folder(path) : files.get(path);
+  }
+
+  /** The clock stands still, so only its naming tells a folder from another. */
+  private Entry folder(String path) {
+    return Entry.newBuilder()
+        .setPath(path)
+        .setFolder(true)
+        .setNaming(naming(folders.get(path)))
+        .build();
+  }
+
+  private static Naming naming(long commit) {
+    return Naming.newBuilder().setSerial(commit).build();
   }
 
   @Override

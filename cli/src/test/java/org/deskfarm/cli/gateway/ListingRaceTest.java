@@ -5,19 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.deskfarm.format.wire.Entry;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class ListingRaceTest {
   @Test
-  @KnownBug(
-      slug = "gateway_misses_folder_moved_during_listing",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "If a folder is moved away just as the gateway lists it, that reader can go on to read"
-              + " part of its successor.",
-      failsWith = "Expecting code to raise a throwable")
   void aReaderThatWasShownAFolderIsRefusedItsSuccessor() {
     var files =
         new FakeFiles() {

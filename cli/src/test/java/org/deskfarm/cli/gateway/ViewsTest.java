@@ -98,6 +98,24 @@ class ViewsTest {
     assertThat(refused).isBetween(1_000, 7_000);
   }
 
+  @Test
+  void aFolderThatAListingHasShownOrIsYetToEnterDoesNotJustVanish() throws Exception {
+    var shallow = new Walk(view, new Walk.Query("a/", "/", ""));
+    shallow.take(requireNonNull(shallow.peek()));
+    var deep = new Walk(views.named("deskfarm-2"), new Walk.Query("a/out/", "", "a/out/x"));
+    files.replace("/a/out/x");
+    assertRefused(deep::peek);
+    files.replace("/a/out");
+    assertRefused(() -> view.list("/a/out/"));
+  }
+
+  @Test
+  void aFileIsAsNewAsTheLastFolderThatWasNamedAboveIt() throws Exception {
+    files.replace("/a/out/x", "/a/out/x/0");
+    assertThat(requireNonNull(view.find("/a/out/x/0")).getNaming().getSerial()).isEqualTo(2);
+    assertThat(view.list("/a/out/y/").getFirst().getNaming().getSerial()).isEqualTo(1);
+  }
+
   private static long read(View view, String path) throws Exception {
     return requireNonNull(view.find(path)).getStart();
   }

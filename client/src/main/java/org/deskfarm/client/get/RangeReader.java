@@ -3,6 +3,7 @@ package org.deskfarm.client.get;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,7 +13,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.client.Crew;
 import org.deskfarm.format.wire.Chunk;
@@ -31,6 +31,9 @@ public final class RangeReader implements AutoCloseable {
   /** A reader that asks for less at a file's start may want only its header. */
   private static final int PEEK_BYTES = 1 << 20;
 
+  /** All that a reader keeps while it is paused. */
+  private static final int SLICE_BYTES = 64 << 10;
+
   /** What a cached chunk costs beside its bytes. */
   private static final int OVERHEAD_BYTES = 1024;
 
@@ -40,8 +43,7 @@ public final class RangeReader implements AutoCloseable {
           THREADS, Thread.ofPlatform().name("read-", 0).daemon().factory());
   private final AtomicInteger readers = new AtomicInteger();
 
-  /** Bytes of chunks in readers' hands, which stay in memory even if the cache drops them. */
-  private final Semaphore inHand = new Semaphore(BUDGET, true);
+  private final Loans loans = new Loans(BUDGET, Duration.ofMillis(500));
 
   // Guarded by this. A chunk names its object, whose id is never used again.
   private final LinkedHashMap<Chunk, Future<byte[]>> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -65,20 +67,23 @@ public final class RangeReader implements AutoCloseable {
     OutputStream out = from < to ? null : target.open();
     readers.incrementAndGet();
     try {
-      long at = from;
-      for (int index = indexOf(chunks, from); at < to; index++) {
+      byte[] slice = new byte[Math.clamp(to - from, 0, SLICE_BYTES)];
+      for (long at = from; at < to; ) {
+        int index = indexOf(chunks, at);
         Chunk chunk = chunks.get(index);
-        int weight = (int) Math.min(BUDGET, chunk.getLength());
-        int count = (int) (Math.min(to, chunk.getOffset() + chunk.getLength()) - at);
-        inHand.acquire(weight);
-        try {
-          byte[] bytes = await(chunk, start(file, index, to));
+        long end = Math.min(to, chunk.getOffset() + chunk.getLength());
+        try (Loans.Loan loan = loans.take(chunk.getLength())) {
+          loan.fill(await(chunk, start(file, index, to)));
           out = out == null ? target.open() : out;
-          out.write(bytes, (int) (at - chunk.getOffset()), count);
-        } finally {
-          inHand.release(weight);
+          while (at < end) {
+            int count = (int) Math.min(slice.length, end - at);
+            if (!loan.copy((int) (at - chunk.getOffset()), slice, count)) {
+              break;
+            }
+            out.write(slice, 0, count);
+            at += count;
+          }
         }
-        at += count;
       }
     } finally {
       readers.decrementAndGet();
@@ -118,7 +123,9 @@ public final class RangeReader implements AutoCloseable {
 
   private Future<byte[]> fetch(NamedFile file, Chunk chunk) {
     Future<byte[]> bytes = cache.get(chunk);
-    if (bytes == null) {
+    // A chunk that was read ahead may have failed while its holders were away.
+    if (bytes == null || bytes.state() == Future.State.FAILED) {
+      forget(chunk);
       bytes = threads.submit(() -> decode(file, chunk));
       cache.put(chunk, bytes);
       cachedBytes += chunk.getLength() + OVERHEAD_BYTES;

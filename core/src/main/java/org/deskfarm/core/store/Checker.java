@@ -32,9 +32,12 @@ final class Checker {
 
   /** Each page has the totals so far. */
   Pages.Answer check(Fsck request) {
-    return new Check(
-        TreeWalk.all(catalogue.names.selection().matches(request.getPath())),
-        Set.copyOf(request.getAvoidList()));
+    Selection selection = catalogue.names.selection();
+    FileList files =
+        request.getAsInput()
+            ? selection.input(List.of(request.getPath())).files()
+            : TreeWalk.all(selection.matches(request.getPath()));
+    return new Check(files, Set.copyOf(request.getAvoidList()));
   }
 
   private final class Check extends FilePages {

@@ -19,6 +19,9 @@ public final class Footprint {
   /** A chunk of an unfinished put, which is a parsed message until the commit. */
   static final int ARRIVED_CHUNK = 300;
 
+  /** What a put, a move or a job has named carries this too. */
+  static final int NAMING = 100;
+
   private static final int NODE = 260;
   private static final int USUAL_MANIFEST_HEAD = 40;
   private static final int USUAL_CHUNK = 40;

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Inode {
 
   final String owner;
 
-  /** Of a folder: when it got its name. Readers tell one version of a name from another by it. */
+  /** When it was made or, for a folder, last moved. */
   long createdMillis;
 
   @Nullable Origin origin;
@@ -41,6 +42,7 @@ final class Inode {
   /** Only means something while a snapshot is written. */
   int numberInSnapshot;
 
+  private @Nullable Naming naming;
   private @Nullable PackedManifest manifest;
   private @Nullable ByteString keptState;
   private final NavigableMap<String, Inode> children;
@@ -85,6 +87,16 @@ final class Inode {
     footprint = Footprint.ofNode(manifest) + Footprint.ofKeptState(state.size());
   }
 
+  @Nullable Naming naming() {
+    return naming;
+  }
+
+  /** For a node that is in no folder and not in the trash. */
+  Inode named(@Nullable Naming naming) {
+    this.naming = naming;
+    return this;
+  }
+
   /** Has each kept state here changed, and keeps the folders' totals right. */
   void rewriteStates(Consumer<Inode> change) {
     if (isKeptState()) {
@@ -113,7 +125,7 @@ final class Inode {
 
   /** About how much of a seat's memory this and all under it take. */
   long footprint() {
-    return footprint;
+    return footprint + (naming == null ? 0 : Footprint.NAMING);
   }
 
   Inode child(String name) {
@@ -147,7 +159,7 @@ final class Inode {
       return;
     }
     if (!children.containsKey(name)) {
-      adopt(name, folder(parentOwner, date));
+      adopt(name, folder(parentOwner, date).named(node.naming));
     }
     Inode child = child(name);
     footprint -= child.footprint;
@@ -157,7 +169,7 @@ final class Inode {
 
   private void adopt(String name, Inode child) {
     children.put(name, child);
-    footprint += Footprint.ofName(name.length()) + child.footprint;
+    footprint += Footprint.ofName(name.length()) + child.footprint();
   }
 
   Inode detach(List<String> names) {
@@ -166,7 +178,7 @@ final class Inode {
             ? requireNonNull(children.remove(names.getFirst()))
             : requireNonNull(children.get(names.getFirst())).detach(names.subList(1, names.size()));
     size -= node.size;
-    footprint -= Footprint.ofName(names.getLast().length()) + node.footprint;
+    footprint -= Footprint.ofName(names.getLast().length()) + node.footprint();
     alter();
     return node;
   }
@@ -227,7 +239,8 @@ final class Inode {
   }
 
   Entry.Builder toEntry(String path) {
-    return Entry.newBuilder()
+    var entry = naming == null ? Entry.newBuilder() : Entry.newBuilder().setNaming(naming);
+    return entry
         .setPath(path)
         .setFolder(isFolder())
         .setKeptState(isKeptState())
@@ -238,7 +251,11 @@ final class Inode {
   }
 
   void save(String name, Snapshot.Writer out) {
-    out.addNode(fact(name, out));
+    save(name, naming, out);
+  }
+
+  void save(String name, @Nullable Naming given, Snapshot.Writer out) {
+    out.addNode(given == null ? fact(name, out) : fact(name, out).setNaming(given));
     children.forEach((childName, child) -> child.save(childName, out));
   }
 
@@ -272,6 +289,7 @@ final class Inode {
             fact.getOwner().intern(),
             fact.getCreatedMillis(),
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest()) : null);
+    node.naming = fact.hasNaming() ? fact.getNaming() : null;
     node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
     if (fact.hasKeptState()) {
       node.setKeptState(

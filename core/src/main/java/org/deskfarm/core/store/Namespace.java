@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Match;
 import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.Restore;
@@ -22,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The tree of names, who may change it, and the names that running jobs have reserved. */
 final class Namespace {
+  private static final String LONGEST_PART = "part-0000000.csv";
+
   private final Rules rules;
   private final StoreClock clock;
   final Trash trash;
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
+  private Namings namings = new Namings(null);
 
   Namespace(Rules rules, StoreClock clock, Trash trash) {
     this.rules = rules;
@@ -103,15 +107,28 @@ final class Namespace {
    */
   void attach(String path, Inode node, String parentOwner, boolean output) {
     if (find(path) != null) {
-      trash.add(path, root.detach(Paths.names(path)), output);
+      trash.add(path, detach(path), output);
     }
-    root.attach(Paths.names(path), node, parentOwner, clock.date);
+    Naming naming = rules.atLeast(2) ? namings.give(clock.date) : null;
+    root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
+  }
+
+  private Inode detach(String path) {
+    namings.takeAway();
+    return root.detach(Paths.names(path));
+  }
+
+  /** Refuses a job's output whose parts would be past the limits of a path. */
+  void checkRoomForParts(String output) {
+    if (rules.atLeast(2)) {
+      Paths.tidy(Paths.join(output, LONGEST_PART));
+    }
   }
 
   /** Gives up what has this name, if anything has, with no stay in the trash. */
   void purge(String path) {
     if (find(path) != null) {
-      trash.destroy(root.detach(Paths.names(path)));
+      trash.destroy(detach(path));
     }
   }
 
@@ -131,7 +148,7 @@ final class Namespace {
     }
     String parentOwner = parentOwner(to, node, user, owned);
     checkFits(to, node, user, parentOwner);
-    attach(to, renamed(root.detach(Paths.names(from)), owned), parentOwner, false);
+    attach(to, renamed(detach(from), owned), parentOwner, false);
   }
 
   /** Removes all that was matched, or nothing. */
@@ -154,7 +171,7 @@ final class Namespace {
     trash.inOneSweep(
         paths,
         path -> {
-          Inode node = root.detach(Paths.names(path));
+          Inode node = detach(path);
           if (remove.getPurge()) {
             trash.destroy(node);
           } else {
@@ -205,13 +222,15 @@ final class Namespace {
   }
 
   void save(Snapshot.Writer out) {
-    root.save("", out);
+    root.save("", namings.state(), out);
     reservations.save(out);
     trash.save(out);
   }
 
   void load(Snapshot.Reader in) {
     root = Inode.load(in);
+    namings = new Namings(root.naming());
+    root.named(null);
     reservations.load(in);
     trash.load(in);
   }

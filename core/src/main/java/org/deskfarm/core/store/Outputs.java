@@ -32,6 +32,7 @@ final class Outputs {
 
   Reservation plan(String path, Identity user, boolean replace) {
     checkWritable(path, user, replace);
+    names.checkRoomForParts(path);
     Inode old = names.find(path);
     String stray = old == null ? null : notOutput(path, old);
     if (stray != null) {

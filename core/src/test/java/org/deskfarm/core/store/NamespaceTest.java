@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
@@ -171,6 +173,33 @@ class NamespaceTest {
     List<ByteString> before = catalogue.snapshot();
     assertThatThrownBy(action).isInstanceOf(Refused.class).hasMessageContaining(reason);
     assertThat(catalogue.snapshot()).isEqualTo(before);
+  }
+
+  @Test
+  void whateverTakesANameIsMarkedApartThoughTheClockStandsStill() {
+    List<Naming> namings = new ArrayList<>();
+    Runnable look = () -> namings.add(catalogue.names.get("/out").toEntry("/out").getNaming());
+    put(ANN, "/out", "a");
+    put(ANN, "/next", "a");
+    look.run();
+    move(ANN, "/out", "/old");
+    move(ANN, "/next", "/out");
+    look.run();
+    remove(ANN, "/out");
+    put(ANN, "/out/below", "a");
+    look.run();
+    remove(ANN, "/out");
+    restore(ANN, "/out");
+    look.run();
+    assertThat(namings).extracting(Naming::getSerial).doesNotHaveDuplicates().isSorted();
+    assertThat(namings).extracting(Naming::getPredecessorMillis).containsExactly(0L, 1L, 1L, 1L);
+
+    Catalogue restored = Catalogue.restore(catalogue.snapshot());
+    var move = StoreRecord.newBuilder().setMove(Move.newBuilder().setFrom("/old").setTo("/older"));
+    restored.apply(move.build(), ANN, 1);
+    apply(ANN, move);
+    assertThat(restored.snapshot()).isEqualTo(catalogue.snapshot());
+    assertThat(restored.names.footprint()).isEqualTo(catalogue.names.footprint());
   }
 
   private int begin(Identity user, String path) {
