@@ -35,7 +35,7 @@ The second reader's request for a part is byte for byte the paused reader's, so 
 same name soon shows the new output" can't both hold, and we took the first. The price is a refusal whenever a script reads a replaced output under
 an old name. The message gives a new one.
 
-A replaced folder is a new folder, with a new date, so one number for each folder on a file's path is enough. A look-up counts only if those were known before it and
+A replaced folder is a new folder, with [a new mark](versions-of-a-name.md), so one for each folder on a file's path is enough. A look-up counts only if those were known before it and
 are the same after it. A seeded test replaces the output between any two look-ups.
 At first the dates came from the parents' listings, which is quadratic: pyarrow gave up on a table of 2,000 folders. Now the leader gives a folder's own entry, and a slow page is cut short.
 

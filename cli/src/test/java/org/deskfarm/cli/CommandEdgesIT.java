@@ -11,8 +11,6 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Progress;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Commands in surroundings that are a little wrong, and at the edges of what they accept. */
