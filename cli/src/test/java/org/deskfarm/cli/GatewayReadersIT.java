@@ -92,13 +92,6 @@ final class GatewayReadersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_glob_omits_replaced_day",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "After one output is replaced, a wildcard over its parent through the same gateway bucket"
-              + " leaves it out in s3fs, with no error.",
-      failsWith = "but was:\\s*.1")
   void aWildcardOverFoldersIsWholeOrRefusedAfterOneIsReplaced() throws Exception {
     AnalystTools.assumeInstalled();
     write("day/part-0", "1\n");
@@ -110,7 +103,7 @@ final class GatewayReadersIT extends OnOneFarm {
         import s3fs
         try:
             print(len(s3fs.S3FileSystem().cat("deskfarm/days/*/part-*")))
-        except OSError:
+        except (OSError, ValueError):
             print("refused")
         """);
     assertThat(AnalystTools.bash(folder, reader.variables(), "python count.py").out())

@@ -3,6 +3,8 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What one user's job can do to another user. */
@@ -55,11 +57,6 @@ final class OtherUsersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "uninvite_revokes_a_person",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "`admin uninvite` of a user's name revokes that user without a word.",
-      failsWith = "revoked")
   void uninvitingTakesNobodysCredentials() throws Exception {
     farm.ok("user", "add", "dora");
 
