@@ -92,11 +92,11 @@ public final class Rescue implements AutoCloseable {
   }
 
   /** Has the founder start a new epoch from the source, as {@link #open} gave it. */
-  public void refound(Source source, Contact founder, CatalogueCopy opened)
+  public void refound(Source source, Contact founder, CatalogueCopy opened, long before)
       throws IOException, InterruptedException {
     String peer = "peer " + founder.getName();
     switch (BlockingRequests.<Recovery.Outcome>await(
-        loop, done -> recovery.refound(source, founder, opened, done))) {
+        loop, done -> recovery.refound(source, founder, opened, before, done))) {
       case FOUNDED -> {}
       case OVERTAKEN ->
           throw new Refused(

@@ -53,8 +53,15 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       description = "Take this peer's catalogue, though others have changes that it lacks.")
   private @Nullable String from;
 
+  @Option(
+      names = "--before",
+      paramLabel = "ENTRY",
+      description = "Leave out this entry of the log, which stops every seat, and all after it.")
+  private long before;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    require(before >= 0, "--before is the number of an entry");
     try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList())) {
       terminal().message("Asking the peers what they hold...");
       Survey survey = rescue.survey();
@@ -86,7 +93,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         if (!source.covers(announced) || !announced.covers(source)) {
           terminal().result(describe(survey, source));
         }
-        rescue.refound(source, founder, opened);
+        rescue.refound(source, founder, opened, before);
         terminal()
             .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
         return;
@@ -101,7 +108,13 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   }
 
   private Source choose(Survey survey) throws Unreachable {
-    Survey allowed = survey.only(source -> from == null || source.peer().getName().equals(from));
+    Survey allowed =
+        survey.only(
+            source ->
+                (from == null || source.peer().getName().equals(from))
+                    && (before == 0
+                        || !source.sealed()
+                        || source.head().getPosition().getIndex() < before));
     if (survey.answers() == 0) {
       throw new Unreachable("no peer answers; start as many as you can, then run this again");
     } else if (survey.leader() != null) {
@@ -114,6 +127,12 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
           "the catalogue is on none of the "
               + Units.count(survey.answers(), "peer")
               + " that answered; start more, then run this again");
+    } else if (from == null && before == 0 && !survey.fatalEntries().isEmpty()) {
+      var fatal = survey.fatalEntries().firstEntry();
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          "entry %d of the log has twice stopped peer %s. If it lacked memory, give the seats more and restart them. Otherwise leave that entry out, with --before %1$d"
+              .formatted(fatal.getValue(), fatal.getKey()));
     } else if (from != null) {
       return allowed
           .best()
@@ -122,7 +141,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
               () ->
                   new Refused(Refusal.Reason.NOT_FOUND, "no catalogue was found on peer " + from));
     }
-    return survey
+    return allowed
         .best()
         .orElseThrow(
             () ->
@@ -180,7 +199,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     lines.add(
         "A put or a job's commit is acknowledged only once three PCs have it, so none is missing"
             + " unless those are all off or destroyed.");
-    if (survey.lacksCommits(source)) {
+    if (survey.lacksCommits(source) || (before != 0 && survey.committedFrom(before, source))) {
       lines.add("Some peer has seen changes that it lacks, which will be undone.");
     }
     if (!survey.unreadable().isEmpty()) {

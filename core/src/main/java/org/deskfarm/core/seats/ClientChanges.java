@@ -30,6 +30,9 @@ final class ClientChanges {
   private static boolean isAskedFor(LogRecord record) {
     StoreRecord store = record.getStore();
     return record.hasRequest()
-        && !(store.hasBeginPut() || store.hasAddChunks() || store.hasAbortPut());
+        && !(store.hasBeginPut()
+            || store.hasAddChunks()
+            || store.hasAbortPut()
+            || store.hasRefusal());
   }
 }

@@ -11,14 +11,26 @@ final class Invitations {
   private static final long ACCEPTANCE_MILLIS = 300;
   private static final long REINVITE_MILLIS = 1_000;
 
+  /** A peer that lets so many pass, as one with a full disk does, is no longer counted on. */
+  private static final int IGNORED_AT_MOST = 3;
+
+  private static final long FORGIVEN_MILLIS = 60_000;
+
+  private record Ignored(int times, long lastAt) {}
+
+  private final Map<String, Ignored> ignored = new LinkedHashMap<>();
   private final Map<String, Long> invitedAt = new LinkedHashMap<>();
   private final Map<String, Member> accepted = new LinkedHashMap<>();
 
   /** The peers to invite now, who count as invited from here on. */
   List<Contact> next(SeatPlan plan, long now) {
-    invitedAt
-        .keySet()
-        .removeIf(name -> !accepted.containsKey(name) && age(name, now) > REINVITE_MILLIS);
+    ignored.values().removeIf(old -> now - old.lastAt() > FORGIVEN_MILLIS);
+    for (String name : List.copyOf(invitedAt.keySet())) {
+      if (!accepted.containsKey(name) && age(name, now) > REINVITE_MILLIS) {
+        invitedAt.remove(name);
+        ignored.merge(name, new Ignored(1, now), (old, _) -> new Ignored(old.times() + 1, now));
+      }
+    }
     long awaited =
         invitedAt.keySet().stream()
             .filter(name -> accepted.containsKey(name) || age(name, now) < ACCEPTANCE_MILLIS)
@@ -33,8 +45,14 @@ final class Invitations {
     boolean invited = invitedAt.containsKey(newcomer.getName());
     if (invited) {
       accepted.put(newcomer.getName(), newcomer);
+      ignored.remove(newcomer.getName());
     }
     return invited;
+  }
+
+  boolean keepsIgnoring(String peer) {
+    Ignored record = ignored.get(peer);
+    return record != null && record.times() >= IGNORED_AT_MOST;
   }
 
   /** Those who have accepted since {@link #settle}. */

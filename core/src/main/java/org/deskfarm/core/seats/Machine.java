@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Loop;
@@ -35,6 +36,8 @@ final class Machine implements StateMachine {
   private Position position;
   private Position claim = Position.getDefaultInstance();
   private Consumer<Reply> listener = _ -> {};
+  private long replayEnd;
+  private LongConsumer replaying = _ -> {};
   private long lastOutput;
   private long outputsKept;
   private long snapshotBytes;
@@ -107,6 +110,12 @@ final class Machine implements StateMachine {
     return bytesSinceSnapshot >= snapshotBytes / 8;
   }
 
+  /** The listener hears each index up to {@code end} before it is applied, and 0 afterwards. */
+  void onReplay(long end, LongConsumer listener) {
+    replayEnd = end;
+    replaying = listener;
+  }
+
   /** The listener gets the result of each record of this member's reign, in order. */
   void onApplied(Consumer<Reply> listener) {
     this.listener = listener;
@@ -125,7 +134,10 @@ final class Machine implements StateMachine {
     if (operation instanceof RaftModels.Held held) {
       fuse.guard(
           () -> {
+            LongConsumer note = index <= replayEnd ? replaying : _ -> {};
+            note.accept(index);
             run(index, held);
+            note.accept(0);
           });
     }
     return operation;

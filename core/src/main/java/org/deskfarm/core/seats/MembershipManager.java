@@ -36,6 +36,11 @@ final class MembershipManager {
   private static final long QUORUM_MILLIS = 2_500;
   private static final long TIDY_MILLIS = 30_000;
 
+  /**
+   * So many more steps may be taken between two tidyings, a second apart, to even out the floors.
+   */
+  private static final int EVENING_STEPS = 12;
+
   /** How many peers a seating names besides the members. */
   private static final int PEERS_NAMED = 64;
 
@@ -61,6 +66,8 @@ final class MembershipManager {
   private long beatAt;
   private long remindAt;
   private long tidyAt;
+  private int eveningSteps = EVENING_STEPS;
+  private boolean evening;
   private boolean planPending;
   private long beats;
 
@@ -255,6 +262,7 @@ final class MembershipManager {
       consensus.remind();
       readdress();
       heedQuarantine();
+      evening = leadership != null && eveningSteps > 0 && newPlan(leadership).floorsAreUneven();
     }
   }
 
@@ -326,7 +334,13 @@ final class MembershipManager {
     Map<Member, Health> health = new LinkedHashMap<>();
     health.put(self, Health.READY);
     others().forEach(member -> health.put(member, followers.health(member)));
-    return new SeatPlan(self, membership, health, leadership.eligible(), leadership::candidates);
+    return new SeatPlan(
+        self,
+        membership,
+        health,
+        leadership.eligible(),
+        leadership::candidates,
+        invitations::keepsIgnoring);
   }
 
   private void plan() {
@@ -343,14 +357,17 @@ final class MembershipManager {
     if ((tidy && pending == null) || sizeIsStale(leadership)) {
       publish(leadership.candidates());
     }
-    Membership next = plan.next(invitations.accepted(), tidy);
+    Membership next = plan.next(invitations.accepted(), tidy || evening);
     if (!next.equals(membership) && !confirmed(next)) {
       return;
     }
     pending = null;
     invitations.settle();
+    eveningSteps -= evening && !next.equals(membership) ? 1 : 0;
+    evening = false;
     if (tidy) {
       tidyAt = loop.now() + TIDY_MILLIS;
+      eveningSteps = EVENING_STEPS;
     }
     if (!next.equals(membership)) {
       consensus.propose(RaftOperation.newBuilder().setMembership(next).build());

@@ -57,6 +57,8 @@ final class RaftMemberLifecycle {
   private boolean damaged;
   private boolean copied;
   private boolean frozen;
+  private boolean erasing;
+  private long fatalEntry;
   private int unanswered;
   private Member nextMember;
   private @Nullable Runnable left;
@@ -86,6 +88,14 @@ final class RaftMemberLifecycle {
     untrustworthy = damaged;
     if (untrustworthy) {
       LOG.warn("This seat's log is damaged. It will not vote until it has joined again.");
+    }
+    fatalEntry = disk.fatalEntry();
+    if (fatalEntry != 0) {
+      untrustworthy = true;
+      LOG.warn(
+          "Entry {} of this seat's log has stopped it twice, so this time it takes no seat. If the"
+              + " office has no leader, see 'deskfarm admin recover'.",
+          fatalEntry);
     }
     if (dormant != null) {
       charter = dormant.charter();
@@ -135,6 +145,11 @@ final class RaftMemberLifecycle {
   /** Whether the disk has more of a log than could be read. */
   boolean damaged() {
     return damaged;
+  }
+
+  /** The entry of the log that this peer has twice died of, or 0. */
+  long fatalEntry() {
+    return fatalEntry;
   }
 
   /** Takes no part in Raft until {@link #thaw}, so that the log stays as it is. */
@@ -308,6 +323,9 @@ final class RaftMemberLifecycle {
       // The inviter may be a deposed leader. Only a verdict, which takes a quorum, erases a log.
       raftTransport.send(link, inquiry(charter));
       deferredAcceptance = () -> invited(link, invitation);
+    } else if (erasing) {
+      // A disk that can't even erase the last log would only hold up a standby's place.
+      deferredAcceptance = () -> invited(link, invitation);
     } else if (willing
         && left == null
         && disk.writable()
@@ -338,6 +356,7 @@ final class RaftMemberLifecycle {
     }
     damaged = false;
     copied = false;
+    fatalEntry = 0;
     branch.reset();
   }
 
@@ -375,12 +394,17 @@ final class RaftMemberLifecycle {
     dormant = null;
     charter = null;
     replaceLog(List.of(), superseded);
-    if (left != null) {
-      disk.sync(left);
-    } else if (deferredAcceptance != null) {
-      deferredAcceptance.run();
-    }
+    erasing = true;
+    disk.sync(this::erased);
+  }
+
+  private void erased() {
+    erasing = false;
+    Runnable next = left != null ? left : deferredAcceptance;
     deferredAcceptance = null;
+    if (next != null) {
+      next.run();
+    }
   }
 
   private void inquireLater() {

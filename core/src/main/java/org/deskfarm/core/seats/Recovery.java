@@ -101,9 +101,11 @@ public final class Recovery implements Network.Receiver {
    * Has the founder begin a new epoch. The source must be one that {@link #freeze} found.
    *
    * @param copy a sealed source, opened; for a log, an empty copy
+   * @param before unless 0, a log's entries from this index on are left out
    */
-  public void refound(Source source, Contact founder, CatalogueCopy copy, Consumer<Outcome> done) {
-    var order = Refound.newBuilder().setEpoch(frozenFor);
+  public void refound(
+      Source source, Contact founder, CatalogueCopy copy, long before, Consumer<Outcome> done) {
+    var order = Refound.newBuilder().setEpoch(frozenFor).setBefore(before);
     if (source.sealed()) {
       order.setCopy(copy.getHead().toBuilder().setParts(copy.getPartsCount()));
       opened = copy.toBuilder().setHead(order.getCopy()).build();

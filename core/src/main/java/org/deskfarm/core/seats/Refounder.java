@@ -138,6 +138,7 @@ final class Refounder {
         (freeze != null ? freeze.leadership : leadership(seen))
             .toBuilder()
                 .setMayHoldSeat(mayHoldSeat && ports.disk().writable())
+                .setFatalEntry(lifecycle.fatalEntry())
                 .setSeen(ports.directory().seen())
                 .setUnreadable(copy.getUnreadable() || lifecycle.damaged());
     if (copy.hasHead()) {
@@ -200,6 +201,7 @@ final class Refounder {
               });
     } else if (attempt.state == null) {
       StoredSeat log = lifecycle.stored();
+      log = log == null || order.getBefore() == 0 ? log : log.before(order.getBefore());
       // Entries not known to be committed are kept too: they may have been, and do no harm if not.
       attempt.state = log == null ? null : replay(Machine.stateIn(log.parts()), log.changes());
     }

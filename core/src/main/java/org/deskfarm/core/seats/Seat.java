@@ -75,6 +75,7 @@ final class Seat {
     charter = stored.charter();
     self = charter.getMember();
     machine = new Machine(loop, ports.replicas().get(), charter.getEpoch());
+    machine.onReplay(stored.end().getIndex(), ports.disk()::replaying);
     consensus = new Consensus(loop, ports.disk(), stored, machine, this::sendRaft, this::observe);
     elections = new Elections(loop, consensus, self, this::mayStand);
     tickedAt = loop.now();

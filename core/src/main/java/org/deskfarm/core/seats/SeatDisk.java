@@ -30,6 +30,14 @@ public interface SeatDisk {
     return true;
   }
 
+  /** Notes, for the next process, which entry of the loaded log is being applied. 0 is none. */
+  default void replaying(long index) {}
+
+  /** After {@link #load}: the entry in which the last two processes both ended, or 0. */
+  default long fatalEntry() {
+    return 0;
+  }
+
   void append(SeatRecord record);
 
   /** Replaces the log, all at once. With no records, erases it. */

@@ -9,9 +9,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.seats.FollowerProgress.Health;
 import org.deskfarm.format.wire.Contact;
@@ -37,6 +40,7 @@ final class SeatPlan {
   private final List<Member> standbys;
   private final Map<Member, Health> health;
   private final int wanted;
+  private final Predicate<String> unwilling;
   private final Supplier<List<PeerInfo>> source;
   private @Nullable Map<String, PeerInfo> candidates;
 
@@ -46,7 +50,9 @@ final class SeatPlan {
       Membership membership,
       Map<Member, Health> health,
       int eligiblePeers,
-      Supplier<List<PeerInfo>> candidates) {
+      Supplier<List<PeerInfo>> candidates,
+      Predicate<String> unwilling) {
+    this.unwilling = unwilling;
     this.leader = leader;
     this.health = health;
     voters = membership.getVotersList();
@@ -129,13 +135,17 @@ final class SeatPlan {
     List<Member> seated = only(voters, Health.READY, Health.BEHIND);
     List<Member> chosen = new ArrayList<>(only(standbys, Health.READY, Health.BEHIND));
     List<String> left =
-        new ArrayList<>(outsiders().filter(name -> !skipped.contains(name)).toList());
+        new ArrayList<>(
+            candidates().keySet().stream()
+                .filter(name -> !isMember(name) && !skipped.contains(name))
+                .toList());
     while (invitees.size() < needed && !left.isEmpty()) {
       // Of equals the first is taken, and the candidates that tend to stay come first.
       String best =
           Collections.min(
               left,
-              Comparator.comparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
+              Comparator.comparing(unwilling::test)
+                  .thenComparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
       left.remove(best);
       chosen.add(Member.newBuilder().setName(best).build());
       invitees.add(requireNonNull(candidates().get(best)).getContact());
@@ -169,6 +179,24 @@ final class SeatPlan {
         : Optional.empty();
   }
 
+  /** Whether a floor with a PC to spare has at least two seats fewer than another. */
+  boolean floorsAreUneven() {
+    Map<String, Long> seats =
+        voters.stream()
+            .map(voter -> candidates().get(voter.getName()))
+            .filter(Objects::nonNull)
+            .collect(
+                Collectors.groupingBy(peer -> peer.getContact().getFloor(), Collectors.counting()));
+    long most = seats.values().stream().max(Long::compare).orElse(0L);
+    return Stream.concat(only(standbys, Health.READY).stream().map(Member::getName), outsiders())
+        .map(candidates()::get)
+        .anyMatch(
+            peer ->
+                peer != null
+                    && !peer.getQuarantined()
+                    && seats.getOrDefault(peer.getContact().getFloor(), 0L) + 2 <= most);
+  }
+
   /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */
   boolean leaderShouldYield() {
     return quarantined(leader)
@@ -189,8 +217,9 @@ final class SeatPlan {
     return only(health.keySet(), Health.READY, Health.BEHIND).size();
   }
 
+  /** Those who could be made members. */
   private Stream<String> outsiders() {
-    return candidates().keySet().stream().filter(name -> !isMember(name));
+    return candidates().keySet().stream().filter(name -> !isMember(name) && !unwilling.test(name));
   }
 
   private boolean isMember(String name) {

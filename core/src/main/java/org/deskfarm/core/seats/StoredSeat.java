@@ -95,6 +95,16 @@ record StoredSeat(
         charter.toBuilder().setAddress(address).build(), vote, snapshot, parts, entries);
   }
 
+  /** Without the entries from this index on. */
+  StoredSeat before(long index) {
+    return new StoredSeat(
+        charter,
+        vote,
+        snapshot,
+        parts,
+        entries.stream().filter(entry -> entry.getIndex() < index).toList());
+  }
+
   StoredSeat with(SeatVote newVote) {
     return new StoredSeat(charter, newVote, snapshot, parts, entries);
   }

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param desktops those that answered, may hold a seat and can write to their disks
  * @param silentHolders seats, standbys and keepers that did not answer, and may hold more
  * @param unreadable peers that could not read all that they hold
+ * @param fatalEntries for each peer that has twice died of an entry of its log, that entry's index
  */
 public record Survey(
     @Nullable String leader,
@@ -35,7 +38,8 @@ public record Survey(
     int answers,
     List<Contact> desktops,
     List<String> silentHolders,
-    List<String> unreadable) {
+    List<String> unreadable,
+    SortedMap<String, Long> fatalEntries) {
   /**
    * The newest state of the catalogue that a peer holds.
    *
@@ -65,6 +69,7 @@ public record Survey(
     List<Source> sources = new ArrayList<>();
     List<Contact> desktops = new ArrayList<>();
     List<String> unreadable = new ArrayList<>();
+    SortedMap<String, Long> fatalEntries = new TreeMap<>();
     List<Position> seen = new ArrayList<>(List.of(directory.seen()));
     answers.forEach(
         (name, held) -> {
@@ -75,6 +80,9 @@ public record Survey(
           }
           if (held.getUnreadable()) {
             unreadable.add(name);
+          }
+          if (held.getFatalEntry() != 0) {
+            fatalEntries.put(name, held.getFatalEntry());
           }
           if (held.hasLog()) {
             sources.add(new Source(peer, held.getLog(), false));
@@ -102,7 +110,8 @@ public record Survey(
         answers.size(),
         desktops,
         silent,
-        unreadable);
+        unreadable,
+        fatalEntries);
   }
 
   /**
@@ -156,16 +165,28 @@ public record Survey(
         answers,
         desktops,
         silentHolders,
-        unreadable);
+        unreadable,
+        fatalEntries);
   }
 
   /** Whether someone has seen a client's change that this source lacks. */
   public boolean lacksCommits(Source source) {
     boolean byLeader = contradicted && sources.stream().allMatch(other -> other.covers(source));
-    return byLeader
-        || !Stream.concat(
-                seen.stream().map(Positions::change), sources.stream().map(Source::committed))
-            .allMatch(source::holds);
+    return byLeader || !commits().allMatch(source::holds);
+  }
+
+  /** Whether someone has seen a client's change committed at or after this index. */
+  public boolean committedFrom(long index, Source source) {
+    return commits()
+        .anyMatch(
+            commit ->
+                commit.getEpoch() == source.head().getPosition().getEpoch()
+                    && commit.getIndex() >= index);
+  }
+
+  private Stream<Position> commits() {
+    return Stream.concat(
+        seen.stream().map(Positions::change), sources.stream().map(Source::committed));
   }
 
   /** Who can begin a new epoch from this source. */

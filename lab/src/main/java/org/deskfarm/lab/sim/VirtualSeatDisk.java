@@ -38,6 +38,8 @@ public final class VirtualSeatDisk {
   private Seating remembered = Seating.getDefaultInstance();
   private LongSupplier syncMicros = () -> 1_000;
   private long seatsChangedAt;
+  private long replaying;
+  private long diedIn;
   private final List<List<SeatRecord>> logsSetAside = new ArrayList<>();
   private final List<ByteString> piecesSetAside = new ArrayList<>();
 
@@ -123,11 +125,15 @@ public final class VirtualSeatDisk {
     private final VirtualLoop loop;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean syncing;
+    private final long fatalEntry;
     private List<ByteString> draft = new ArrayList<>();
     private @Nullable Seating unsaved;
 
     private Mount(VirtualLoop loop) {
       this.loop = loop;
+      fatalEntry = replaying == diedIn ? diedIn : 0;
+      diedIn = replaying;
+      replaying = 0;
     }
 
     public Directory.Memory memory() {
@@ -155,6 +161,16 @@ public final class VirtualSeatDisk {
     @Override
     public Contents load() {
       return new Contents(condition, List.copyOf(log));
+    }
+
+    @Override
+    public void replaying(long index) {
+      replaying = loop.dead() ? replaying : index;
+    }
+
+    @Override
+    public long fatalEntry() {
+      return fatalEntry;
     }
 
     @Override

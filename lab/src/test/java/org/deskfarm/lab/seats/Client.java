@@ -149,9 +149,13 @@ final class Client {
   }
 
   Recovery.Outcome refound(Survey survey, Survey.Source source) {
+    return refound(survey, source, 0);
+  }
+
+  Recovery.Outcome refound(Survey survey, Survey.Source source, long before) {
     Contact founder = survey.founder(source).orElseThrow();
     CatalogueCopy copy = source.sealed() ? opened(source) : CatalogueCopy.getDefaultInstance();
-    return await(done -> recovery.refound(source, founder, copy, done));
+    return await(done -> recovery.refound(source, founder, copy, before, done));
   }
 
   private CatalogueCopy opened(Survey.Source source) {

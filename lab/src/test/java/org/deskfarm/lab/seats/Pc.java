@@ -50,7 +50,13 @@ final class Pc {
     port = network;
     seats =
         new Seats(
-            own, network, info, mount, mount, () -> tally = new Tally(office, own), directory);
+            own,
+            network,
+            info,
+            mount,
+            mount,
+            () -> tally = new Tally(office, own, this::crash),
+            directory);
     network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));

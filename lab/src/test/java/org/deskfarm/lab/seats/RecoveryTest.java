@@ -9,9 +9,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Recovery;
+import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.seats.Survey;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,26 @@ class RecoveryTest {
     assertThat(admin.refound(frozen, frozen.best().orElseThrow()))
         .isEqualTo(Recovery.Outcome.FOUNDED);
     assertThat(admin.change()).isEqualTo(2);
+  }
+
+  @Test
+  void aRecordThatStopsEverySeatIsLeftOut() {
+    admin.change();
+    Replica.Log log = office.leader().tally.log;
+    long fatal = log.position().getIndex() + 1;
+    log.append(LogRecord.newBuilder().setUser(Tally.POISONER).build(), _ -> {});
+    for (int restart = 0; restart < 8; restart++) {
+      office.timeline.runFor(5_000);
+      office.pcs.forEach(Pc::start);
+    }
+
+    assertThat(survey().fatalEntries().values()).isNotEmpty().containsOnly(fatal);
+    Survey frozen = admin.await(admin.recovery::freeze);
+    assertThat(frozen.committedFrom(fatal, frozen.best().orElseThrow())).isFalse();
+    assertThat(admin.refound(frozen, frozen.best().orElseThrow(), fatal))
+        .isEqualTo(Recovery.Outcome.FOUNDED);
+    assertThat(admin.change()).isEqualTo(2);
+    office.awaitFullSeats();
   }
 
   @Test
@@ -215,7 +237,7 @@ class RecoveryTest {
             user.<Recovery.Outcome>await(
                 done ->
                     user.recovery.refound(
-                        source, source.peer(), CatalogueCopy.getDefaultInstance(), done)))
+                        source, source.peer(), CatalogueCopy.getDefaultInstance(), 0, done)))
         .isNotEqualTo(Recovery.Outcome.FOUNDED);
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.testing.KnownBug;
@@ -41,13 +42,6 @@ class SeatMovesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "new_cluster_seats_on_one_floor",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "An office that is started floor by floor has nearly all its seats on one floor for"
-              + " minutes.",
-      failsWith = "seats on the second floor")
   void seatsSpreadToAFloorThatIsSwitchedOnLater() {
     var office = new Office(1, 1);
     for (int number = 1; number < 16; number++) {
@@ -76,5 +70,25 @@ class SeatMovesTest {
                 .count())
         .as("seats on the second floor")
         .isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void pcsWhoseDisksTakeNothingDoNotKeepTheSeatsFromShrinking() {
+    var office = new Office(1, 9);
+    Client client = office.client().keepBusy(500);
+    List<Pc> others = office.pcs.stream().filter(pc -> !pc.equals(office.leader())).toList();
+    for (Pc full : others.subList(0, 2)) {
+      full.disk.syncsTake(() -> 3_600_000_000L);
+      office.timeline.runFor(4_000);
+    }
+    office.timeline.runFor(30_000);
+
+    for (Pc leaver : others.subList(2, 6)) {
+      leaver.leave();
+      office.timeline.runFor(6_000);
+    }
+
+    client.loop.kill();
+    assertThat(office.client().put(5_000)).isTrue();
   }
 }

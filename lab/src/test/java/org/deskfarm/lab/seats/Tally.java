@@ -36,7 +36,11 @@ final class Tally implements Replica {
               JobReply.newBuilder().setStatus(JobStatus.newBuilder().setState(JobState.COMMITTED)))
           .build();
 
+  /** A record of this user's ends the process that applies it. */
+  static final String POISONER = "poisoner";
+
   private final Office office;
+  private final Runnable die;
   private final Loop loop;
 
   /** For each caller, the serial of its last change, so that a repeat counts once. */
@@ -54,13 +58,17 @@ final class Tally implements Replica {
   /** Set while this seat leads. */
   Log log;
 
-  Tally(Office office, Loop loop) {
+  Tally(Office office, Loop loop, Runnable die) {
+    this.die = die;
     this.office = office;
     this.loop = loop;
   }
 
   @Override
   public Reply apply(LogRecord record) {
+    if (record.getUser().equals(POISONER)) {
+      die.run();
+    }
     RequestId id = record.getRequest();
     if (id.getSerial() > serials.getOrDefault(id.getCaller(), 0L)) {
       serials.put(id.getCaller(), id.getSerial());

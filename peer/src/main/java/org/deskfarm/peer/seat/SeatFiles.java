@@ -51,6 +51,8 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private final ExecutorService writer = thread("seat-log");
   private final ExecutorService background = thread("seat-snapshots");
 
+  private final ReplayNote replayNote = new ReplayNote();
+  private long fatalEntry;
   private volatile boolean failing;
 
   // Only the writer touches these.
@@ -86,6 +88,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       if (Files.notExists(log)) {
         return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
       }
+      fatalEntry = replayNote.open(folder.resolve("replaying"));
       LogFile.Found found = LogFile.read(log);
       if (found.condition() != Condition.DAMAGED) {
         steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
@@ -94,6 +97,16 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("can't read the seat's log in " + folder, e);
     }
+  }
+
+  @Override
+  public void replaying(long index) {
+    replayNote.write(index);
+  }
+
+  @Override
+  public long fatalEntry() {
+    return fatalEntry;
   }
 
   @Override
@@ -154,6 +167,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       thread.shutdownNow();
       thread.close();
     }
+    replayNote.close();
     closeFile();
   }
 

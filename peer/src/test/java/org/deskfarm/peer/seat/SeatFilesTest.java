@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -156,6 +157,22 @@ class SeatFilesTest {
     assertThat(load(false)).isEqualTo(new Contents(Condition.COPIED, records(0, 3)));
     write(disk -> disk.replace(records(0, 3)));
     assertThat(load(false).condition()).isEqualTo(Condition.INTACT);
+  }
+
+  @Test
+  void anEntryIsFatalOnceTwoProcessesInARowHaveEndedInIt() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    List<Long> verdicts = new ArrayList<>();
+    for (long endedIn : List.of(2L, 1L, 1L, 0L, 0L)) {
+      write(
+          disk -> {
+            verdicts.add(disk.fatalEntry());
+            disk.replaying(3);
+            disk.replaying(endedIn);
+          });
+    }
+
+    assertThat(verdicts).containsExactly(0L, 0L, 0L, 1L, 0L);
   }
 
   @Test

@@ -1,0 +1,11 @@
+# Two lost disks of three lost a put
+
+**Found by** a model, as tester of suspected faults. The third desktop was slow, and had the bytes but not the name.
+
+**Cause.** Where every peer is a member there are no keepers, and members' disks were not counted.
+
+**Fix.** They are, and there a put waits for every member that answers: [A name on three PCs](../three-pcs.md).
+
+**Test.** `AcknowledgementsTest.whereAllAreMembersAPutOutlivesTheQuickDisks`, and `aJobIsCalledCommittedOnlyOnceThreePcsHaveHadThat` for jobs.
+
+**Cost.** In such an office a put goes at the pace of the slowest disk.
