@@ -82,8 +82,9 @@ public final class Access {
   }
 
   /** A user, an administrator or an invitation. */
-  public void revoke(String name) throws IOException, InterruptedException {
-    ask(AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName(name)));
+  public boolean revoke(String name) throws IOException, InterruptedException {
+    return !ask(AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName(name)))
+        .getUnlisted();
   }
 
   /** Sets the highest priority that a user may give a job. */

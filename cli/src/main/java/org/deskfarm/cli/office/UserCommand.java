@@ -61,7 +61,17 @@ public final class UserCommand extends AccessCommand {
   @Command(name = "revoke", description = "Shut someone out. Their files and running jobs stay.")
   void revoke(@Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    withAccess(access -> access.revoke(name));
+    withAccess(
+        access -> {
+          if (!access.revoke(name)) {
+            terminal()
+                .message(
+                    "No user named "
+                        + name
+                        + " was listed; check the spelling. The name is revoked all the same, since"
+                        + " a recovery may have forgotten it.");
+          }
+        });
   }
 
   @Command(name = "priority", description = "Set the highest priority that a user may give a job.")

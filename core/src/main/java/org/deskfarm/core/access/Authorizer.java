@@ -151,6 +151,17 @@ public final class Authorizer {
     }
   }
 
+  /** The request as it is logged. */
+  public AccessRequest toLog(AccessRequest request) {
+    if (!request.hasRevoke()) {
+      return request;
+    }
+    boolean recovered = log.position().getEpoch() > 1 && level.current() >= 2;
+    return request.toBuilder()
+        .setRevoke(request.getRevoke().toBuilder().setEvenIfUnlisted(recovered))
+        .build();
+  }
+
   public void tick() {
     sessionManager.announce(policy.current(), level.current());
     rollout.review();

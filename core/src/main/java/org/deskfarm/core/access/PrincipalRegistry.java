@@ -73,7 +73,7 @@ public final class PrincipalRegistry {
       case INVITE -> reply.getAccessBuilder().setHolder(invite(change.getInvite(), now));
       case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now));
       case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now));
-      case REVOKE -> revoke(change.getRevoke(), caller, now);
+      case REVOKE -> revoke(change.getRevoke(), caller, now, reply);
       case REVOKE_PEERS ->
           revokePeers(
               change.getRevokePeers().getNamesList(), change.getRevokePeers().getForce(), now);
@@ -194,19 +194,29 @@ public final class PrincipalRegistry {
     put(user.toBuilder().setHighestPriority(grant.getPriority()).build());
   }
 
-  private void revoke(Revoke revoke, String admin, long now) {
+  private void revoke(Revoke revoke, String admin, long now, Reply.Builder reply) {
     String name = revoke.getName();
     if (revoke.getPeer()) {
       revokePeers(List.of(name), revoke.getForce(), now);
       return;
     }
     Identity target = person(name);
-    if (target == null) {
+    boolean forgotten =
+        target == null
+            && revoke.getEvenIfUnlisted()
+            && catalogue.rules().atLeast(2)
+            && Identity.NAME.matcher(name).matches();
+    if (target == null && !forgotten) {
       throw new Refused(NOT_FOUND, "there is no user named " + name);
-    } else if (target.equals(new Identity(Role.ADMIN, admin))) {
+    } else if (name.equals(admin) && (target == null || target.role() == Role.ADMIN)) {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
+    } else if (target == null) {
+      bar(new Identity(Role.USER, name), now);
+      bar(new Identity(Role.ADMIN, name), now);
+      reply.getAccessBuilder().setUnlisted(true);
+    } else {
+      bar(target, now);
     }
-    bar(target, now);
   }
 
   /** Nothing would end the drain of a revoked name, and the next PC to take it would inherit it. */

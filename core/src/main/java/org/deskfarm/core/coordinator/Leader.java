@@ -263,7 +263,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
       Consumer<Consumer<Reply>> logged =
           applied ->
               append(
-                  LogRecord.newBuilder().setAccess(access),
+                  LogRecord.newBuilder().setAccess(authorizer.toLog(access)),
                   reply ->
                       log.whenKept(
                           () -> {

@@ -93,6 +93,18 @@ class PrincipalRegistryTest {
   }
 
   @Test
+  void someoneWhomARecoveryForgotCanBeRevoked() {
+    var revoke = Revoke.newBuilder().setName("bob");
+    assertThatThrownBy(() -> apply(AccessRequest.newBuilder().setRevoke(revoke), "admin", NOW))
+        .hasMessageContaining("no user named bob");
+
+    apply(AccessRequest.newBuilder().setRevoke(revoke.setEvenIfUnlisted(true)), "admin", NOW);
+
+    assertThat(register.isRevoked(new Identity(Role.USER, "bob"))).isTrue();
+    assertThat(register.isRevoked(new Identity(Role.ADMIN, "bob"))).isTrue();
+  }
+
+  @Test
   void peersAreRevokedAllOrNone() {
     enrol("pc", invite(1, true), NOW);
     var both = RevokePeers.newBuilder().addNames("pc").addNames("typo");
