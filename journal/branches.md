@@ -38,5 +38,5 @@ The simulator of the whole office still restores one seat at a time, and never r
 
 - An image of a whole disk is the original, as far as a process can tell, and so is any copy on Windows. If nobody who has or saw a commit is on, what runs is an office in which it never happened.
 - A peer saves what it has seen a second later. If the power fails first, its log is set aside and cut back, without stopping the other history.
-- A founder that stops between the confirmation and its first announcement brings the epoch with it when it returns. The command says that the outcome is unknown, and the other logs are set aside.
+- A founder that stops between the confirmation and its first announcement brings the epoch with it when it returns. The command says that the outcome is unknown, and the other logs are set aside. Dropping such an epoch at the next start would not do: its log may by then be the only catalogue.
 - `status` doesn't report a fork. Clients of the other branch are refused, and `admin recover` lists both.

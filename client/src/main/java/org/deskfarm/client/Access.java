@@ -81,7 +81,7 @@ public final class Access {
         peers);
   }
 
-  /** A user, an administrator or an invitation. */
+  /** A user, an administrator or an invitation. False if a recovered catalogue didn't list it. */
   public boolean revoke(String name) throws IOException, InterruptedException {
     return !ask(AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName(name)))
         .getUnlisted();

@@ -8,6 +8,8 @@ import org.deskfarm.core.seats.Survey;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,6 +170,21 @@ class BranchesTest {
     office.timeline.runFor(5_000);
 
     assertThat(intact.disk.logsSetAside()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "seats_from_disk_images_answer_without_put",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Seats that are restored or cloned from images of their whole disks answer without a put"
+              + " while every PC that has or saw it is off.",
+      failsWith = "an answer that lacks an acknowledged change")
+  void seatsFromDiskImagesGiveNoAnswerThatLacksAChange() {
+    var office = new Office(1, 3);
+    forkBehindOneSeat(office);
+
+    assertThat(office.client().await(false, 10_000)).isEmpty();
   }
 
   /** Two seats of three are restored from before a change, and lead while the third is off. */
