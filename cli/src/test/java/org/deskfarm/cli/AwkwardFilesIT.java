@@ -39,13 +39,6 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "table_refuses_trailing_delimiter",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "`get --table` refuses two files with the same columns if one ends each line with a"
-              + " delimiter.",
-      failsWith = "one table needs the same columns")
   void aDelimiterAtTheEndOfEachLineMakesNoOtherTable() throws Exception {
     write("months/may.csv", "claim,paid\n7,70\n");
     write("months/june.csv", "claim,paid,\n8,80,\n");

@@ -4,20 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** {@code get --table} of jobs' outputs with named columns, and the options of stored files. */
 final class TablesIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "named_output_split_at_guessed_delimiter",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job's output with named columns is split at a guessed delimiter, so `Surname,"
-              + " Forename` and an empty field become two other fields.",
-      failsWith = "to contain")
   void anOutputIsSplitAtItsTabsWhateverItsFieldsHold() throws Throwable {
     assertTable(
         "names",
@@ -28,13 +19,6 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "named_output_with_quotes_misread",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Quotes in a job's tab-separated output with named columns are read as CSV's, and"
-              + " `--quotes none` has no effect.",
-      failsWith = "to contain")
   void anOutputsQuotesCanBeReadAsText() throws Exception {
     commit("quoted", "word,count", "\"fire\"\t1\nfire\t2\n");
 
@@ -45,32 +29,23 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "output_rows_like_column_names_dropped",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A record of a job's output that looks like its columns' names is dropped as a header.",
-      failsWith = "to contain")
   void anOutputHasNoHeaderToDrop() throws Throwable {
-    assertTable("pairs", "left,right", "Left\tRight\nup\tdown\n", "Left,Right", "up,down");
+    commit("pairs", "left,right", "Left\tRight\nup\tdown\n");
+
+    assertThat(farm.refused("get", "--table", "/pairs.out", "pairs.csv"))
+        .contains("--has-header", "--allow lookalikes");
+    farm.ok("get", "--table", "/pairs.out", "pairs.csv", "--allow=lookalikes");
+
+    assertThat(Files.readAllLines(folder.resolve("pairs.csv")))
+        .containsExactly("left,right", "Left,Right", "up,down");
   }
 
   @Test
-  @KnownBug(
-      slug = "first_rows_of_punctuation_dropped",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A row of only commas or semicolons at the top of an output's part is dropped.",
-      failsWith = "to contain")
   void aFirstRowOfPunctuationIsData() throws Throwable {
     assertTable("tokens", "token", ";\nclaim\n", ";", "claim");
   }
 
   @Test
-  @KnownBug(
-      slug = "table_drops_empty_output_rows",
-      rank = Rank.MISREAD_INPUT,
-      summary = "`get --table` leaves out a job's rows whose fields are all empty.",
-      failsWith = "to contain")
   void aRowOfEmptyFieldsIsARow() throws Throwable {
     assertTable(
         "brokers",
@@ -82,13 +57,6 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "table_ignores_reading_options",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`get --table` accepts a reading option that applies to none of its files, and ignores"
-              + " it.",
-      failsWith = "Total")
   void anOptionIsAppliedOrRefused() throws Throwable {
     farm.ok(
         "put", write("report", "id,paid\nA,1\nTotal,1\n"), "/report", "--encoding=windows-1252");
@@ -121,13 +89,6 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "put_encoding_converts_utf8_files",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`put --encoding windows-1252` of a folder has its UTF-8 files converted too, so one name"
-              + " makes two keys.",
-      failsWith = "Ã")
   void aUtf8FileIsNotConvertedWithItsNeighbours() throws Throwable {
     Files.writeString(
         write("mixed/new.csv", "broker\nZoë\n").resolveSibling("old.csv"),

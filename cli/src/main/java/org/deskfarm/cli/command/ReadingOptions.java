@@ -16,7 +16,7 @@ import picocli.CommandLine.Spec;
 /** The options that say how to read a file, for every command that takes them. */
 public final class ReadingOptions {
   /** The only ones that mean something for lines. */
-  private static final List<String> FOR_LINES = List.of("--encoding", "--skip-rows");
+  private static final List<String> FOR_LINES = List.of("--encoding", "--skip-rows", "--allow");
 
   @Spec private @Nullable CommandSpec own;
 
@@ -80,6 +80,19 @@ public final class ReadingOptions {
       description = "A point or a comma; the other then groups thousands.")
   private String decimalMark = "";
 
+  @Option(
+      names = "--date-columns",
+      paramLabel = "A,B",
+      description = "Rewrite dates for a script only in these columns.")
+  private @Nullable String dateColumns;
+
+  @Option(
+      names = "--allow",
+      paramLabel = "WHAT",
+      split = ",",
+      description = "Read what would be refused as doubtful: totals, lookalikes or utf8.")
+  private List<String> allowed = new ArrayList<>();
+
   /** The names of the options that were given. */
   public List<String> given() {
     var parsed = Objects.requireNonNull(command).commandLine().getParseResult();
@@ -111,6 +124,9 @@ public final class ReadingOptions {
             .setShortRows(shortRows)
             .addAllSkipPrefixes(skipPrefixes)
             .setDateFormat(dateFormat)
+            .addAllDateColumns(
+                dateColumns == null ? List.of() : ColumnNames.listed("--date-columns", dateColumns))
+            .addAllAllowed(allowed)
             .setFirstYear(firstYear)
             .setDecimalMark(decimalMark)
             .build());

@@ -15,6 +15,7 @@ import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.text.InputNames.Kind;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.TextOptions;
@@ -50,6 +51,11 @@ public final class TableDownload {
               + " has no files to read"
               + (hidden.isEmpty() ? "" : "; " + hidden.getFirst() + " is hidden, and left out"));
     }
+    String unused =
+        OptionsInForce.unused(options, files.stream().map(NamedFile::getManifest).iterator());
+    if (unused != null) {
+      throw new IOException(unused);
+    }
     write(download, files, options, local, progress);
     return hidden;
   }
@@ -62,11 +68,13 @@ public final class TableDownload {
       download.join(files, fetched, new byte[0], progress);
       try (FileChannel out = FileChannel.open(draft.makeFile(draft.path()), WRITE)) {
         var table = new CsvExport(options, Channels.newOutputStream(out));
+        List<Source> sources = new ArrayList<>();
         long start = 0;
         for (NamedFile file : files) {
-          table.add(Source.ofFetched(file, fetched, start));
+          sources.add(Source.ofFetched(file, fetched, start));
           start += file.getManifest().getSize();
         }
+        table.addAll(sources);
         table.finish();
         out.force(false);
       } catch (TaskException e) {

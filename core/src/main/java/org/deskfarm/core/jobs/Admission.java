@@ -15,6 +15,7 @@ import org.deskfarm.core.store.Footprint;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.Selection;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
@@ -285,12 +286,9 @@ final class Admission {
 
   private static void checkOptionsAreUsed(SubmitJob job, FileList files) {
     var heads = IntStream.range(0, files.count()).mapToObj(i -> files.manifest(i).head().build());
-    String unused = UnusedOptions.find(job.getProgram().getText(), heads.iterator());
+    String unused = OptionsInForce.unused(job.getProgram().getText(), heads.iterator());
     if (unused != null) {
-      throw new Refused(
-          Reason.INVALID,
-          "%s would apply to no file: each, such as %s, was stored with its own way of reading it. Leave the option off, or give it to put"
-              .formatted(unused, files.path(0)));
+      throw new Refused(Reason.INVALID, unused);
     }
   }
 

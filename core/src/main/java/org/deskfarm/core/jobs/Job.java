@@ -15,6 +15,7 @@ import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.text.JoinedFile;
+import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
@@ -37,6 +38,7 @@ import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskWon;
+import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,7 @@ final class Job {
             .setProgram(ScriptFacts.programOf(spec, splits.count()))
             .addAllShipped(spec.getShippedList())
             .setKey(spec.getKey())
+            .setOutputColumns(storage.rules().atLeast(2) ? spec.getOutputColumnsCount() : 0)
             .setReducers(spec.getReducers());
     if (name.hasRange()) {
       task.setReduce(shuffle.reduce(name.getRange()));
@@ -265,12 +268,15 @@ final class Job {
       end(JobState.FAILED, "the winning tasks don't account for each record exactly once", time);
       return;
     }
+    TextOptions reading =
+        Misfits.reading(
+            spec.getOutputColumnsList(), winners.parts().stream().map(Winner::getOutput).toList());
     List<NamedFile> files = new ArrayList<>();
     for (List<Winner> part : winners.files()) {
       String name = String.format(Locale.ROOT, "part-%05d%s", files.size(), spec.getPartSuffix());
-      files.add(file(name, part));
+      files.add(file(name, part, reading));
     }
-    files.add(file("_SUCCESS", List.of()));
+    files.add(file("_SUCCESS", List.of(), reading));
     storage.publish(spec.getOutput(), history.user(), files);
     history.published(JobDigests.output(winners.parts()), splits.count());
     kept.publish();
@@ -422,11 +428,11 @@ final class Job {
     return (double) Integer.bitCount(shuffle.bandsOf(winner.getTask())) / shuffle.bands().size();
   }
 
-  private NamedFile file(String name, List<Winner> writers) {
+  private NamedFile file(String name, List<Winner> writers, TextOptions reading) {
     var manifest =
         JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
     if (!writers.isEmpty() && spec.getOutputColumnsCount() > 0) {
-      manifest.getReadingBuilder().addAllColumns(spec.getOutputColumnsList());
+      manifest.setReading(reading);
     }
     return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
   }

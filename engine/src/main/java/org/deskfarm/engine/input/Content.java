@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_32;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,10 +14,12 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.Head;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A span of a file as plain UTF-8: unpacked, converted, and with no byte order mark.
@@ -34,11 +37,7 @@ record Content(
   /** An archive can be made to hold itself. */
   private static final int MOST_LAYERS = 4;
 
-  /**
-   * @param ownOptions the options were given for this very file, and not for all of a job's
-   */
-  static Content of(InputStream stored, Source.Span span, TextOptions options, boolean ownOptions)
-      throws IOException {
+  static Content of(InputStream stored, Source.Span span, TextOptions options) throws IOException {
     Charset named = TextOptionsCheck.charset(options);
     byte[] storedHead = span.head();
     Charset charset = storedHead != null && markLength(storedHead) > 0 ? UTF_8 : named;
@@ -53,9 +52,13 @@ record Content(
             : toUtf8(new ByteArrayInputStream(storedHead), charset, true).readAllBytes();
     if (head != null && !span.startsFile()) {
       return new Content(
-          toUtf8(stored, charset, ownOptions), withoutMark(head), 0, charset, () -> verbatim);
+          toUtf8(stored, charset, isCertain(options, storedHead)),
+          withoutMark(head),
+          0,
+          charset,
+          () -> verbatim);
     }
-    InputStream text = decode(stored, span.wholeFile(), options, ownOptions, MOST_LAYERS);
+    InputStream text = decode(stored, span.wholeFile(), options, MOST_LAYERS);
     byte[] start = text.readNBytes(Head.LOOKAHEAD);
     var readAhead = new ByteArrayInputStream(start, markLength(start), start.length);
     return new Content(
@@ -72,8 +75,7 @@ record Content(
 
   /** Reads from a file's start, whose first bytes say what it is. */
   private static InputStream decode(
-      InputStream stored, boolean wholeFile, TextOptions options, boolean ownOptions, int layers)
-      throws IOException {
+      InputStream stored, boolean wholeFile, TextOptions options, int layers) throws IOException {
     byte[] start = stored.readNBytes(FileKind.LOOKAHEAD);
     FileKind kind = FileKind.of(start, start.length);
     InputStream bytes = new SequenceInputStream(new ByteArrayInputStream(start), stored);
@@ -86,7 +88,10 @@ record Content(
     } else if (kind == FileKind.TEXT
         || (unsure
             && (!keepsAscii(charset) || options.getEncoding().equals(TextOptionsCheck.BYTES)))) {
-      return toUtf8(bytes, charset, ownOptions);
+      if (!keepsAscii(charset) && !Allowance.UTF8.isIn(options) && isPlainText(start, charset)) {
+        throw looksLikeUtf8(charset);
+      }
+      return toUtf8(bytes, charset, Allowance.UTF8.isIn(options));
     }
     String problem = "the file is " + kind.description();
     if (!wholeFile && !kind.divisible()) {
@@ -95,7 +100,7 @@ record Content(
     }
     InputStream unpacked = layers == 0 ? null : Unpacker.open(kind, bytes);
     if (unpacked != null) {
-      return decode(unpacked, true, options, ownOptions, layers - 1);
+      return decode(unpacked, true, options, layers - 1);
     }
     return switch (kind) {
       case UTF_16 -> toUtf8(bytes, UTF_16, true);
@@ -113,6 +118,27 @@ record Content(
       return bytes;
     }
     return new Utf8Converter(certain ? bytes : new NotUtf8(bytes, charset), charset);
+  }
+
+  /** Whether a later part of a file is in its named encoding, even if it would pass for UTF-8. */
+  private static boolean isCertain(TextOptions options, byte @Nullable [] storedHead) {
+    return Allowance.UTF8.isIn(options)
+        || (storedHead != null && Utf8Check.of(storedHead).sawOther);
+  }
+
+  /** UTF-16 has NULs in its line ends, and EBCDIC's letters and digits are no UTF-8. */
+  private static boolean isPlainText(byte[] start, Charset charset) {
+    var text = new String(start, ISO_8859_1);
+    return !charset.name().contains("2022")
+        && !Utf8Check.of(start).sawOther
+        && text.indexOf(0) < 0
+        && (text.contains("\n") || text.contains("\r") || text.matches("[ -~\t]{8,}"));
+  }
+
+  private static BadRecordException looksLikeUtf8(Charset charset) {
+    return new BadRecordException(
+        "the file looks like UTF-8, not %s; put each file with its own --encoding, or give --allow utf8 to convert it all the same"
+            .formatted(charset));
   }
 
   private static byte[] withoutMark(byte[] head) {
@@ -141,9 +167,7 @@ record Content(
     public int read(byte[] into, int offset, int length) throws IOException {
       int count = bytes.read(into, offset, length);
       if (count < 0 && check.sawUtf8 && !check.sawOther) {
-        throw new BadRecordException(
-            "the file looks like UTF-8, not %s; put each file with its own --encoding"
-                .formatted(charset));
+        throw looksLikeUtf8(charset);
       } else if (!check.sawOther) {
         check.feed(into, offset, offset + count);
       }

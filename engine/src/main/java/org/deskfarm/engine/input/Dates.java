@@ -100,6 +100,12 @@ final class Dates {
   /** False if the given pattern has the year, then the day, and then the month. */
   private final boolean plainIsIso;
 
+  /** The given pattern has only a day, a month and a year, before any time that has colons. */
+  private final boolean dayMonthAndYear;
+
+  /** The given pattern has a time that {@link #lengthWithoutTime} can't find, or counts days. */
+  private final boolean readWhole;
+
   private final DateCache known = new DateCache();
   private final DateCache knownAsGiven = new DateCache();
   private final Map<String, StoredDates.Learnt> byLayout = new HashMap<>();
@@ -119,6 +125,9 @@ final class Dates {
     Matcher start = Pattern.compile("(?:dd?|MM?|[yu]+)([-/. ])").matcher(pattern);
     separator = start.lookingAt() ? (byte) start.group(1).charAt(0) : 0;
     hasWords = pattern.matches(".*(MMM|[LEe']|[^\\p{ASCII}]).*");
+    String date = pattern.replaceFirst("(,? +|'T'|:)[Hhk]+:[^yuMd]*$", "");
+    dayMonthAndYear = date.matches("[yuMd\\W]*");
+    readWhole = date.replaceAll("'[^']*'", "").matches(".*[HhkKDw].*");
     given = pattern.isEmpty() ? null : new DatePattern(pattern);
     plainIsIso = given == null || !pattern.matches("[^dM]*[yu].*d.*M.*");
   }
@@ -209,14 +218,23 @@ final class Dates {
     return byLayout.computeIfAbsent(layout, _ -> new StoredDates.Learnt());
   }
 
+  /** Whether a date of three numbers or words, before its time, has its day as one of them. */
+  boolean haveDaysApart() {
+    return dayMonthAndYear;
+  }
+
   boolean isGiven(String written) {
     return given != null && given.read(written) != null;
   }
 
   /** A date in the given format as YYYY-MM-DD, with any time after it as it was; or else null. */
   @Nullable Text respell(Column column, Text text) {
-    if (text.length() < SHORTEST || text.length() > LONGEST || !startsAsGiven(text)) {
+    if (text.length() < SHORTEST - (readWhole ? 1 : 0) || text.length() > LONGEST) {
       return null;
+    }
+    Text whole = readWhole ? respellWhole(column, text) : null;
+    if (whole != null || text.length() < SHORTEST || !startsAsGiven(text)) {
+      return whole;
     }
     int length = lengthWithoutTime(text);
     long date =
@@ -233,6 +251,15 @@ final class Dates {
       buffer[Digits.DATE_LENGTH] = ' ';
     }
     return respelled.wrap(buffer, 0, Digits.DATE_LENGTH + rest);
+  }
+
+  private @Nullable Text respellWhole(Column column, Text text) {
+    String written = start(text, text.length());
+    DatePattern.Reading reading = given == null ? null : given.read(written);
+    long date = reading == null ? NOT_PLAIN : inCentury(column, written, reading);
+    return reading == null || date == NOT_PLAIN
+        ? null
+        : Text.of(LocalDate.ofEpochDay(epochDay(date)) + reading.time());
   }
 
   /** The length of what comes before a time of day. A zone after that doesn't move the date. */
@@ -319,7 +346,11 @@ final class Dates {
         lastSpelling = reading == null ? lastSpelling : spelling;
       }
     }
-    if (reading == null || reading.date().getYear() > LAST_YEAR) {
+    return reading == null ? NOT_PLAIN : inCentury(column, written, reading);
+  }
+
+  private long inCentury(Column column, String written, DatePattern.Reading reading) {
+    if (reading.date().getYear() > LAST_YEAR) {
       return NOT_PLAIN;
     }
     LocalDate date = reading.date();

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.deskfarm.format.text.Delimiters;
+import org.deskfarm.format.text.Head;
 import org.deskfarm.format.text.RecordScanner;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV file's head from its first row that is neither skipped nor blank, not yet split, so that an
@@ -16,91 +19,173 @@ import org.deskfarm.format.wire.TextOptions;
  *
  * @param start where in the head that row starts
  * @param trailingTabs each line ends with a tab that is no delimiter
+ * @param doubt why no row can be read, should the file have any
  */
-record FirstRows(int start, long line, Dialect dialect, boolean trailingTabs) {
+record FirstRows(
+    int start, long line, Dialect dialect, boolean trailingTabs, @Nullable String doubt) {
   private static final Pattern BLANK = Pattern.compile("[\\s,;|\"]*+");
-
-  /** Excel reads such a line as naming the delimiter, and some programs write one for it. */
-  private static final Pattern DELIMITER_HINT =
-      Pattern.compile("(?i)\"?sep=([\\p{Punct}\t&&[^\"]])\"?[,;\t]*[\r\n]*");
-
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
+  private static final Pattern OPENING = Pattern.compile("^\"? *");
 
   /** The last is Hive's. */
   private static final String DELIMITERS = RecordScanner.DELIMITERS + "\u0001";
 
-  /** For a file of one named column, whose values may hold any of the others. */
-  private static final char NO_DELIMITER = '\u001f';
-
   static FirstRows find(byte[] head, TextOptions options) {
+    if (options.hasOutput()) {
+      return ofOutput(options);
+    }
     var scanner = new RecordScanner();
     boolean unquoted = options.getQuoting() == Quoting.UNQUOTED;
+    boolean declared = options.getColumnsCount() > 0;
     RecordKind kind = unquoted ? RecordKind.LINES : RecordKind.CSV_ROWS;
     String delimiter = options.getDelimiter();
     List<String> rows = new ArrayList<>();
     int first = head.length;
     long firstLine = 0;
-    for (int row = 0, start = 0, end; start < head.length; row++, start = end) {
+    int row = 0;
+    for (int start = 0, end; start < head.length; row++, start = end) {
       long line = scanner.line();
       end = scanner.seekNext(kind, head, start, head.length);
       var written = new String(head, start, end - start, UTF_8);
-      var hint = DELIMITER_HINT.matcher(written);
-      boolean skipped =
-          row < options.getSkipRows()
-              || BLANK.matcher(written).matches()
-              || options.getSkipPrefixesList().stream().anyMatch(written::startsWith);
-      if (rows.isEmpty() && hint.matches()) {
-        delimiter = delimiter.isEmpty() ? hint.group(1) : delimiter;
-      } else if (!skipped || (scanner.quoted() && !unquoted)) {
-        // A title with an open quote has swallowed the file: splitting it will say so.
-        firstLine = rows.isEmpty() ? line : firstLine;
+      String named = rows.isEmpty() ? Delimiters.namedBy(written) : null;
+      // A title with an open quote has swallowed the file: splitting it will say so.
+      boolean open = scanner.quoted() && !unquoted;
+      boolean above = row < options.getSkipRows();
+      boolean blank = BLANK.matcher(written).matches();
+      boolean note = hasPrefix(written, options);
+      // With no header to find, a row that may be data, or hold some, is judged like later ones.
+      boolean judgedLater =
+          declared
+              && !above
+              && (blank || (note && (written.startsWith("\"") || scanner.line() > line + 1)));
+      boolean telling = open || !(above || blank || note);
+      if (named != null) {
+        delimiter = delimiter.isEmpty() ? named : delimiter;
+      } else if (telling || judgedLater) {
+        firstLine = first < start ? firstLine : line;
         first = Math.min(first, start);
+      }
+      if (named == null && telling) {
         rows.add(
             unquoted || written.indexOf('"') < 0
                 ? written
                 : QUOTED.matcher(written).replaceAll(""));
       }
     }
-    if (rows.isEmpty()) {
-      rows.add("");
-      firstLine = scanner.line();
+    firstLine = first < head.length ? firstLine : scanner.line();
+    if (declared && row < options.getSkipRows()) {
+      return new FirstRows(
+          first,
+          firstLine,
+          dialect(",", options),
+          false,
+          "--skip-rows can leave out only a file's first %d rows and %d KB"
+              .formatted(Head.MAX_ROWS, Head.MAX_BYTES / 1000));
+    } else if (declared) {
+      return ofDeclared(first, firstLine, rows, delimiter, options);
     }
-    String candidates = delimiter.isEmpty() ? "\t" + DELIMITERS + NO_DELIMITER : delimiter;
-    char chosen = delimiter.isEmpty() ? commonestIn(rows.getFirst()) : delimiter.charAt(0);
-    boolean endInTabs = rows.stream().allMatch(row -> row.endsWith("\t\n"));
-    boolean trailingTabs = endInTabs && chosen != '\t';
-    int columns = options.getColumnsCount();
-    if (columns > 0) {
-      candidates = columns == 1 && delimiter.isEmpty() ? "" + NO_DELIMITER : candidates;
-      int fit = endInTabs ? fitting(candidates, rows, columns, "\t\n".length()) : -1;
-      trailingTabs = fit >= 0;
-      fit = trailingTabs ? fit : fitting(candidates, rows, columns, 0);
-      chosen = fit >= 0 ? (char) fit : chosen;
-    }
-    return new FirstRows(
-        first, firstLine, new Dialect((byte) chosen, options.getQuoting()), trailingTabs);
+    String chosen = delimiter.isEmpty() ? commonestIn(rows, options) : delimiter;
+    boolean trailingTabs = endInTabs(rows) && !chosen.equals("\t");
+    return new FirstRows(first, firstLine, dialect(chosen, options), trailingTabs, null);
   }
 
-  /** The delimiter that the header has most of; a comma wins a tie. */
-  private static char commonestIn(String header) {
+  /** The job that wrote it has seen all its lines, so nothing is guessed from the first. */
+  private static FirstRows ofOutput(TextOptions options) {
+    String delimiter = options.getDelimiter();
+    if (!delimiter.isEmpty()) {
+      boolean trailingTabs = options.getOutput().getTabEnded().contains(delimiter);
+      return new FirstRows(0, 1, dialect(delimiter, options), trailingTabs, null);
+    }
+    String fitting = options.getOutput().getDelimiters();
+    String doubt =
+        fitting.isEmpty()
+            ? ("the job that wrote this named %d columns, but no one delimiter gives all its lines"
+                    + " so many fields; give --delimiter to find the first that has not")
+                .formatted(options.getColumnsCount())
+            : several(fitting, options);
+    return new FirstRows(0, 1, new Dialect((byte) ',', Quoting.UNQUOTED), false, doubt);
+  }
+
+  /** For a file with no header: the delimiter must give its rows so many fields as it has names. */
+  private static FirstRows ofDeclared(
+      int start, long line, List<String> rows, String given, TextOptions options) {
+    int columns = options.getColumnsCount();
+    String candidates =
+        !given.isEmpty()
+            ? given
+            : columns == 1 ? Delimiters.NONE : "\t" + DELIMITERS.replace("\t", "");
+    boolean spaced = rows.stream().anyMatch(row -> row.contains(", "));
+    String asWritten = fitting(candidates, rows, columns, 0);
+    String beforeTabs = endInTabs(rows) ? fitting(candidates, rows, columns, "\t\n".length()) : "";
+    boolean emptyLastField = spaced && beforeTabs.equals(",") && asWritten.contains("\t");
+    boolean trailingTabs = !beforeTabs.isEmpty() && !emptyLastField;
+    String likely =
+        Delimiters.likeliest(
+            trailingTabs ? beforeTabs : asWritten, spaced || options.getDecimalMark().equals(","));
+    String doubt = null;
+    if (likely.length() > 1) {
+      doubt = several(likely, options);
+    } else if (candidates.length() == 1) {
+      likely = candidates;
+    } else if (rows.isEmpty()) {
+      doubt = "the file's first rows don't show what is between its fields; give --delimiter";
+    }
+    String chosen = likely.isEmpty() ? commonestIn(rows, options) : likely;
+    return new FirstRows(start, line, dialect(chosen, options), trailingTabs, doubt);
+  }
+
+  private static String several(String delimiters, TextOptions options) {
+    List<String> shown =
+        delimiters
+            .chars()
+            .mapToObj(c -> c == '\t' ? "tab" : c == 1 ? "'\\x01'" : "'" + (char) c + "'")
+            .toList();
+    return "the rows split into %d fields in more than one way; say which with --delimiter %s"
+        .formatted(options.getColumnsCount(), String.join(" or --delimiter ", shown));
+  }
+
+  private static Dialect dialect(String delimiter, TextOptions options) {
+    return new Dialect((byte) delimiter.charAt(0), options.getQuoting());
+  }
+
+  private static boolean hasPrefix(String row, TextOptions options) {
+    return options.getSkipPrefixesList().stream()
+        .anyMatch(
+            prefix ->
+                row.startsWith(prefix) || OPENING.matcher(row).replaceFirst("").startsWith(prefix));
+  }
+
+  private static boolean endInTabs(List<String> rows) {
+    return !rows.isEmpty() && rows.stream().allMatch(row -> row.endsWith("\t\n"));
+  }
+
+  /** The delimiter that the first row has most of. A comma wins a tie, unless it marks decimals. */
+  private static String commonestIn(List<String> rows, TextOptions options) {
+    String row = rows.isEmpty() ? "" : rows.getFirst();
+    boolean decimals = options.getDecimalMark().equals(",");
     char best = ',';
     for (int i = 0; i < DELIMITERS.length(); i++) {
       char candidate = DELIMITERS.charAt(i);
-      best = count(header, candidate, 0) > count(header, best, 0) ? candidate : best;
+      int count = count(row, candidate, 0);
+      int toBeat = count(row, best, 0) - (decimals && best == ',' ? 1 : 0);
+      best = count > 0 && count > toBeat ? candidate : best;
     }
-    return best;
+    return String.valueOf(best);
   }
 
-  /** The first delimiter that gives most of the rows so many fields, or -1. */
-  private static int fitting(String candidates, List<String> rows, int fields, int ending) {
+  /** Those that give the most rows so many fields, if that is over half of them. */
+  private static String fitting(String candidates, List<String> rows, int fields, int ending) {
+    String best = "";
+    long most = rows.size() / 2 + 1L;
     for (int i = 0; i < candidates.length(); i++) {
       char candidate = candidates.charAt(i);
       long fit = rows.stream().filter(row -> count(row, candidate, ending) == fields - 1).count();
-      if (2 * fit > rows.size()) {
-        return candidate;
+      if (fit >= most) {
+        best = (fit == most ? best : "") + candidate;
+        most = fit;
       }
     }
-    return -1;
+    return best;
   }
 
   private static int count(String row, char delimiter, int ending) {

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.TextOptions;
  * @param names empty if the file's head has no such row
  * @param width the fields in a row. It exceeds the names if a delimiter ends every row
  * @param padded a space follows each delimiter, so the spaces around values are layout too
+ * @param ruled a row of dashes follows it
  * @param bodyLine the first line after it, or after the head if there is no header
  * @param sample the rows that follow it in the file's head
  */
@@ -26,6 +27,7 @@ record Header(
     boolean declared,
     int width,
     boolean padded,
+    boolean ruled,
     long line,
     long bodyLine,
     List<List<String>> sample) {
@@ -39,6 +41,7 @@ record Header(
             first.dialect().marker(),
             first.line(),
             head.length);
+    window.dropsFiller = !options.hasOutput();
     var splitter = new RowSplitter(window, first.dialect());
     List<String> names = List.copyOf(options.getColumnsList());
     boolean declared = !names.isEmpty();
@@ -51,7 +54,9 @@ record Header(
       }
     }
     long bodyLine = window.nextLine;
-    var filter = new RowFilter(names, bodyLine, splitter, options);
+    var alone =
+        new Header(names, declared, names.size(), padded, false, first.line(), bodyLine, List.of());
+    var filter = new RowFilter(alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
     try {
       while (splitter.next()) {
@@ -64,7 +69,8 @@ record Header(
     }
     int width = width(names, sample);
     names = names.subList(0, Math.min(width, names.size()));
-    return new Header(names, declared, width, padded, first.line(), bodyLine, sample);
+    return new Header(
+        names, declared, width, padded, filter.isRuled(), first.line(), bodyLine, sample);
   }
 
   /** What the reader took for the header, and what to do if that is wrong. */

@@ -109,11 +109,11 @@ final class HeaderCheck {
     return DIGITS.matcher(value).replaceAll("#");
   }
 
-  private static boolean isFigure(String value) {
+  static boolean isFigure(String value) {
     return FIGURE.matcher(value).matches();
   }
 
-  private static boolean isNull(String value) {
+  static boolean isNull(String value) {
     return NULLS.contains(value.toLowerCase(Locale.ROOT));
   }
 }

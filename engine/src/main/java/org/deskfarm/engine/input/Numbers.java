@@ -6,6 +6,7 @@ import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -25,6 +26,9 @@ final class Numbers {
   private static final long[] TENS = new long[MOST_DIGITS + 1];
   private static final int GROUP = 3;
   private static final int NO_BYTE = 0x100;
+
+  /** These may be an id, whose zeros matter, and a script can read them as they are. */
+  private static final Pattern PADDED_DIGITS = Pattern.compile(" *\\+?\\d+ *");
 
   static {
     Arrays.setAll(TENS, power -> Math.powExact(10L, power));
@@ -127,21 +131,30 @@ final class Numbers {
     return value;
   }
 
-  /** A number that has marks, with a point and no thousands; or else null. */
+  /** A number that isn't plain, with a point, a minus in front and nothing else; or else null. */
   @Nullable Text respell(Text text) {
-    boolean marks = false;
+    boolean dressed = false;
     for (int i = 0; i < text.length(); i++) {
       byte next = text.byteAt(i);
-      if (next >= 'A' && (next | ' ') != 'e') {
+      if ((next >= 'A' && (next | ' ') != 'e') || next == ':' || next == '/') {
         return null;
       }
-      marks |= next == ',' || next == groupMark;
+      // Beyond ASCII lie currencies, the true minus, and other spaces and apostrophes.
+      dressed |=
+          next < 0
+              || next == ','
+              || next == groupMark
+              || " $'(".indexOf(next) >= 0
+              || (next == '-' && i == text.length() - 1);
     }
-    if (!marks) {
+    if (!dressed) {
       return null;
     } else if (scan(text) == NOT_PLAIN) {
       var written = new String(text.toByteArray(), UTF_8);
-      BigDecimal value = SpelledNumber.valueOf(written, declaredMark);
+      BigDecimal value =
+          PADDED_DIGITS.matcher(written).matches()
+              ? null
+              : SpelledNumber.valueOf(written, declaredMark);
       return value == null ? null : Text.of(value.toPlainString());
     }
     int length = 0;

@@ -47,7 +47,7 @@ final class ParquetRows implements RowInput {
     path = source.path();
     file = new ParquetFile(path, part.bytes());
     names = file.names();
-    places = new Places(new Header(names, true, names.size(), false, 0, 0, List.of()));
+    places = new Places(new Header(names, true, names.size(), false, false, 0, 0, List.of()));
     columns = new ParquetColumn[names.size()];
     TextOptions options = readers.optionsOf(source);
     textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');

@@ -1,6 +1,8 @@
 package org.deskfarm.engine.input;
 
 import java.util.List;
+import java.util.regex.Pattern;
+import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 
@@ -9,39 +11,91 @@ import org.deskfarm.api.Text;
  * file's date format, or with its decimal mark, are spelled as YYYY-MM-DD and 1234.5.
  */
 final class PlainValues {
+  /** Which of a column's values are dates. */
+  private enum Dated {
+    NONE,
+    THOSE_THAT_FIT,
+    /** An id or an amount can pass for a date of digits alone, so a whole column must. */
+    ALL,
+    /** The first rows don't show, so a value that could be either is refused. */
+    UNKNOWN
+  }
+
+  private static final Pattern NAME_OF_DATE = Pattern.compile("(?i)date|datum|(\\b|_)dt(\\b|_)");
+
   private final RowReader row;
   private final boolean hasDecimalMark;
-  private final boolean[] mayHoldDates;
+  private final Dated[] dated;
   private final Column[] columns;
 
   PlainValues(RowReader row) {
     this.row = row;
     hasDecimalMark = !row.options.getDecimalMark().isEmpty();
     String format = row.options.getDateFormat();
-    mayHoldDates = new boolean[row.fieldCount()];
+    List<String> named = format.isEmpty() ? List.of() : row.options.getDateColumnsList();
+    dated = new Dated[row.fieldCount()];
     columns = new Column[row.fieldCount()];
-    for (int place = 0; place < columns.length && !format.isEmpty(); place++) {
-      columns[place] = Column.named(row.columnNames().get(place));
-      // An id or an amount can pass for a date of digits alone, so a whole column must.
-      mayHoldDates[place] = !format.matches("(?!.*MMM)[yuMd]+") || holdsOnlyDates(place);
+    for (int place = 0; place < columns.length; place++) {
+      if (format.isEmpty() || !named.isEmpty()) {
+        dated[place] = Dated.NONE;
+      } else if (format.matches("(?!.*MMM)[yuMdDHkmsS]+")) {
+        dated[place] = judged(place);
+      } else {
+        dated[place] = Dated.THOSE_THAT_FIT;
+      }
+      if (!format.isEmpty()) {
+        columns[place] = Column.named(row.columnNames().get(place));
+      }
     }
+    named.forEach(name -> dated[row.placeOf(Column.named(name))] = Dated.THOSE_THAT_FIT);
   }
 
   /** By its place from 0, in the reader's current row. */
   Text get(int place) {
     Text value = row.field(place);
-    Text plain = mayHoldDates[place] ? row.dates.respell(columns[place], value) : null;
-    if (plain == null && hasDecimalMark) {
+    Text plain = dated[place] == Dated.NONE ? null : row.dates.respell(columns[place], value);
+    if (plain == null && dated[place] == Dated.ALL && hasFigure(value)) {
+      throw doubt(place, value, "is not a date, though its column seems to hold dates");
+    } else if (plain != null && dated[place] == Dated.UNKNOWN) {
+      throw doubt(place, value, "may be a date or a number");
+    } else if (plain == null && hasDecimalMark) {
       plain = row.numbers.respell(value);
     }
     return plain != null ? plain : value;
   }
 
-  private boolean holdsOnlyDates(int place) {
-    List<List<String>> sample = row.header.sample();
-    return sample.stream()
-        .map(values -> place < values.size() ? values.get(place) : "")
-        .allMatch(
-            value -> value.chars().noneMatch(c -> c > '0' && c <= '9') || row.dates.isGiven(value));
+  private BadRecordException doubt(int place, Text value, String problem) {
+    return Numbers.bad(
+        columns[place],
+        value.toString(),
+        problem + "; name the columns that are in the --date-format with --date-columns");
+  }
+
+  /** Whichever rows come first, a column is either rewritten whole, or not at all, or refused. */
+  private Dated judged(int place) {
+    List<String> figures =
+        row.header.sample().stream()
+            .map(values -> place < values.size() ? values.get(place) : "")
+            .filter(value -> hasFigure(Text.of(value)))
+            .toList();
+    long dates = figures.stream().filter(row.dates::isGiven).count();
+    boolean named = NAME_OF_DATE.matcher(row.columnNames().get(place)).find();
+    if (figures.isEmpty()) {
+      return named ? Dated.ALL : Dated.UNKNOWN;
+    }
+    return 2 * dates > figures.size() || (named && dates > 0) ? Dated.ALL : Dated.NONE;
+  }
+
+  /** Zeros stand for no date, and a value with a word in it can't be taken for one. */
+  private static boolean hasFigure(Text value) {
+    boolean figure = false;
+    for (int i = 0; i < value.length(); i++) {
+      byte next = value.byteAt(i);
+      if (next >= 'A' || next < 0) {
+        return false;
+      }
+      figure |= next > '0' && next <= '9';
+    }
+    return figure;
   }
 }

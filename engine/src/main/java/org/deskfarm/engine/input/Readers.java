@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.InputAgreement;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.InputTraits;
 import org.deskfarm.format.wire.RecordKind;
@@ -60,13 +62,9 @@ public final class Readers {
           rows.checkHeader(needed);
           List<String> names = rows.columnNames();
           if (needed.isEmpty() && !names.isEmpty()) {
-            int named = names.size();
-            while (named > 0 && names.get(named - 1).isEmpty()) {
-              named--;
-            }
             report(
                 InputTraits.newBuilder()
-                    .addAllHeader(names.subList(0, named))
+                    .addAllHeader(ColumnNames.toldApart(ColumnNames.toLastNamed(names)))
                     .setHeaderFile(source.path())
                     .build());
           }
@@ -78,24 +76,8 @@ public final class Readers {
     return agreement.traits();
   }
 
-  /**
-   * A file that has options of its own takes only the job's spelling of dates, if it has none. That
-   * can't change a date that the file would have given without it.
-   */
   TextOptions optionsOf(Source source) {
-    TextOptions own = source.reading;
-    if (own == null) {
-      return jobOptions;
-    }
-    return own.toBuilder()
-        .setDateFormat(
-            own.getDateFormat().isEmpty() ? jobOptions.getDateFormat() : own.getDateFormat())
-        .setFirstYear(own.getFirstYear() == 0 ? jobOptions.getFirstYear() : own.getFirstYear())
-        .setEncoding(
-            takesBytes() && own.getEncoding().isEmpty()
-                ? jobOptions.getEncoding()
-                : own.getEncoding())
-        .build();
+    return OptionsInForce.of(source.reading, jobOptions);
   }
 
   /** Shared among files, for the dates that it remembers. */

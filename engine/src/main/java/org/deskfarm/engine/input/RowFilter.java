@@ -7,13 +7,18 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Table;
-import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.table.TableColumn;
+import org.deskfarm.format.text.Allowance;
+import org.deskfarm.format.text.Delimiters;
+import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
 
 /**
- * Tells rows of data from what people and exporters put among them: blank rows, the headers of
- * files that were joined, the rule under a header, and a count of rows.
+ * Tells rows of data from what people and exporters put among them: blank rows, notes, the headers
+ * of files that were joined, the rule under a header, a count of rows, and totals. It judges a row
+ * by itself and the file's head, so it doesn't matter where the file was cut.
  */
 final class RowFilter {
   private static final Pattern RULE = Pattern.compile("-{2,}[-+]*");
@@ -22,157 +27,295 @@ final class RowFilter {
           "(?i)\\(\\d+ rows?(\\(s\\))?( affected)?\\)|\\d+ (rows?|record\\(s\\)) selected\\.?"
               + "|Completion time: \\d.*");
 
-  /** Stands for every byte beyond ASCII, whose case and composition may vary. */
-  private static final int NOT_ASCII = 0x80;
+  /** With a capital, since a list of words has "total" and "sum" as data. */
+  private static final Pattern TOTAL =
+      Pattern.compile(
+          "(?=[TGS])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe)?|totaal) ?:?");
 
-  private static final byte MARK_START = (byte) 0xEF;
+  /** How each of those begins, and Excel's {@code sep=}. */
+  private static final List<byte[]> OPENINGS =
+      List.of("tota", "grand t", "sub", "sum", "gesamt", "sep=").stream()
+          .map(opening -> opening.getBytes(UTF_8))
+          .toList();
 
-  private final List<String> names;
-  private final long bodyLine;
+  private final Header header;
   private final RowSplitter splitter;
   private final TextOptions options;
+  private final RepeatedHeaders headers;
+  private final boolean namesHaveFigures;
   private final List<byte[]> prefixes;
   private final Text value = new Text();
 
-  /** By its first byte, whether a row may be something other than data. */
+  /** By its first byte, whether a row that has a figure may be something other than data. */
   private final boolean[] doubtful = new boolean[256];
 
-  // Whether a column's name starts, and ends, with a byte.
-  private final boolean[] initials = new boolean[256];
-  private final boolean[] finals = new boolean[256];
+  private boolean ruled;
 
-  RowFilter(List<String> header, long bodyLine, RowSplitter splitter, TextOptions options) {
-    this.names = named(ColumnNames.withoutLayout(header));
-    this.bodyLine = bodyLine;
+  RowFilter(Header header, RowSplitter splitter, TextOptions options) {
+    this.header = header;
     this.splitter = splitter;
     this.options = options;
+    ruled = header.ruled();
+    headers = new RepeatedHeaders(header.names(), header.sample(), options);
+    namesHaveFigures = headers.haveFigures();
     prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
-    for (String name : header) {
-      if (!name.isEmpty()) {
-        allow(initials, name.charAt(0));
-        allow(finals, name.charAt(name.length() - 1));
-      }
-    }
-    allow(initials, NOT_ASCII);
-    allow(initials, ' ');
-    allow(finals, ' ');
-    // A quote after a byte order mark isn't taken off.
-    allow(finals, '"');
-    System.arraycopy(initials, 0, doubtful, 0, doubtful.length);
     // Every blank row starts with a delimiter, a quote, a space or a control character.
-    Arrays.fill(doubtful, 0, '"' + 1, true);
+    Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
-    doubtful['-'] = true;
+    "-TGS".chars().forEach(initial -> doubtful[initial] = true);
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
+  }
+
+  /** Whether a rule has been seen under the file's first header. */
+  boolean isRuled() {
+    return ruled;
   }
 
   /** Of the splitter's current row. */
   boolean isData() {
     Window window = splitter.window;
-    if (!doubtful[window.bytes[window.start] & 0xff] && splitter.fields() > 1) {
+    if (!doubtful[window.bytes[window.start] & 0xff] && splitter.fields() > 1 && hasFigure()) {
       return true;
+    } else if (options.hasOutput()) {
+      return (window.start < window.end || header.names().size() == 1) && !isHeader();
     }
-    return !(splitter.isBlank() || hasPrefix() || isRule() || isRowCount() || repeatsHeader());
+    return !(isBlank() || isNote() || isRule() || isRowCount() || isLabelled() || isHeader());
   }
 
   /** Whether each of the table's rows is sure to be data. */
   boolean isAllData(Table table) {
-    if (!prefixes.isEmpty()) {
-      return false;
-    }
-    return (table.hasColumnOfFigures() && !anyNameIsFigure()) || !hasRowOfNames(table);
+    return prefixes.isEmpty()
+        && (options.hasOutput() || startsEachRowWithData(table))
+        && ((table.hasColumnOfFigures() && !namesHaveFigures) || !mayHaveName(table));
   }
 
-  private boolean hasRowOfNames(Table table) {
-    for (int row = 0; row < table.rows(); row++) {
-      int column = 0;
-      for (; column < table.columnCount(); column++) {
-        var cells = table.column(column).cells();
-        if (!mayBeName(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value))) {
-          break;
+  /** A blank row, a rule and a total all show in a row's first value. */
+  private boolean startsEachRowWithData(Table table) {
+    for (int column = 0; column < table.columnCount(); column++) {
+      TableColumn stored = table.column(column);
+      if (stored.hasForm() && !stored.hasBlanks()) {
+        return true;
+      }
+      Cells cells = stored.cells();
+      boolean allFilled = true;
+      for (int row = 0; row < table.rows(); row++) {
+        int at =
+            firstFilled(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value));
+        if (mayBeLabel(value, at)
+            || (at + 1 < value.length()
+                && value.byteAt(at) == '-'
+                && value.byteAt(at + 1) == '-')) {
+          return false;
+        }
+        allFilled &= at < value.length();
+      }
+      if (allFilled) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayHaveName(Table table) {
+    for (int column = 0; column < table.columnCount(); column++) {
+      if (table.column(column).holdsOnlyFigures() && !RepeatedHeaders.isFigure(name(column))) {
+        return false;
+      }
+      Cells cells = table.column(column).cells();
+      for (int row = 0; row < table.rows(); row++) {
+        if (headers.mayBeName(
+            splitter.value(cells.bytes(), cells.start(row), cells.end(row), value))) {
+          return true;
         }
       }
-      if (column == table.columnCount()) {
+    }
+    return false;
+  }
+
+  private String name(int column) {
+    return column < header.names().size() ? header.names().get(column) : "";
+  }
+
+  private boolean hasFigure() {
+    byte[] bytes = splitter.window.bytes;
+    for (int field = 0; field < splitter.fields(); field++) {
+      byte first = bytes[splitter.start(field) + splitter.quotes(field)];
+      if (first >= '0' && first <= '9') {
         return true;
       }
     }
     return false;
   }
 
-  private boolean anyNameIsFigure() {
-    for (int digit = '0'; digit <= '9'; digit++) {
-      if (initials[digit]) {
-        return true;
-      }
-    }
-    return initials['-'];
+  /** In a file of one column, a pair of quotes is how a missing value is written. */
+  private boolean isBlank() {
+    return splitter.isBlank()
+        && !(header.names().size() == 1 && splitter.fields() == 1 && splitter.quotes(0) == 1);
   }
 
-  private boolean hasPrefix() {
+  /** Whether it has one of the prefixes to skip, as written or behind a quote or spaces. */
+  private boolean isNote() {
+    if (prefixes.isEmpty()) {
+      return false;
+    }
     Window window = splitter.window;
-    for (byte[] prefix : prefixes) {
-      int end = Math.min(window.start + prefix.length, window.end);
-      if (Arrays.equals(window.bytes, window.start, end, prefix, 0, prefix.length)) {
-        return true;
-      }
+    int quotes = splitter.quotes(0);
+    int text = window.start + quotes;
+    while (window.bytes[text] == ' ') {
+      text++;
     }
-    return false;
+    boolean note = false;
+    byte[] inQuotes = null;
+    for (byte[] prefix : prefixes) {
+      boolean behind = has(prefix, text);
+      // A writer may put #1 in quotes just so that it isn't taken for a comment.
+      boolean mark = quotes > 0 && prefix[0] > 0 && !Character.isLetterOrDigit(prefix[0]);
+      note |= has(prefix, window.start) || (behind && !mark);
+      inQuotes = behind && mark ? prefix : inQuotes;
+    }
+    if (!note && inQuotes != null && !Allowance.LOOKALIKES.isIn(options)) {
+      throw new BadRecordException(
+          "the row starts with %s in quotes; give --skip-prefix '\"%1$s' too if it is a note, or --allow lookalikes if it is data"
+              .formatted(new String(inQuotes, UTF_8)));
+    } else if (note
+        && splitter.spansLines()
+        && options.getQuoting() == Quoting.UNDECLARED
+        && mayHoldRow()) {
+      throw new BadRecordException(
+          ("a quote in this row, which --skip-prefix leaves out, encloses what look like whole"
+               + " rows, up to line %d; give --quotes none if a quote is an ordinary character in"
+               + " this file, or else --quotes doubled")
+              .formatted(window.nextLine - 1));
+    }
+    return note;
   }
 
+  private boolean has(byte[] prefix, int from) {
+    Window window = splitter.window;
+    int end = Math.min(from + prefix.length, window.end);
+    return Arrays.equals(window.bytes, from, end, prefix, 0, prefix.length);
+  }
+
+  /** Whether a line of the row after its first has a row's delimiters. */
+  private boolean mayHoldRow() {
+    return written()
+        .lines()
+        .skip(1)
+        .anyMatch(
+            line ->
+                options.getShortRows()
+                    || line.chars().filter(c -> c == splitter.dialect.delimiter()).count()
+                        >= header.names().size() - 1);
+  }
+
+  /** Dashes under the header. If it has them, so have the headers of files that were joined on. */
   private boolean isRule() {
-    return splitter.window.line == bodyLine
-        && options.getColumnsCount() == 0
-        && Header.values(splitter).stream().allMatch(RULE.asMatchPredicate());
+    int at = firstFilled(splitter.value(0, value));
+    if (at + 1 >= value.length()
+        || value.byteAt(at) != '-'
+        || value.byteAt(at + 1) != '-'
+        || !Header.values(splitter).stream().allMatch(RULE.asMatchPredicate())) {
+      return false;
+    } else if (splitter.window.line == header.bodyLine() && !header.declared()) {
+      ruled = true;
+      return true;
+    } else if (Allowance.LOOKALIKES.isIn(options) || (!ruled && header.names().size() == 1)) {
+      return false;
+    } else if (ruled) {
+      return true;
+    }
+    throw new BadRecordException(
+        "the row is all dashes; leave it out with --skip-prefix=--, or give --allow lookalikes if"
+            + " it is data");
   }
 
   private boolean isRowCount() {
-    return splitter.fields() == 1
-        && names.size() > 1
+    if (splitter.fields() > 1 || splitter.value(0, value).length() < "(1 row)".length()) {
+      return false;
+    }
+    boolean alone = header.names().size() == 1;
+    int last = value.byteAt(value.length() - 1) | ' ';
+    return (!alone
+            || (!Allowance.LOOKALIKES.isIn(options)
+                && (last == ')'
+                    || last == '.'
+                    || last == 'd'
+                    || last == ' '
+                    || value.byteAt(0) == 'C')))
         && ROW_COUNT.matcher(Header.values(splitter).getFirst()).matches();
   }
 
-  private boolean repeatsHeader() {
-    for (int field = 0; field < splitter.fields(); field++) {
-      if (!mayBeName(splitter.value(field, value))) {
-        return false;
-      }
+  /** True of a joined file's {@code sep=} line. Only the user can tell a total from a record. */
+  private boolean isLabelled() {
+    int field = 0;
+    int at = firstFilled(splitter.value(field, value));
+    while (at == value.length() && ++field < splitter.fields()) {
+      at = firstFilled(splitter.value(field, value));
     }
-    List<String> row = named(ColumnNames.withoutLayout(Header.values(splitter)));
-    if (row.isEmpty() || !row.containsAll(names)) {
+    if (!mayBeLabel(value, at)) {
       return false;
-    } else if (!row.equals(names)) {
-      // Two columns may well hold each other's names, as in a list of pairs of words.
-      if (options.getHasHeader() || options.getColumnsCount() > 0) {
-        return false;
-      }
-      throw new BadRecordException(
-          "the row repeats the header with other columns or in another order; put the files that"
-              + " were joined separately, or give --has-header if the row is data");
-    } else if (names.size() > 1 || splitter.window.bytes[splitter.window.start] == MARK_START) {
+    } else if (Delimiters.namedBy(written()) != null) {
       return true;
-    } else if (options.getHasHeader() || options.getColumnsCount() > 0) {
+    }
+    List<String> values = Header.values(splitter);
+    List<String> rest =
+        values.stream().skip(field + 1).filter(other -> !HeaderCheck.isNull(other)).toList();
+    if (TOTAL.matcher(values.get(field)).matches()
+        && !rest.isEmpty()
+        && rest.stream().allMatch(HeaderCheck::isFigure)
+        && !Allowance.TOTALS.isIn(options)
+        && !values.get(field).equals(name(field))) {
+      String written = written();
+      String label = values.get(field);
+      throw new BadRecordException(
+          "the row looks like a total of other rows; leave it out with --skip-prefix '%s', or give --allow totals if it is data"
+              .formatted(
+                  field == 0
+                      ? label
+                      : written.substring(0, written.indexOf(label) + label.length())));
+    }
+    return false;
+  }
+
+  private boolean isHeader() {
+    if (!namesHaveFigures && hasFigure()) {
       return false;
     }
-    throw new BadRecordException(
-        "the row repeats the header, or is a value that equals the one column's name; give"
-            + " --has-header if it is a value, or else put the files that were joined separately");
-  }
-
-  private boolean mayBeName(Text field) {
-    return field.isEmpty()
-        || (initials[field.byteAt(0) & 0xff] && finals[field.byteAt(field.length() - 1) & 0xff]);
-  }
-
-  private static void allow(boolean[] bytes, int character) {
-    if (character >= NOT_ASCII) {
-      Arrays.fill(bytes, NOT_ASCII, bytes.length, true);
-    } else {
-      bytes[Character.toLowerCase(character)] = true;
-      bytes[Character.toUpperCase(character)] = true;
+    for (int field = 0; field < splitter.fields(); field++) {
+      if (headers.mayBeName(splitter.value(field, value))) {
+        return headers.include(Header.values(splitter));
+      }
     }
+    return false;
   }
 
-  private static List<String> named(List<String> names) {
-    return names.stream().filter(name -> !name.isEmpty()).toList();
+  private String written() {
+    Window window = splitter.window;
+    return new String(window.bytes, window.start, window.end - window.start, UTF_8);
+  }
+
+  /** Where a value's first byte that isn't padding is, or else its length. */
+  private static int firstFilled(Text text) {
+    int at = 0;
+    while (at < text.length() && RowSplitter.isPadding(text.byteAt(at))) {
+      at++;
+    }
+    return at;
+  }
+
+  private static boolean mayBeLabel(Text text, int from) {
+    for (int i = 0; i < OPENINGS.size(); i++) {
+      byte[] opening = OPENINGS.get(i);
+      int same = 0;
+      while (same < opening.length
+          && from + same < text.length()
+          && (text.byteAt(from + same) | ' ') == opening[same]) {
+        same++;
+      }
+      if (same == opening.length) {
+        return true;
+      }
+    }
+    return false;
   }
 }

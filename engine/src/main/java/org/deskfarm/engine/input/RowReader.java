@@ -26,6 +26,7 @@ public final class RowReader extends RecordReader implements RowInput {
   final Text[] values;
 
   private final RowFilter filter;
+  private final Guesses guesses;
   private final int fieldCount;
   private final TableRows tableRows;
   private @Nullable PlainValues plainValues;
@@ -54,9 +55,11 @@ public final class RowReader extends RecordReader implements RowInput {
       throw e;
     }
     splitter = new RowSplitter(window, first.dialect());
-    filter = new RowFilter(header.names(), header.bodyLine(), splitter, options);
+    filter = new RowFilter(header, splitter, options);
+    guesses = new Guesses(first, splitter, options);
+    window.dropsFiller = !options.hasOutput();
     fieldCount = header.names().size();
-    regularFields = header.width() == fieldCount ? fieldCount : -1;
+    regularFields = header.width() == fieldCount && !guesses.needWatching() ? fieldCount : -1;
     places = new Places(header);
     values = new Text[fieldCount];
     Arrays.setAll(values, _ -> new Text());
@@ -262,6 +265,7 @@ public final class RowReader extends RecordReader implements RowInput {
         && (header.width() == fieldCount || isEmptyPastNames(table))
         && !header.padded()
         && quotedAlike
+        && guesses.holdFor(table)
         && filter.isAllData(table);
   }
 
@@ -298,6 +302,7 @@ public final class RowReader extends RecordReader implements RowInput {
   }
 
   private void checkShape() {
+    guesses.checkRow();
     int fields = splitter.fields();
     if (fieldCount == 0) {
       throw new BadRecordException(

@@ -16,9 +16,6 @@ final class RowSplitter {
       "if the file doesn't quote its fields, give --quotes none; if it writes \\\" inside them,"
           + " --quotes backslash";
 
-  /** What DOS and some mainframe transfers end a file with. */
-  private static final byte END_OF_FILE = 0x1A;
-
   final Window window;
   final Dialect dialect;
 
@@ -143,13 +140,17 @@ final class RowSplitter {
     return false;
   }
 
+  static boolean isPadding(byte character) {
+    return character == ' ' || character == '\t' || Window.isFiller(character);
+  }
+
   /** Whether no field holds more than padding, as in the empty rows that spreadsheets write. */
   boolean isBlank() {
     byte[] bytes = window.bytes;
     for (int field = 0; field < fields; field++) {
       int quotes = quotes(field);
       for (int i = start(field) + quotes; i < end(field) - quotes; i++) {
-        if (bytes[i] != ' ' && bytes[i] != '\t' && bytes[i] != 0 && bytes[i] != END_OF_FILE) {
+        if (!isPadding(bytes[i])) {
           return false;
         }
       }
@@ -189,7 +190,7 @@ final class RowSplitter {
     }
     int mark = firstQuote;
     for (; bytes[marks[mark]] == '"'; mark++) {
-      if (marks[mark] == text || RecordScanner.DELIMITERS.indexOf(bytes[marks[mark] - 1]) >= 0) {
+      if (marks[mark] == text || RecordScanner.mayPrecedeField(bytes[marks[mark] - 1])) {
         throw badQuote("has a quote but doesn't start with one");
       }
     }

@@ -77,6 +77,10 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
 
   /** Null if it is no number with this decimal mark. */
   static @Nullable BigDecimal valueOf(String written, String mark) {
+    // In a column of padded words, a dash has spaces only after it.
+    if (ACCOUNTING_ZERO.matcher(written).matches() && !written.matches("-\\h*")) {
+      return BigDecimal.ZERO;
+    }
     Matcher parts = written.length() > LONGEST ? null : parts(written, mark);
     return parts == null ? null : value(parts);
   }

@@ -36,10 +36,14 @@ final class StoredDates {
   private final long[][] parts;
   private final Text text = new Text();
 
+  /** Otherwise a part that equals the day, such as an hour, does so by chance. */
+  private final boolean hasDayPart;
+
   private StoredDates(RowReader reader, TableColumn stored, String layout, int count) {
     this.reader = reader;
     this.stored = stored;
     learnt = reader.dates.learnt(layout);
+    hasDayPart = count == KEY_PARTS && reader.dates.haveDaysApart();
     parts = new long[KEY_PARTS][];
     Arrays.setAll(parts, part -> stored.part(Math.min(part, count - 1)));
   }
@@ -89,7 +93,7 @@ final class StoredDates {
     var day = LocalDate.ofEpochDay(Dates.epochDay(date));
     int[] fits =
         IntStream.range(0, KEY_PARTS).filter(i -> parts[i][row] == day.getDayOfMonth()).toArray();
-    if (learnt.dayPart < 0 && fits.length == 1) {
+    if (hasDayPart && learnt.dayPart < 0 && fits.length == 1) {
       learnt.dayPart = fits[0];
     }
     int dayPart = learnt.dayPart;

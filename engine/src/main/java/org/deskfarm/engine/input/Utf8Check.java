@@ -10,6 +10,13 @@ final class Utf8Check {
   /** The bytes that the last character still needs. */
   private int missing;
 
+  /** Of a text's start, which may end within a character. */
+  static Utf8Check of(byte[] start) {
+    var check = new Utf8Check();
+    check.feed(start, 0, start.length);
+    return check;
+  }
+
   /** Text may be fed in pieces of any size. */
   void feed(byte[] bytes, int from, int to) {
     int needed = missing;

@@ -50,6 +50,9 @@ final class Window {
   /** Whether all the bytes in memory are ASCII. */
   boolean ascii;
 
+  /** Whether filler after the input's last value is left out. */
+  boolean dropsFiller;
+
   private final InputStream input;
   private final Marker marker;
   private boolean heldReturn;
@@ -135,6 +138,9 @@ final class Window {
       ended = count < 0;
       limit += Math.max(count, 0);
     }
+    while (ended && dropsFiller && limit > FRONT && isFiller(bytes[limit - 1])) {
+      limit--;
+    }
     heldReturn = !ended && bytes[limit - 1] == '\r';
     if (heldReturn) {
       limit--;
@@ -147,6 +153,11 @@ final class Window {
     cursor = 0;
     checksum = checksum();
     return true;
+  }
+
+  /** NUL and Ctrl-Z, which DOS and some mainframe transfers end a file with. */
+  static boolean isFiller(byte character) {
+    return character == 0 || character == 0x1A;
   }
 
   private int checksum() {

@@ -19,13 +19,13 @@ final class ZippedFile extends BulkInputStream {
   private static final Set<String> DOCUMENT_PARTS =
       Set.of("[Content_Types].xml", "_rels", "docProps", "xl", "mimetype");
 
-  private final ZipArchiveInputStream archive;
+  private final Archive archive;
   private final ZipEntry entry;
   private final CRC32 checksum = new CRC32();
   private boolean ended;
 
   ZippedFile(InputStream packed) throws IOException {
-    archive = new ZipArchiveInputStream(packed, "UTF-8", true, true);
+    archive = new Archive(packed);
     ZipEntry first = nextFile();
     if (first == null) {
       throw new BadRecordException("the zip archive holds no file");
@@ -51,6 +51,10 @@ final class ZippedFile extends BulkInputStream {
       // The library checks none, and knows the entry's own only once it has moved on.
       if (entry.getCrc() != checksum.getValue()) {
         throw entry.getCrc() < 0 ? new EOFException() : new ZipException("its checksum is wrong");
+      } else if (archive.goesOn()) {
+        throw new BadRecordException(
+            "the file goes on after the end of its zip archive; put archives that were joined"
+                + " separately");
       }
     }
     return count;
@@ -73,5 +77,21 @@ final class ZippedFile extends BulkInputStream {
       }
     }
     return null;
+  }
+
+  private static final class Archive extends ZipArchiveInputStream {
+    Archive(InputStream packed) {
+      super(packed, "UTF-8", true, true);
+    }
+
+    /** After the last entry: whether more than padding follows the record that ends an archive. */
+    boolean goesOn() throws IOException {
+      for (int next = in.read(); next >= 0; next = in.read()) {
+        if (next > ' ') {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 }

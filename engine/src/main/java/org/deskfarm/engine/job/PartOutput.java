@@ -82,8 +82,7 @@ sealed class PartOutput extends Output permits SharedOutput {
   TaskOutput.Builder finish() {
     flush();
     try {
-      return TaskOutput.newBuilder()
-          .addAllChunks(part.finish())
+      return part.withMisfits(TaskOutput.newBuilder().addAllChunks(part.finish()))
           .setWholeLines(part.wholeLines())
           .setLinesDigest(part.linesDigest())
           .setOutputRecords(lines());

@@ -35,9 +35,28 @@ public final class CsvExport {
   private List<String> names = List.of();
   private String firstFile = "";
 
+  /** How many unnamed columns at the end of a header are written. */
+  private int unnamedKept = Integer.MAX_VALUE;
+
   public CsvExport(TextOptions options, OutputStream stream) {
     readers = new Readers(RecordKind.CSV_ROWS, options);
     out = new Lines(stream);
+  }
+
+  /** As {@link #add} for each. Unnamed last columns are kept only if every file has them. */
+  public void addAll(List<Source> sources) throws IOException {
+    List<Column> known = List.of();
+    for (Source source : sources) {
+      try (RowInput rows = readers.rows(source, known)) {
+        if (rows.fieldCount() > 0) {
+          known = rows.columnNames().stream().map(Column::named).toList();
+          unnamedKept = Math.min(unnamedKept, unnamed(rows));
+        }
+      }
+    }
+    for (Source source : sources) {
+      add(source);
+    }
   }
 
   /**
@@ -48,7 +67,7 @@ public final class CsvExport {
   public void add(Source source) throws IOException {
     try (RowInput rows = readers.rows(source, names.stream().map(Column::named).toList())) {
       if (names.isEmpty() && rows.fieldCount() > 0) {
-        names = rows.columnNames();
+        names = keptNames(rows);
         firstFile = source.path();
         IntStream.range(0, names.size()).forEach(i -> write(Text.of(names.get(i)), i));
       }
@@ -58,6 +77,13 @@ public final class CsvExport {
         try {
           for (int field = 0; field < places.length; field++) {
             write(rows.plainField(places[field]), field);
+          }
+          for (int field = places.length; field < rows.fieldCount(); field++) {
+            if (!rows.plainField(field).isEmpty()) {
+              throw new BadRecordException(
+                  "field %d has a value, but no name, and some of the files lack that column"
+                      .formatted(field + 1));
+            }
           }
         } catch (BadRecordException e) {
           throw rows.blame(e);
@@ -90,9 +116,18 @@ public final class CsvExport {
     }
   }
 
+  private static int unnamed(RowInput rows) {
+    return rows.fieldCount() - ColumnNames.toLastNamed(rows.columnNames()).size();
+  }
+
+  private List<String> keptNames(RowInput rows) {
+    int dropped = Math.max(0, unnamed(rows) - unnamedKept);
+    return rows.columnNames().subList(0, rows.fieldCount() - dropped);
+  }
+
   private int[] placesIn(RowInput rows) {
-    List<String> wanted = ColumnNames.withoutLayout(names);
-    List<String> found = ColumnNames.withoutLayout(rows.columnNames());
+    List<String> wanted = ColumnNames.comparable(names);
+    List<String> found = ColumnNames.comparable(keptNames(rows));
     if (found.equals(wanted)) {
       return IntStream.range(0, found.size()).toArray();
     }
@@ -112,6 +147,10 @@ public final class CsvExport {
   }
 
   private void write(Text value, int field) {
+    if (value.isEmpty() && names.size() == 1) {
+      // An empty line would be taken for no row at all.
+      out.append("\"\"");
+    }
     out.appendCsv(value);
     if (field < names.size() - 1) {
       out.comma();

@@ -15,9 +15,11 @@ import org.deskfarm.format.scan.LineDigest;
 import org.deskfarm.format.table.UnspelledText;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.text.TableCutter;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class PartWriter extends OutputStream {
   private final List<Chunk> chunks = new ArrayList<>();
 
   private final LineDigest spelled = new LineDigest();
+  private final @Nullable Misfits misfits;
   private boolean takesUnspelled = true;
 
   /** Kept, so that a job which swallows the exception can't finish with a chunk missing. */
@@ -60,6 +63,9 @@ public final class PartWriter extends OutputStream {
     scratch = Path.of(workload.getScratch());
     attempt = workload.getTask().getAttempt();
     key = workload.getTask().getKey().toByteArray();
+    int columns = workload.getTask().getOutputColumns();
+    misfits =
+        columns == 0 ? null : new Misfits(columns, workload.getTask().getProgram().hasStreaming());
     tables = new TableCutter(chunkSize, key, new Files());
     cutter = new ChunkCutter(chunkSize, buffers, this::store);
   }
@@ -81,6 +87,9 @@ public final class PartWriter extends OutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     spelled.update(bytes, offset, length);
+    if (misfits != null) {
+      misfits.feed(bytes, offset, offset + length);
+    }
     try {
       if (!takesUnspelled || !tables.write(bytes, offset, length)) {
         endTables();
@@ -99,7 +108,12 @@ public final class PartWriter extends OutputStream {
   /** Returns false if it takes none of the text, which must then be written spelled. */
   public boolean write(UnspelledText text) {
     try {
-      return takesUnspelled && tables.write(text);
+      boolean taken = takesUnspelled && tables.write(text);
+      if (taken && misfits != null) {
+        // A table takes only lines that differ in nothing but their numbers.
+        misfits.feed(text.text(), 0, text.firstLineLength());
+      }
+      return taken;
     } catch (IOException e) {
       throw failed(e);
     }
@@ -127,6 +141,11 @@ public final class PartWriter extends OutputStream {
   /** {@code TaskOutput.lines_digest}, once finished. */
   public long linesDigest() {
     return spelled.getValue() + tables.rowsDigest();
+  }
+
+  /** Adds {@code TaskOutput.misfits}, once finished, if the output has named columns. */
+  public TaskOutput.Builder withMisfits(TaskOutput.Builder output) {
+    return misfits == null ? output : output.setMisfits(misfits.finish());
   }
 
   private void endTables() throws IOException {

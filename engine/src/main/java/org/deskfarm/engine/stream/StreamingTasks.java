@@ -51,7 +51,7 @@ public final class StreamingTasks {
       PartWriter part = new PartWriter(workload);
       output = task.hasMap() ? run.mapOnly(run.portions(), part) : run.reduce(part);
       output.addAllChunks(part.finish()).setLinesDigest(part.linesDigest());
-      output.setWholeLines(part.wholeLines());
+      output = part.withMisfits(output.setWholeLines(part.wholeLines()));
     }
     return output.putAllCounters(context.counters()).build();
   }

@@ -21,8 +21,6 @@ import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.wire.RecordKind;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -133,12 +131,6 @@ class AwkwardParquetTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "table_writes_empty_value_as_blank_line",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`get --table` of one column writes each null as a blank line, which CSV readers skip.",
-      failsWith = "to contain exactly")
   void aNullAloneInItsRowIsNoBlankLine() throws IOException {
     var table = new ByteArrayOutputStream();
     var export = new CsvExport(Records.DEFAULTS, table);

@@ -13,8 +13,6 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.RecordKind;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,13 +53,6 @@ class DisguisedFilesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "hive_delimiter_cut_inside_quotes",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A file with Hive's delimiter is cut inside its quoted line breaks, and then fails its"
-              + " job.",
-      failsWith = "instead of 2|never closed")
   void aFileWithHivesDelimiterIsCutBetweenRows() throws IOException {
     byte[] file =
         ("id\1remark\n" + "7\1\"water damage\nin the cellar\nand hall\"\n".repeat(3_000))

@@ -35,13 +35,6 @@ class MisleadingTextTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "decimal_mark_rewrites_only_thousands",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "With `--decimal-mark .`, amounts such as (950.00) reach a script as written, while"
-              + " (1,950.00) is made plain.",
-      failsWith = "to contain exactly")
   void smallAmountsAreMadeAsPlainAsLargeOnes() throws IOException {
     String file = "claim,paid\n1,\"(1,500.00)\"\n2,(500.00)\n3,$7.25\n4,40.00-\n";
 
@@ -50,12 +43,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "headerless_semicolons_split_at_decimal_comma",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file with no header, semicolons and decimal commas is split at its decimal commas.",
-      failsWith = "A;12")
   void aDecimalCommaIsNotTakenForTheDelimiter() throws IOException {
     var options = options().setDecimalMark(",").addColumns("policy").addColumns("paid");
 
@@ -64,12 +51,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "stored_dates_take_time_for_day",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Stored dates in a format such as `yyyyMMdd HH.mm` can be read with the hour as the day.",
-      failsWith = "rows with another day")
   void datesStoredByColumnKeepTheirDay() throws IOException {
     String pattern = "yyyyMMdd HH.mm";
     var random = new Random(1);
@@ -98,12 +79,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "wide_encoding_swallows_ascii_file",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job with `--encoding UTF-16` converts a plain ASCII file too, and so loses its rows.",
-      failsWith = "but was: .]")
   void anAsciiFileIsNotConvertedFromUtf16() throws IOException {
     assertReadOrRefused(
         () -> rows("claim,paid\n1,10\n", options().setEncoding("UTF-16")),
@@ -112,13 +87,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "skip_prefix_misses_quoted_rows",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`--skip-prefix Total` does nothing in a file whose texts are in quotes, as R writes"
-              + " them.",
-      failsWith = "Total")
   void aPrefixIsFoundInsideQuotes() throws IOException {
     assertReadOrRefused(
         () ->
@@ -129,13 +97,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "joined_header_with_renamed_column_is_data",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "In two joined exports, a second header with a renamed column is read as a row, and the"
-              + " rows after it in the wrong columns.",
-      failsWith = "Expecting code to raise a throwable")
   void aSecondHeaderWithOtherColumnsIsRefused() {
     String file =
         "claim,paid,reserve,remark\n"
@@ -146,13 +107,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "digit_dates_chosen_by_first_rows",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Under a `--date-format` of digits alone, a file's first rows decide which columns are"
-              + " dates, so an amount can become one.",
-      failsWith = "2000-05-12")
   void anAmountIsNoDateWhereverItsRowStands() throws IOException {
     String file = "loss,recovered\n" + "010225,0\n".repeat(80) + "010225,987654\n010225,120500\n";
 
@@ -163,11 +117,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "skip_rows_stops_at_64",
-      rank = Rank.MISREAD_INPUT,
-      summary = "With `--columns`, `--skip-rows 100` leaves out only 64 rows.",
-      failsWith = "skipped")
   void moreThan64RowsCanBeSkipped() throws IOException {
     var options = options().setSkipRows(100).addColumns("kind").addColumns("number");
 
@@ -178,13 +127,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "columns_differing_in_case_are_swapped",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Columns whose names differ only in case, such as dx and Dx, are swapped between files"
-              + " that order them differently.",
-      failsWith = "900.2")
   void columnsThatDifferInCaseAreMatchedByName() throws IOException {
     assertReadOrRefused(
         () ->
@@ -197,13 +139,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "export_furniture_read_as_data",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A count of rows under one column, dashes under a second header, and Ctrl-Z or NULs after"
-              + " the last value are read as data.",
-      failsWith = "but was")
   void whatAnExportAddsToItsRowsIsLeftOut() throws IOException {
     String table = "id,paid\r\nA,1\r\n";
     assertReadOrRefused(
@@ -219,12 +154,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "padding_rows_are_data_in_tables",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A row of Ctrl-Z and empty fields is data or not, depending on how the file was cut.",
-      failsWith = "rows of the stored file")
   void aRowOfPaddingIsLeftOutOfATableToo() throws IOException {
     var random = new Random(1);
     String rows =
@@ -276,11 +205,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "total_row_doubles_the_sum",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A spreadsheet's last row, Total, is read as one more record, so a sum is doubled.",
-      failsWith = "Total.60")
   void aLastRowThatTotalsTheOthersIsNoRecord() throws IOException {
     assertReadOrRefused(
         () -> rows("claim,paid\nA,10\nB,20\nC,30\nTotal,60\n", options()),
@@ -289,11 +213,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "joined_zips_read_to_first_end",
-      rank = Rank.MISREAD_INPUT,
-      summary = "Of two zips that were joined with `cat`, only the first is read.",
-      failsWith = "but was: ..1:may.]")
   void aSecondZipAfterTheFirstIsNotPassedOver() throws IOException {
     var joined = new ByteArrayOutputStream();
     for (String month : List.of("may", "june")) {
@@ -310,12 +229,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "skipped_row_with_quote_swallows_data",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A comment that `--skip-prefix` leaves out takes data rows with it, if it opens a quote.",
-      failsWith = "but was")
   void aQuoteInASkippedRowOpensNothing() throws IOException {
     String file = "claim,paid\nA,1\n# ditto,\"\nB,2\n# ditto,\"\nC,3\n";
 

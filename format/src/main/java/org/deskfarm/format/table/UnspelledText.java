@@ -9,6 +9,15 @@ package org.deskfarm.format.table;
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record UnspelledText(
     byte[] text, int length, long[] numbers, int[] places, int count, int digitsBits) {
+  /** With its line feed, which it must have, and without its numbers. */
+  public int firstLineLength() {
+    int end = 0;
+    while (text[end] != '\n') {
+      end++;
+    }
+    return end + 1;
+  }
+
   int position(int number) {
     return places[number] >>> digitsBits;
   }

@@ -156,7 +156,7 @@ public final class ChunkCutter extends OutputStream {
     if (head == null) {
       head = Head.of(buffer, filled);
       headChecksum = ReadBack.checksum(buffer, 0, head.length);
-      indivisible = !FileKind.of(buffer, filled).divisible();
+      indivisible = !FileKind.of(buffer, filled).divisible() || Delimiters.namesUnusual(head);
     }
     List<Cut> cuts = new ArrayList<>();
     byte[] full = buffer;

@@ -1,11 +1,16 @@
 package org.deskfarm.format.text;
 
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** When two spellings name the same column. */
 public final class ColumnNames {
@@ -32,6 +37,37 @@ public final class ColumnNames {
 
   public static List<String> withoutLayout(List<String> names) {
     return names.stream().map(ColumnNames::withoutLayout).toList();
+  }
+
+  /**
+   * Numbers the names that would be equal without their layout, as dx and Dx of a life table would.
+   * The numbers don't depend on the columns' order.
+   */
+  public static List<String> toldApart(List<String> names) {
+    Map<String, TreeSet<String>> spellings = new HashMap<>();
+    for (String name : names) {
+      spellings.computeIfAbsent(withoutLayout(name), _ -> new TreeSet<>()).add(name);
+    }
+    List<String> apart = new ArrayList<>();
+    for (String name : names) {
+      TreeSet<String> alike = Objects.requireNonNull(spellings.get(withoutLayout(name)));
+      apart.add(alike.size() == 1 ? name : name + " (" + alike.headSet(name, true).size() + ")");
+    }
+    return apart;
+  }
+
+  /** Two headers have the same columns where these are equal. */
+  public static List<String> comparable(List<String> names) {
+    return withoutLayout(toldApart(names));
+  }
+
+  /** Without the unnamed columns that a delimiter at the end of a header makes. */
+  public static List<String> toLastNamed(List<String> names) {
+    int named = names.size();
+    while (named > 0 && names.get(named - 1).isEmpty()) {
+      named--;
+    }
+    return names.subList(0, named);
   }
 
   /**

@@ -3,11 +3,14 @@ package org.deskfarm.format.text;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,8 +33,12 @@ public final class DatePattern {
   private final List<DateTimeFormatter> fullYears = new ArrayList<>();
   private final List<DateTimeFormatter> shortYears = new ArrayList<>();
 
-  /** A date as it was written. A two-digit year is given as one from 2000 to 2099. */
-  public record Reading(LocalDate date, boolean twoDigitYear) {}
+  /**
+   * A date as it was written. A two-digit year is given as one from 2000 to 2099.
+   *
+   * @param time if the pattern read one: a space, and then as in ISO 8601
+   */
+  public record Reading(LocalDate date, boolean twoDigitYear, String time) {}
 
   /**
    * @throws IllegalArgumentException if it is no pattern
@@ -64,26 +71,32 @@ public final class DatePattern {
   }
 
   public @Nullable Reading read(String written) {
-    LocalDate date = first(fullYears, written);
-    if (date != null) {
-      return new Reading(date, false);
-    }
-    date = first(shortYears, written);
-    return date == null ? null : new Reading(date, true);
+    Reading reading = first(fullYears, written, false);
+    return reading != null ? reading : first(shortYears, written, true);
   }
 
-  private static @Nullable LocalDate first(List<DateTimeFormatter> formats, String written) {
+  private static @Nullable Reading first(
+      List<DateTimeFormatter> formats, String written, boolean twoDigitYear) {
     for (DateTimeFormatter format : formats) {
       try {
         // Most misfits show here, without the cost of an exception.
         if (format.parseUnresolved(written, new ParsePosition(0)) != null) {
-          return LocalDate.parse(written, format);
+          TemporalAccessor parsed = format.parse(written);
+          return new Reading(LocalDate.from(parsed), twoDigitYear, time(parsed));
         }
       } catch (DateTimeException e) {
         // The next form may fit.
       }
     }
     return null;
+  }
+
+  private static String time(TemporalAccessor parsed) {
+    LocalTime time = parsed.query(TemporalQueries.localTime());
+    ZoneOffset offset = parsed.query(TemporalQueries.offset());
+    return time == null
+        ? ""
+        : " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time) + (offset == null ? "" : offset);
   }
 
   private static String withYear(String pattern, String year) {

@@ -149,9 +149,15 @@ public final class RecordScanner {
   }
 
   private static boolean startsField(byte before, long at) {
+    return mayPrecedeField(before)
+        || (before == BYTE_ORDER_MARK_END && at == BYTE_ORDER_MARK_LENGTH);
+  }
+
+  /** A line end, or any delimiter that readers find with no option. Hive's is 1. */
+  public static boolean mayPrecedeField(byte before) {
     return switch (before) {
-      case ',', ';', '\t', '|', '\n', '\r' -> true;
-      default -> before == BYTE_ORDER_MARK_END && at == BYTE_ORDER_MARK_LENGTH;
+      case ',', ';', '\t', '|', 1, '\n', '\r' -> true;
+      default -> false;
     };
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.Set;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
@@ -46,6 +47,12 @@ public final class TextOptionsCheck {
         !options.getHasHeader() || options.getColumnsCount() == 0,
         "--columns is for files that have no header, so it can't go with --has-header.");
     require(!options.getSkipPrefixesList().contains(""), "--skip-prefix can't be empty.");
+    require(
+        Arrays.stream(Allowance.values())
+            .map(Allowance::word)
+            .toList()
+            .containsAll(options.getAllowedList()),
+        "--allow takes totals, lookalikes or utf8.");
     return options.toBuilder().setDelimiter(delimiter).build();
   }
 

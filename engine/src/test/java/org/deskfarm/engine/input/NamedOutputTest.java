@@ -1,0 +1,137 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.engine.input.Records.DEFAULTS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.text.Misfits;
+import org.deskfarm.format.wire.Quoting;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Test;
+
+/** What a job writes under named columns reads back the same, however it is shared among parts. */
+class NamedOutputTest {
+  private static final List<String> PIECES =
+      List.of(
+          "x", "7", "é", ",", ";", "|", "\"", "\"\"", "c0", "c1", "--", "Total", "\u001a", "\t");
+
+  private final Random random = new Random(1);
+
+  @Test
+  void anyFieldsReadBackTheSameOrAfterARefusalThatAnOptionSettles() throws IOException {
+    int refused = 0;
+    for (int round = 0; round < 4_000; round++) {
+      int columns = 2 + random.nextInt(3);
+      boolean csv = random.nextBoolean();
+      List<List<String>> rows = new ArrayList<>();
+      for (int row = random.nextInt(6); row >= 0; row--) {
+        rows.add(IntStream.range(0, columns).mapToObj(_ -> field(csv)).toList());
+      }
+      List<String> lines =
+          rows.stream()
+              .map(
+                  row ->
+                      csv
+                          ? row.stream().map(NamedOutputTest::inCsv).collect(joining(","))
+                          : String.join("\t", row))
+              .toList();
+      List<String> expected = rows.stream().map(row -> String.join("|", row)).toList();
+      Source[] parts = written(columns, lines, false);
+      try {
+        assertThat(Records.plainRows(DEFAULTS, parts)).as("%s", lines).isEqualTo(expected);
+      } catch (TaskException refusal) {
+        refused++;
+        assertThat(refusal).hasMessageFindingMatch("--delimiter|--quotes|--allow");
+        var told =
+            TextOptions.newBuilder()
+                .setDelimiter(csv ? "," : "\t")
+                .setQuoting(csv ? Quoting.DOUBLED : Quoting.UNQUOTED)
+                .addAllowed("lookalikes");
+        assertThat(Records.plainRows(told.build(), parts)).as("%s", lines).isEqualTo(expected);
+      }
+    }
+    assertThat(refused).isBetween(1, 400);
+  }
+
+  @Test
+  void theTabThatStreamingAddsToEveryLineIsNoField() throws IOException {
+    assertThat(read(2, "Ames,North\t", ",\t")).containsExactly("Ames|North", "|");
+    assertThat(read(2, "a\tb\t", "c\t\t")).containsExactly("a|b", "c|");
+    assertThat(read(1, ";\t", "\t", ",\t")).containsExactly(";", "", ",");
+  }
+
+  @Test
+  void anEmptyLastFieldIsAFieldInEveryPart() throws IOException {
+    assertThat(read(2, "Ames, Ann\t", "Bell, Bo\t")).containsExactly("Ames, Ann|", "Bell, Bo|");
+    assertThat(read(2, "Ames, Ann\t", "Bell, Bo\tfraud"))
+        .containsExactly("Ames, Ann|", "Bell, Bo|fraud");
+  }
+
+  @Test
+  void oneColumnIsCsvOnlyIfItsQuotesAreThoseThatCsvNeeds() throws IOException {
+    assertThat(read(1, "\"\"", "\"Ames, Ann\"", "Bo")).containsExactly("", "Ames, Ann", "Bo");
+    assertThat(read(1, "\"end", "it\"s", "a,b")).containsExactly("\"end", "it\"s", "a,b");
+    assertThatThrownBy(() -> read(1, "\"the\"", "the")).hasMessageContaining("--quotes none");
+  }
+
+  @Test
+  void aHeaderThatAScriptWroteIsLeftOutOnceItIsDeclared() throws IOException {
+    Source[] parts = written(2, List.of("c0,c1", "a,1"), true);
+
+    assertThatThrownBy(() -> Records.plainRows(DEFAULTS, parts))
+        .hasMessageContaining("--has-header");
+    assertThat(Records.plainRows(TextOptions.newBuilder().setHasHeader(true).build(), parts))
+        .containsExactly("a|1");
+  }
+
+  @Test
+  void linesOfTwoKindsAreRefused() {
+    assertThatThrownBy(() -> read(2, "a,1", "b\t2")).hasMessageContaining("no one delimiter");
+  }
+
+  private String field(boolean csv) {
+    var field = new StringBuilder();
+    for (int left = random.nextInt(3); left > 0; left--) {
+      field.append(PIECES.get(random.nextInt(PIECES.size() - (csv ? 0 : 1))));
+    }
+    return field + (csv && random.nextInt(10) == 0 ? "\nx" : "");
+  }
+
+  private static String inCsv(String field) {
+    return field.matches("[^,\"\n]*") ? field : '"' + field.replace("\"", "\"\"") + '"';
+  }
+
+  private List<String> read(int columns, String... lines) throws IOException {
+    return Records.plainRows(DEFAULTS, written(columns, List.of(lines), true));
+  }
+
+  /** In a random number of parts, each written in two pieces. */
+  private Source[] written(int columns, List<String> lines, boolean streaming) {
+    List<byte[]> parts = new ArrayList<>();
+    List<TaskOutput> outputs = new ArrayList<>();
+    for (int from = 0, to; from < lines.size(); from = to) {
+      to = 1 + random.nextInt(from, lines.size());
+      byte[] part = (String.join("\n", lines.subList(from, to)) + "\n").getBytes(UTF_8);
+      var misfits = new Misfits(columns, streaming);
+      int cut = random.nextInt(part.length);
+      misfits.feed(part, 0, cut);
+      misfits.feed(part, cut, part.length);
+      parts.add(part);
+      outputs.add(TaskOutput.newBuilder().setMisfits(misfits.finish()).build());
+    }
+    TextOptions reading =
+        Misfits.reading(IntStream.range(0, columns).mapToObj(i -> "c" + i).toList(), outputs);
+    return parts.stream()
+        .map(part -> Records.fetched("/part", part, reading))
+        .toArray(Source[]::new);
+  }
+}

@@ -1,0 +1,231 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.format.wire.RecordKind.CSV_ROWS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Row;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rows read depend neither on a file's cuts, nor on its tables, nor on its rows' order. */
+class SameRowsTest {
+  private static final List<String> NAMES = List.of("claim", "paid", "note");
+
+  @TempDir Path folder;
+  private int rowsFromTables;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      ignoreLeadingAndTrailingWhitespace = false,
+      value = {
+        "\u001a,,|left out",
+        "Claim,Paid,Note|left out",
+        "\u001aclaim,paid,note|left out",
+        "--,--,--|left out",
+        "sep=,,|left out",
+        "Total,550,|total of other rows",
+        "\"Grand total\",\"1,550.00\",|total of other rows",
+        ",Total,550|total of other rows",
+        "id,paid,note|repeats the header",
+        "claim,note,paid|repeats the header",
+        "claim,amount,remark|repeats the header",
+        "Total loss,550,|data",
+        "Total,550,refinery|data",
+        "C1,550,paid|data"
+      })
+  void anOddRowIsJudgedAlikeWhereverItIs(String odd, String verdict) throws IOException {
+    var random = new Random(odd.hashCode());
+    for (int round = 0; round < 2; round++) {
+      List<String> rows = new ArrayList<>();
+      for (int row = 0; row < 30_000; row++) {
+        String claim = round == 0 ? "C" + row : Long.toString(random.nextLong(1L << 40), 36) + "x";
+        rows.add(claim + "," + random.nextInt(1_000_000) + ",roof and gutters of the hall");
+      }
+      rows.add(random.nextInt(20_000, 25_000), odd);
+      byte[] file = ("claim,paid,note\n--,--,--\n" + String.join("\n", rows)).getBytes(UTF_8);
+
+      String whole = outcome(Records.local(file));
+
+      assertThat(whole)
+          .contains(
+              verdict.equals("data")
+                  ? "30001 rows"
+                  : verdict.equals("left out") ? "30000 rows" : verdict);
+      for (int chunkSize : new int[] {random.nextInt(5_000, 50_000), 22_000_000}) {
+        StoredFile stored = StoredFile.put(folder, file, chunkSize);
+        assertThat(outcome(stored.sources(CSV_ROWS, 1 + round))).isEqualTo(whole);
+      }
+    }
+    assertThat(rowsFromTables).isPositive();
+  }
+
+  /** Each value is a pair: a common row, and a rare one that its file's first rows may not show. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "070524,0\n070524,120500",
+        "070524,0\n070524,987654",
+        "070524,5\n999999,120500",
+        "Ames,Ann\t\nBell,Bo\tfraud",
+        "A;12,50\nB;7",
+        "A,1\n;;"
+      })
+  void theOrderOfRowsCanOnlyChangeWhetherTheyAreRefused(String pair) throws IOException {
+    var options = TextOptions.newBuilder().addColumns("a").addColumns("b").setDateFormat("ddMMyy");
+    List<String> rows =
+        new ArrayList<>(Collections.nCopies(100, pair.lines().findFirst().orElseThrow()));
+    rows.add(pair.lines().toList().getLast());
+    Set<List<String>> answers = new HashSet<>();
+    for (int turn = 0; turn < rows.size(); turn++) {
+      Collections.rotate(rows, 1);
+      try {
+        Source file = Records.fetched("/a", String.join("\n", rows) + "\n");
+        answers.add(Records.plainRows(options.build(), file).stream().sorted().toList());
+      } catch (TaskException | BadRecordException refusal) {
+        assertThat(refusal).hasMessageContaining("--");
+      }
+    }
+
+    assertThat(answers).hasSizeLessThan(2).allMatch(answer -> answer.size() == rows.size());
+  }
+
+  @Test
+  void theOptionThatARefusalNamesSettlesIt() throws IOException {
+    assertSettled(
+        "a,b\nx,1\nTotal,2\n",
+        options(),
+        "--allow totals",
+        options().addAllowed("totals"),
+        "x|1",
+        "Total|2");
+    assertSettled(
+        "a,b\nx,1\nb,a\n",
+        options(),
+        "--allow lookalikes",
+        options().addAllowed("lookalikes"),
+        "x|1",
+        "b|a");
+    assertSettled(
+        "a,b\n\"#1\",2\n",
+        options().addSkipPrefixes("#"),
+        "--allow lookalikes",
+        options().addAllowed("lookalikes"),
+        "#1|2");
+    assertSettled(
+        "a;1,5\n",
+        options().addColumns("a").addColumns("b"),
+        "--delimiter ';'",
+        options().setDelimiter(";"),
+        "a|1,5");
+    assertSettled(
+        "a,b\n070524,010125\n070524,010125\n999999,010125\n",
+        options().setDateFormat("ddMMyy"),
+        "--date-columns",
+        options().addDateColumns("a"),
+        "2024-05-07|010125",
+        "2024-05-07|010125",
+        "999999|010125");
+    assertSettled(
+        "a,b\né,1\n",
+        options().setEncoding("latin1"),
+        "--allow utf8",
+        options().addAllowed("utf8"),
+        "Ã©|1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "yyyyMMddHHmmss         |20240507130509          |2024-05-07 13:05:09",
+        "yyyyDDD                |2024128                 |2024-05-07",
+        "EEE MMM d HH:mm:ss yyyy|Tue May 7 13:05:09 2024 |2024-05-07 13:05:09",
+        "dd/MM/yyyy-HH:mm       |07/05/2024-13:05        |2024-05-07 13:05:00",
+        "dd.MM.yyyy HH.mm.ss    |07.05.2024 13.05.09     |2024-05-07 13:05:09"
+      })
+  void everyDateFormatThatIsAcceptedIsRewritten(String format, String written, String plain)
+      throws IOException {
+    assertThat(rows("id,at\nA," + written + "\n", options().setDateFormat(format)))
+        .containsExactly("A|" + plain);
+  }
+
+  @Test
+  void everyAmountIsMadePlainAndNothingElse() throws IOException {
+    String file = "a;b\n1;12-\n2;(12)\n3;12 €\n4;1 234\n5; -   \n6; 007\n7;2024-05-07\n8;-   \n";
+
+    assertThat(rows(file, options().setDecimalMark(",")))
+        .containsExactly(
+            "1|-12", "2|-12", "3|12", "4|1234", "5|0", "6| 007", "7|2024-05-07", "8|-   ");
+  }
+
+  @Test
+  void aFileThatNamesAnUnusualDelimiterIsNotCutInItsQuotes() throws IOException {
+    byte[] file = ("sep=^\na^b\n" + "1^\"x\ny\nz\"\n".repeat(500)).getBytes(UTF_8);
+
+    assertThat(
+            Records.rows(
+                StoredFile.put(folder, file, 1_000).sources(CSV_ROWS, 1), Records.DEFAULTS))
+        .hasSize(500);
+  }
+
+  private static void assertSettled(
+      String file,
+      TextOptions.Builder options,
+      String named,
+      TextOptions.Builder more,
+      String... rows)
+      throws IOException {
+    assertThatThrownBy(() -> rows(file, options)).hasMessageContaining(named);
+    assertThat(rows(file, options.mergeFrom(more.build()))).containsExactly(rows);
+  }
+
+  private static TextOptions.Builder options() {
+    return TextOptions.newBuilder();
+  }
+
+  private static List<String> rows(String file, TextOptions.Builder options) throws IOException {
+    return Records.plainRows(options.build(), Records.fetched("/a", file));
+  }
+
+  /** As a Java job reads them: from tables, where it can. */
+  private String outcome(List<Source> sources) throws IOException {
+    List<String> rows = new ArrayList<>();
+    for (Source source : sources) {
+      try (var reader = new RowReader(source, Records.DEFAULTS)) {
+        for (boolean more = true; more; ) {
+          TableRows table = reader.nextTable();
+          while (table != null && table.next()) {
+            rowsFromTables++;
+            rows.add(values(table));
+          }
+          more = table != null || (reader.next() && rows.add(values(reader)));
+        }
+      } catch (TaskException refusal) {
+        return refusal.getMessage();
+      }
+    }
+    return rows.size() + " rows, " + rows.hashCode();
+  }
+
+  private static String values(Row row) {
+    return NAMES.stream().map(name -> row.getString(Column.named(name))).toList().toString();
+  }
+}

@@ -1,0 +1,22 @@
+package org.deskfarm.format.text;
+
+import java.util.Locale;
+import org.deskfarm.format.wire.TextOptions;
+
+/** What has two readings, and is refused unless {@code --allow} names it. */
+public enum Allowance {
+  /** Rows of figures that are labelled as a total. */
+  TOTALS,
+  /** Rows that look like a header, a rule under one, a count of rows or a comment. */
+  LOOKALIKES,
+  /** Text that is valid UTF-8, though another encoding was named. */
+  UTF8;
+
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean isIn(TextOptions options) {
+    return options.getAllowedList().contains(word());
+  }
+}

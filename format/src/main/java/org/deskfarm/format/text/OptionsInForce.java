@@ -1,0 +1,128 @@
+package org.deskfarm.format.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Quoting;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+
+/** Settles between a file's own options and those of the job, or the get, that reads it. */
+public final class OptionsInForce {
+  private OptionsInForce() {}
+
+  /**
+   * A file that has options of its own takes only those of the reader that settle what it would
+   * otherwise refuse, or leave as written.
+   */
+  public static TextOptions of(@Nullable TextOptions own, TextOptions reader) {
+    if (own == null) {
+      return reader;
+    }
+    TextOptions.Builder options = own.toBuilder().addAllAllowed(reader.getAllowedList());
+    if (own.getDateFormat().isEmpty()) {
+      options.setDateFormat(reader.getDateFormat());
+    }
+    if (own.getDateColumnsCount() == 0) {
+      options.addAllDateColumns(reader.getDateColumnsList());
+    }
+    if (own.getFirstYear() == 0) {
+      options.setFirstYear(reader.getFirstYear());
+    }
+    if (own.getEncoding().isEmpty() && reader.getEncoding().equals(TextOptionsCheck.BYTES)) {
+      options.setEncoding(TextOptionsCheck.BYTES);
+    }
+    if (own.hasOutput()) {
+      settleOutput(options, reader);
+    }
+    return options.build();
+  }
+
+  /** The reader may choose among the ways that fit all the output's lines, or any if none does. */
+  private static void settleOutput(TextOptions.Builder options, TextOptions reader) {
+    String fitting = options.getOutput().getDelimiters();
+    String asked = reader.getDelimiter();
+    boolean several = options.getColumnsCount() > 1;
+    if (several && !asked.isEmpty() && (fitting.isEmpty() || fitting.contains(asked))) {
+      options.setDelimiter(asked);
+    }
+    if (several && !fitting.isEmpty() && !options.getDelimiter().equals("\t")) {
+      options.setQuoting(Quoting.DOUBLED);
+    } else if (options.getQuoting() == Quoting.UNDECLARED) {
+      options.setQuoting(reader.getQuoting());
+    }
+    options.setShortRows(reader.getShortRows()).setHasHeader(reader.getHasHeader());
+  }
+
+  /** A message for the user, if the reader has an option that would hold for none of the files. */
+  public static @Nullable String unused(TextOptions reader, Iterator<Manifest> files) {
+    Map<String, Predicate<TextOptions>> unused = holding(reader);
+    unused.values().removeIf(holds -> holds.test(TextOptions.getDefaultInstance()));
+    boolean anyText = false;
+    while (!unused.isEmpty() && files.hasNext()) {
+      Manifest file = files.next();
+      if (file.getSize() > 0) {
+        TextOptions inForce = of(file.hasReading() ? file.getReading() : null, reader);
+        unused.values().removeIf(holds -> holds.test(inForce));
+        anyText = true;
+      }
+    }
+    if (unused.isEmpty() || !anyText) {
+      return null;
+    }
+    String name = unused.keySet().iterator().next();
+    return name.equals("--date-columns") && reader.getDateFormat().isEmpty()
+        ? "--date-columns would apply to no file: it needs a --date-format, and a file with no"
+            + " --date-columns of its own"
+        : name
+            + " would apply to no file: each was stored with its own way of reading it. Leave the"
+            + " option off, or give it to put";
+  }
+
+  /** By each option's name, whether a file is read as the reader's value of it says. */
+  private static Map<String, Predicate<TextOptions>> holding(TextOptions asked) {
+    Map<String, Predicate<TextOptions>> holds = new LinkedHashMap<>();
+    holds.put(
+        "--encoding",
+        file ->
+            TextOptionsCheck.charset(asked).equals(UTF_8)
+                || TextOptionsCheck.charset(asked).equals(TextOptionsCheck.charset(file)));
+    holds.put(
+        "--skip-rows",
+        file -> asked.getSkipRows() == 0 || asked.getSkipRows() == file.getSkipRows());
+    holds.put("--delimiter", file -> agree(asked.getDelimiter(), file.getDelimiter()));
+    holds.put(
+        "--quotes",
+        file ->
+            asked.getQuoting() == Quoting.UNDECLARED || asked.getQuoting() == file.getQuoting());
+    holds.put(
+        "--columns",
+        file ->
+            asked.getColumnsCount() == 0 || asked.getColumnsList().equals(file.getColumnsList()));
+    holds.put("--has-header", file -> !asked.getHasHeader() || file.getHasHeader());
+    holds.put("--short-rows", file -> !asked.getShortRows() || file.getShortRows());
+    holds.put(
+        "--skip-prefix",
+        file -> file.getSkipPrefixesList().containsAll(asked.getSkipPrefixesList()));
+    holds.put("--decimal-mark", file -> agree(asked.getDecimalMark(), file.getDecimalMark()));
+    holds.put("--date-format", file -> agree(asked.getDateFormat(), file.getDateFormat()));
+    holds.put(
+        "--first-year",
+        file -> asked.getFirstYear() == 0 || asked.getFirstYear() == file.getFirstYear());
+    holds.put(
+        "--date-columns",
+        file ->
+            asked.getDateColumnsCount() == 0
+                || (!file.getDateFormat().isEmpty()
+                    && asked.getDateColumnsList().equals(file.getDateColumnsList())));
+    return holds;
+  }
+
+  private static boolean agree(String asked, String inForce) {
+    return asked.isEmpty() || asked.equals(inForce);
+  }
+}
