@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.JobStorage;
@@ -149,7 +150,7 @@ final class Job {
   /** Enters the kept runs that the leader has chosen for a new job. */
   void reuse(ReusePlan plan) {
     for (Winner winner : kept.begin(plan)) {
-      var _ = agreement.add(winner.getOutput().getInputTraits());
+      var _ = agree(winner.getOutput());
       var _ = winners.add(winner);
       var _ = kept.entered(winner);
       history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
@@ -177,7 +178,7 @@ final class Job {
       history.discarded(done.getTimes().getRunMillis());
       return;
     }
-    String disagreement = agreement.add(done.getResult().getOutput().getInputTraits());
+    String disagreement = agree(done.getResult().getOutput());
     if (disagreement != null) {
       end(JobState.FAILED, disagreement, time);
       return;
@@ -266,6 +267,13 @@ final class Job {
   void commit(long time) {
     if (!winners.audit() || !kept.audit()) {
       end(JobState.FAILED, "the winning tasks don't account for each record exactly once", time);
+      return;
+    }
+    String disagreement =
+        agreement.conclude(
+            IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
+    if (disagreement != null) {
+      end(JobState.FAILED, disagreement, time);
       return;
     }
     TextOptions reading =
@@ -398,6 +406,11 @@ final class Job {
         .setPeer(won.getPeer())
         .setLocalInputBytes(won.getLocalInputBytes())
         .build();
+  }
+
+  private @Nullable String agree(TaskOutput output) {
+    return agreement.add(
+        InputAgreement.judged(output.getInputTraits(), storage.rules().atLeast(2)));
   }
 
   private void dropKeptRuns() {

@@ -63,8 +63,7 @@ public final class LineReader extends RecordReader implements Line {
     } catch (BadRecordException e) {
       throw blame(e);
     }
-    // Lines that have both kinds of bytes are no text in any one encoding, and pass as they are.
-    reportEncoding(encoding.sawUtf8 && !encoding.sawOther, encoding.sawOther && !encoding.sawUtf8);
+    reportEncoding();
     return false;
   }
 

@@ -20,6 +20,10 @@ import org.deskfarm.format.wire.TextOptions;
 public final class Readers {
   private final TextOptions jobOptions;
   private final InputAgreement agreement;
+
+  /** Only these can be judged here. Other maps may read the rest of a file that was cut. */
+  private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
+
   private final Map<TextOptions, Dates> dates = new HashMap<>();
 
   public Readers(RecordKind records, TextOptions jobOptions) {
@@ -93,6 +97,19 @@ public final class Readers {
               .setUtf8File(utf8 ? path : "")
               .setUndecodedFile(undecoded ? path : "")
               .build());
+    }
+  }
+
+  /** As {@link #report}. A file whose lines have both kinds of text passes as it is. */
+  void reportLines(String path, boolean wholeFile, boolean utf8, boolean undecoded) {
+    if (takesBytes()) {
+      return;
+    }
+    InputTraits found = InputAgreement.ofLines(path, utf8, undecoded);
+    var _ = agreement.add(found);
+    String problem = wholeFile ? wholeFilesOfLines.add(found) : null;
+    if (problem != null) {
+      throw new TaskException(Blame.INPUT, problem);
     }
   }
 

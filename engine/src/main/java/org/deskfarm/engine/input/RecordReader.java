@@ -102,9 +102,16 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
     encoding.end();
   }
 
-  final void reportEncoding(boolean utf8, boolean undecoded) {
-    if (!options.getEncoding().equals(TextOptionsCheck.BYTES)) {
-      opened.readers().report(file(), utf8, undecoded);
+  final void reportEncoding() {
+    if (options.getEncoding().equals(TextOptionsCheck.BYTES)) {
+      return;
+    }
+    if (this instanceof LineReader) {
+      opened
+          .readers()
+          .reportLines(file(), opened.span().wholeFile(), encoding.sawUtf8, encoding.sawOther);
+    } else {
+      opened.readers().report(file(), encoding.sawUtf8, encoding.sawOther);
     }
   }
 

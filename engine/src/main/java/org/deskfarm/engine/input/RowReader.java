@@ -93,7 +93,7 @@ public final class RowReader extends RecordReader implements RowInput {
     } catch (BadRecordException e) {
       throw blame(e);
     }
-    reportEncoding(encoding.sawUtf8, encoding.sawOther);
+    reportEncoding();
     return false;
   }
 

@@ -11,7 +11,10 @@ import static org.deskfarm.engine.input.Records.plainRows;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,29 @@ class EncodingsTest {
     assertThat(countLines(DEFAULTS, fetched("/a", TEXT), fetched("/b", dirty, null))).isEqualTo(4);
     assertThat(countLines(encoding("bytes"), fetched("/a", TEXT), fetched("/b", LATIN, null)))
         .isEqualTo(4);
+  }
+
+  @Test
+  void filesOfLinesAreJudgedWholeHoweverTheyAreSharedAmongMaps() {
+    var random = new Random(1);
+    List<String> paths = List.of("/a", "/b", "/c", "/d");
+    for (int round = 0; round < 500; round++) {
+      int[] kinds = new int[paths.size()];
+      var job = new InputAgreement(RecordKind.LINES);
+      for (int map = 0; map < 3; map++) {
+        var readers = new Readers(RecordKind.LINES, DEFAULTS);
+        for (int split = 0; split < 2; split++) {
+          int file = random.nextInt(paths.size());
+          int kind = random.nextInt(4);
+          kinds[file] |= kind;
+          readers.reportLines(paths.get(file), false, (kind & 1) != 0, (kind & 2) != 0);
+        }
+        assertThat(job.add(InputAgreement.judged(readers.traits(), true))).isNull();
+      }
+
+      assertThat(job.conclude(paths.iterator()) != null)
+          .isEqualTo(Arrays.stream(kinds).boxed().toList().containsAll(List.of(1, 2)));
+    }
   }
 
   private static int countLines(TextOptions options, Source... sources) throws IOException {

@@ -25,8 +25,6 @@ import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -177,13 +175,6 @@ class MisleadingTextTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "dirty_log_hides_mixed_encodings",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job doesn't notice that two files have different encodings if it first reads a dirty"
-              + " log that was cut into chunks.",
-      failsWith = "Expecting code to raise a throwable")
   void twoEncodingsAreRefusedAfterADirtyLogInPieces() throws IOException {
     var log = new ByteArrayOutputStream();
     log.write(("é\n" + "plain\n".repeat(5_000)).getBytes(UTF_8));

@@ -1,6 +1,10 @@
 package org.deskfarm.format.text;
 
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.InputTraits;
 import org.deskfarm.format.wire.RecordKind;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +18,8 @@ public final class InputAgreement {
 
   private final RecordKind records;
   private final InputTraits.Builder known = InputTraits.newBuilder();
+  private final Set<Long> utf8Lines = new TreeSet<>();
+  private final Set<Long> undecodedLines = new TreeSet<>();
 
   public InputAgreement(RecordKind records) {
     this.records = records;
@@ -21,6 +27,8 @@ public final class InputAgreement {
 
   /** Takes in what a reader found, and returns a message for the user if the files disagree. */
   public @Nullable String add(InputTraits found) {
+    utf8Lines.addAll(found.getUtf8LinesList());
+    undecodedLines.addAll(found.getUndecodedLinesList());
     if (known.getHeaderFile().isEmpty()) {
       known.setHeaderFile(found.getHeaderFile()).addAllHeader(found.getHeaderList());
     } else if (!found.getHeaderFile().isEmpty() && !isKnownHeader(found.getHeaderList())) {
@@ -42,6 +50,57 @@ public final class InputAgreement {
         || (records == RecordKind.LINES && utf8.equals(undecoded))) {
       return null;
     }
+    return twoEncodings(undecoded, utf8);
+  }
+
+  /** What some of a file's lines held. The rest may yet show that it is a dirty log. */
+  public static InputTraits ofLines(String path, boolean utf8, boolean undecoded) {
+    return InputTraits.newBuilder()
+        .setUtf8File(utf8 && !undecoded ? path : "")
+        .setUndecodedFile(undecoded && !utf8 ? path : "")
+        .addAllUtf8Lines(utf8 ? List.of(hash(path)) : List.of())
+        .addAllUndecodedLines(undecoded ? List.of(hash(path)) : List.of())
+        .build();
+  }
+
+  /**
+   * A map's traits, for one of two ways to judge its lines.
+   *
+   * @param atEnd by {@link #conclude}; otherwise at once, as before feature level 2
+   */
+  public static InputTraits judged(InputTraits found, boolean atEnd) {
+    if (!atEnd) {
+      return found.toBuilder().clearUtf8Lines().clearUndecodedLines().build();
+    }
+    return found.getUtf8LinesCount() + found.getUndecodedLinesCount() == 0
+        ? found
+        : found.toBuilder().clearUtf8File().clearUndecodedFile().build();
+  }
+
+  /**
+   * Once all lines are read: a message if one file was all UTF-8, and another all something else.
+   */
+  public @Nullable String conclude(Iterator<String> paths) {
+    String utf8 = null;
+    String undecoded = null;
+    while (!utf8Lines.isEmpty() && !undecodedLines.isEmpty() && paths.hasNext()) {
+      String path = paths.next();
+      boolean hadUtf8 = utf8Lines.contains(hash(path));
+      boolean hadOther = undecodedLines.contains(hash(path));
+      utf8 = hadUtf8 && !hadOther ? path : utf8;
+      undecoded = hadOther && !hadUtf8 ? path : undecoded;
+      if (utf8 != null && undecoded != null) {
+        return twoEncodings(undecoded, utf8);
+      }
+    }
+    return null;
+  }
+
+  private static long hash(String path) {
+    return path.chars().asLongStream().reduce(0, (sum, next) -> ObjectIds.hash(sum + next));
+  }
+
+  private static String twoEncodings(String undecoded, String utf8) {
     return ("%s has text that is not UTF-8, and %s has text that is, so one word could make two"
             + " keys. Put the former with its --encoding, such as windows-1252, or give the job"
             + " --encoding bytes to take all text as it is")
@@ -50,7 +109,7 @@ public final class InputAgreement {
 
   /** All that has been found so far. */
   public InputTraits traits() {
-    return known.build();
+    return known.clone().addAllUtf8Lines(utf8Lines).addAllUndecodedLines(undecodedLines).build();
   }
 
   private boolean isKnownHeader(List<String> header) {

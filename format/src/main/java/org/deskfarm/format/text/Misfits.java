@@ -23,7 +23,7 @@ public final class Misfits {
   /** The same ways follow again, for lines that all end with the tab that Streaming adds. */
   private static final int WAYS = BARE + 1;
 
-  private static final int SOME_LINE_LACKS_TAB = 1 << 2 * WAYS;
+  private static final int SOME_LINE_LACKS_TAB = 1 << (2 * WAYS);
 
   /** A space follows a comma that would be a delimiter. */
   private static final int SPACED = SOME_LINE_LACKS_TAB << 1;
@@ -61,7 +61,7 @@ public final class Misfits {
     if (previous != '\n') {
       feed(new byte[] {'\n'}, 0, 1);
     }
-    int ways = (1 << 2 * WAYS) - 1;
+    int ways = (1 << (2 * WAYS)) - 1;
     for (Way way : fitting) {
       ways &= way.place == Place.QUOTED ? -1 : ~(1 << way.number);
     }
