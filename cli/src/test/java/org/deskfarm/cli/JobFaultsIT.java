@@ -29,8 +29,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on real processes, with a fault at the worst moment. */
 final class JobFaultsIT {
-  /** A sleeper always sleeps until it is replaced. The slow run also outlasts every time-out. */
-  private static final Duration NAP = Duration.ofSeconds(Boolean.getBoolean("slow") ? 90 : 0);
+  /**
+   * A sleeper sleeps until it is replaced, and for at least so long, which outlasts every time-out.
+   */
+  private static final Duration NAP = Duration.ofSeconds(90);
 
   @TempDir Path folder;
 
