@@ -12,4 +12,4 @@
 
 **Cost.** Two commands a night for each day that is still local. A day that is removed from the store on purpose needs its stamp removed too.
 
-**On the way.** A day that is no longer local is checked only for having some file. One of its files removed by hand is taken as meant.
+**On the way.** At first a day that was no longer local was checked only for having some file, which [a tester broke](nightly_misses_file_gone_from_store.md).

@@ -42,17 +42,17 @@ final class NightlyIT {
       Files.createDirectories(folder.resolve("claims").resolve(THIRD));
       assertThat(run(THIRD, environment).expect(1).err()).contains("no claims for " + THIRD);
       assertThat(result(THIRD)).doesNotExist();
-      pay(THIRD, 100);
+      pay(THIRD, 3_000_000_100L);
       pay(FOURTH, 1_000);
       pay(FIRST, 3);
       assertThat(paidBy(FOURTH, environment))
           .as("with a late day and a correction")
-          .isEqualTo(1_113);
-      assertThat(paidBy(THIRD, environment)).isEqualTo(113);
+          .isEqualTo(3_000_001_113L);
+      assertThat(paidBy(THIRD, environment)).isEqualTo(3_000_000_113L);
 
       var stages = new Deskfarm(Path.of("/bin/sh"), folder, environment, "stages.sh", THIRD);
       farm.ok("job", "wait", stages.await().expect(0).out().strip());
-      assertThat(farm.lines("/totals/" + THIRD)).map(String::strip).containsExactly("113");
+      assertThat(farm.lines("/totals/" + THIRD)).map(String::strip).containsExactly("3000000113");
       farm.ok(words("run risk --input /claims --output /risk/all"));
       assertThat(report(farm, "/risk/all").get("output_digest").getAsString())
           .isEqualTo(report(farm, "/risk/" + FOURTH).get("output_digest").getAsString())
@@ -97,6 +97,8 @@ final class NightlyIT {
       Samples.text(claims.resolve(FOURTH + "/Thumbs.db"), "litter");
       assertThat(run(FOURTH, environment).expect(1).err()).contains("no claims for " + FOURTH);
 
+      farm.ok("rm", "/claims/" + SECOND + "/early.csv");
+      assertThat(run(THIRD, environment).expect(1).err()).contains("early.csv", "has lost");
       farm.ok("rm", "-r", "/claims/" + SECOND);
       assertThat(run(THIRD, environment).expect(1).err()).contains("no claims for " + SECOND);
     }
@@ -219,7 +221,7 @@ final class NightlyIT {
     return Stream.concat(Stream.of(line.split(" ")), Stream.of(more)).toArray();
   }
 
-  private void pay(String day, int cents) throws Exception {
+  private void pay(String day, long cents) throws Exception {
     Samples.text(
         folder.resolve("claims").resolve(day).resolve("claims.csv"),
         "txn_id,policy_id,claim_id,loss_date,txn_date,paid_cents,reserve_cents,note\n"

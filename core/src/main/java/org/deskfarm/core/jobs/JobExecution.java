@@ -195,6 +195,7 @@ final class JobExecution implements Winners.Listener {
 
   void start(TaskName task, WorkerState worker) {
     servedAt = context.now();
+    oustOtherRelease(worker);
     Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt = enter(nextAttempt, task, worker, old == null ? 0 : old.getAttempt());
     nextAttempt += ObjectIds.PER_ATTEMPT;
@@ -461,6 +462,7 @@ final class JobExecution implements Winners.Listener {
 
   /** The host keeps the result until it is retired, in case this leader falls before the commit. */
   private void propose(Attempt attempt, AttemptDone done) {
+    oustOtherRelease(attempt.worker);
     attempt.reported = true;
     pastComputing.add(attempt);
     attempt.worker.attempts.remove(attempt);
@@ -472,10 +474,8 @@ final class JobExecution implements Winners.Listener {
       tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }
     String peer = attempt.worker.name();
-    boolean byLevelTwo = !Releases.isOlder(attempt.worker.session.info().getRelease());
-    oustOtherRelease(attempt, byLevelTwo);
     AttemptDone.Builder logged = forLedger(done);
-    logged.getResultBuilder().getOutputBuilder().setByLevelTwo(byLevelTwo);
+    logged.getResultBuilder().getOutputBuilder().setByLevelTwo(knowsLevelTwo(attempt.worker));
     var won =
         TaskWon.newBuilder()
             .setAttempt(logged)
@@ -497,7 +497,8 @@ final class JobExecution implements Winners.Listener {
   }
 
   /** Two releases read some input differently, so a job's winners are all of one. */
-  private void oustOtherRelease(Attempt next, boolean byLevelTwo) {
+  private void oustOtherRelease(WorkerState next) {
+    boolean byLevelTwo = knowsLevelTwo(next);
     if (Boolean.valueOf(byLevelTwo).equals(winnersByLevelTwo)) {
       return;
     }
@@ -508,11 +509,15 @@ final class JobExecution implements Winners.Listener {
         .filter(winner -> job.kept.byLevelTwo(winner) != byLevelTwo)
         .forEach(winner -> ousting.addAttempts(winner.getAttempt()));
     attempts.values().stream()
-        .filter(each -> each.reported && !each.equals(next))
+        .filter(each -> each.reported)
         .forEach(each -> ousting.addAttempts(each.id));
     if (ousting.getAttemptsCount() > 0) {
       append(JobRecord.newBuilder().setRevoke(ousting), roomMade);
     }
+  }
+
+  private static boolean knowsLevelTwo(WorkerState worker) {
+    return !Releases.isOlder(worker.session.info().getRelease());
   }
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
 
 /** Two neighbouring releases in one office. */
 class UpgradeTest {
@@ -27,6 +30,37 @@ class UpgradeTest {
     scene.awaitCommit(job);
     assertThat(office.ledger.names.chunks(scene.status(job).getOutput()))
         .doesNotContainAnyElementsOf(byOlder);
+  }
+
+  /** The older release's own leader can't be simulated, so this looks for what it would inherit. */
+  @Test
+  @KnownBug(
+      slug = "older_leader_mixes_two_releases",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "During an upgrade, a job can commit the tasks of two releases, if a PC of the older one"
+              + " comes back or goes back, and at once becomes the leader.",
+      failsWith = "work that an older leader would take for its own")
+  void anOlderSeatThatComesBackFindsNoWorkOfTheNewerRelease() {
+    Release older = Upgrade.OLD.toBuilder().setHighestFeatureLevel(1).build();
+    var scene = new Scene(1, new Office.Plan(5, 1, 1, 0, older), 12);
+    Office office = scene.office;
+    Pc away = office.pcs.getLast();
+    away.crash();
+    office.upgrade.rollOut(1);
+    for (Pc pc : List.copyOf(office.pcs.subList(0, 4))) {
+      pc.crash();
+      pc.start();
+      office.runFor(5_000);
+    }
+    long job = scene.submit(scene.generator(10_000, 100));
+    office.runFor(60_000);
+
+    assertThat(office.history.seating().getSeatsList())
+        .anyMatch(seat -> seat.getName().equals(away.name()));
+    assertThat(scene.winners(job, false))
+        .as("work that an older leader would take for its own")
+        .isEmpty();
   }
 
   @EverySeed
