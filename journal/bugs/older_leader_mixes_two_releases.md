@@ -4,7 +4,7 @@
 
 **How it showed.** Three of four PCs were upgraded, and the fourth, a seat, was off. The newer PCs did half of a job. The fourth came back, was elected before it had won a task, and did the other half. No wrong total was shown: that takes input which the releases treat differently.
 
-**Cause.** The newer PCs get the work once no older seat has been heard for 10 s, and their results were revoked only when an older PC's first task won.
+**Cause.** The newer PCs get the work once no older seat has been heard for a while (10 s then, two minutes now), and their results were revoked only when an older PC's first task won.
 
 **Narrowed.** They are now revoked when the first task is given to an older PC, which is within a second of its return.
 

@@ -62,6 +62,8 @@ final class KeptStateIT {
               "/state",
               "--json");
       assertThat(again.number("reused_input_bytes")).isZero();
+      farm.ok("run", "risk", "--input", "/files/claims", "--output", "/plain", "--reducers", 2);
+      assertThat(farm.lines("/plain")).isEqualTo(farm.lines("/risk"));
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
     }
   }

@@ -17,8 +17,8 @@ import org.deskfarm.format.wire.PeerInfo;
  * of them could come to lead, and the newer release's PCs do from then on.
  */
 final class Rollout {
-  /** A seat or standby that has had no session for this long has gone. */
-  private static final long ABSENCE_MILLIS = 10_000;
+  /** A seat or standby that has had no session for this long is not just napping. */
+  private static final long ABSENCE_MILLIS = 120_000;
 
   private final Loop loop;
   private final Replica.Log log;

@@ -32,6 +32,19 @@ class UpgradeTest {
         .doesNotContainAnyElementsOf(byOlder);
   }
 
+  @Test
+  void aNapOfTheLastOlderSeatCostsNoFinishedMap() {
+    Scene scene = withOneOlderPc();
+    long job = scene.submit(scene.generator(5_000, 20));
+    scene.awaitWinners(job, false, 3);
+
+    Runnable wake = scene.office.pcs.getLast().sleep(false);
+    scene.office.runFor(90_000);
+    wake.run();
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+  }
+
   /** The older release's own leader can't be simulated, so this looks for what it would inherit. */
   @Test
   @KnownBug(
@@ -42,19 +55,12 @@ class UpgradeTest {
               + " comes back or goes back, and at once becomes the leader.",
       failsWith = "work that an older leader would take for its own")
   void anOlderSeatThatComesBackFindsNoWorkOfTheNewerRelease() {
-    Release older = Upgrade.OLD.toBuilder().setHighestFeatureLevel(1).build();
-    var scene = new Scene(1, new Office.Plan(5, 1, 1, 0, older), 12);
+    Scene scene = withOneOlderPc();
     Office office = scene.office;
     Pc away = office.pcs.getLast();
     away.crash();
-    office.upgrade.rollOut(1);
-    for (Pc pc : List.copyOf(office.pcs.subList(0, 4))) {
-      pc.crash();
-      pc.start();
-      office.runFor(5_000);
-    }
     long job = scene.submit(scene.generator(10_000, 100));
-    office.runFor(60_000);
+    office.runFor(180_000);
 
     assertThat(office.history.seating().getSeatsList())
         .anyMatch(seat -> seat.getName().equals(away.name()));
@@ -83,5 +89,24 @@ class UpgradeTest {
     away.start();
     office.await("the level rises", 30_000, office.upgrade::finished);
     scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 500, 3)));
+  }
+
+  /** It is the last of five, and doesn't lead. */
+  private static Scene withOneOlderPc() {
+    Release older = Upgrade.OLD.toBuilder().setHighestFeatureLevel(1).build();
+    var scene = new Scene(1, new Office.Plan(5, 1, 1, 0, older), 12);
+    Office office = scene.office;
+    office.upgrade.rollOut(1);
+    for (Pc pc : List.copyOf(office.pcs.subList(0, 4))) {
+      pc.crash();
+      pc.start();
+      office.runFor(5_000);
+    }
+    Runnable wake = office.pcs.getLast().sleep(false);
+    office.runFor(5_000);
+    wake.run();
+    office.runFor(5_000);
+    assertThat(office.leader()).isNotEqualTo(office.pcs.getLast());
+    return scene;
   }
 }

@@ -1,0 +1,13 @@
+# During a rollout, one nap made a whole job start again
+
+**Found by** a model, as tester of the fix for mixed releases.
+
+**How it showed.** The last older seat slept for 20 s, and every finished map ran again.
+
+**Cause.** After 10 s without that seat the work went to the newer PCs, which revokes the older ones' results; and back when it woke.
+
+**Fix.** The work changes hands only after two minutes, as long as a finished map waits for its holders.
+
+**Test.** `UpgradeTest.aNapOfTheLastOlderSeatCostsNoFinishedMap`
+
+**Cost.** If the last older PC is switched off, jobs wait for two minutes. A longer absence still restarts them.
