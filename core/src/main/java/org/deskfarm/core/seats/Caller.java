@@ -113,6 +113,7 @@ public final class Caller implements Network.Receiver {
     }
     request
         .setId(RequestId.newBuilder().setCaller(id).setSerial(++serial))
+        .clearStamp()
         .setKnownLevel(Releases.own().getHighestFeatureLevel());
     var call = new Pending(request.build(), patienceMillis, answered, expired);
     pending.put(serial, call);
