@@ -6,7 +6,7 @@
 
 **Cause.** Java turns each byte that it cannot decode into U+FFFD, and nothing checked.
 
-**Fix.** `GarbledArguments` refuses such an argument, with status 2.
+**Fix.** `GarbledArguments` refuses such an argument, with status 2. It refuses such a working folder too, where a trial showed `get` exiting 0 with its file in a new folder of the garbled name.
 
 **Test.** `CommandEdgesIT.twoNamesInAnotherEncodingDoNotBecomeOne` and `theSignForAnUndecodableByteMayItselfBeTyped`.
 

@@ -3,6 +3,7 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,17 +14,29 @@ import java.util.Optional;
 final class GarbledArguments {
   private static final char SIGN = '\uFFFD';
   private static final Path COMMAND_LINE = Path.of("/proc/self/cmdline");
+  private static final Path WORKING_FOLDER = Path.of("/proc/self/cwd");
 
   private GarbledArguments() {}
 
-  /** The first of this process's arguments that is not as it was typed. */
+  /** The first of this process's arguments that is not as it was typed, or its working folder. */
   static Optional<String> first(String[] arguments) throws IOException {
     for (int i = 0; i < arguments.length; i++) {
       if (arguments[i].indexOf(SIGN) >= 0 && !wasTyped(arguments[i], arguments.length - i)) {
         return Optional.of(arguments[i]);
       }
     }
-    return Optional.empty();
+    // Java would take relative names to be in a folder of the garbled name, and `get` would make
+    // it.
+    String working = System.getProperty("user.dir");
+    return working.indexOf(SIGN) < 0 || isWorkingFolder(working)
+        ? Optional.empty()
+        : Optional.of("the working folder " + working);
+  }
+
+  private static boolean isWorkingFolder(String name) throws IOException {
+    return new File(name).exists()
+        && Files.exists(WORKING_FOLDER)
+        && Files.isSameFile(Path.of(name), WORKING_FOLDER);
   }
 
   /** The sign itself may be meant, as by a script that looks for it. */

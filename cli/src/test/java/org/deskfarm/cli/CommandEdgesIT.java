@@ -124,6 +124,17 @@ final class CommandEdgesIT extends OnOneFarm {
   }
 
   @Test
+  void aGetInAFolderWhoseNameIsNotUtf8LandsNowhereElse() throws Exception {
+    farm.ok("put", write("lost", "a\n"), "/lost");
+    Deskfarm.Result get =
+        bash(
+            "mkdir $'Ren\\xe9'; (cd $'Ren\\xe9'; deskfarm get /lost here); rmdir $'Ren\\xe9'; echo"
+                + " Ren*");
+    assertThat(get.err()).contains("the working folder", "UTF-8");
+    assertThat(get.out()).isEqualTo("Ren*\n");
+  }
+
+  @Test
   void aClosedStandardOutputIsAFailure() throws Exception {
     farm.ok("put", write("unseen", "a\n"), "/unseen");
     bash("deskfarm cat /unseen >&- 2>&-").expect(1);
