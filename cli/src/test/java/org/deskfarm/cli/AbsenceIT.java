@@ -6,8 +6,6 @@ import com.google.gson.JsonObject;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.deskfarm.format.ObjectIds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,8 +39,9 @@ final class AbsenceIT {
       put.process.destroyForcibly().waitFor();
       List<String> seats = farm.status().getSeatsList();
       List<Integer> gone =
-          LongStream.range(0, 300)
-              .mapToObj(chunk -> farm.holders(ObjectIds.first(1) + chunk))
+          farm.objects().stream()
+              .limit(300)
+              .map(farm::holders)
               .filter(
                   holders -> holders.stream().filter(peer -> seats.contains("" + peer)).count() < 3)
               .filter(holders -> holders.size() == 3)

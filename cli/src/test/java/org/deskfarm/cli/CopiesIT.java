@@ -3,18 +3,14 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
 import org.deskfarm.client.Cluster;
@@ -72,9 +68,9 @@ class CopiesIT {
               .collect(Collectors.joining());
       out.write(lines.getBytes(UTF_8));
     }
-    Set<Long> before = objects();
+    Set<Long> before = farm.objects();
     farm.ok("put", file, "/claims.gz");
-    Set<Long> text = objects();
+    Set<Long> text = farm.objects();
     text.removeAll(before);
     text.remove(firstObjectOf("/claims.gz"));
     assertThat(text).hasSize(1);
@@ -97,14 +93,6 @@ class CopiesIT {
   private static long firstObjectOf(String path) throws Exception {
     try (Cluster client = farm.connect()) {
       return client.names().open(path).getFiles(0).getManifest().getChunks(0).getObject().getId();
-    }
-  }
-
-  private static Set<Long> objects() throws IOException {
-    try (Stream<Path> files = Files.list(farm.copy(0, 0).getParent())) {
-      return files
-          .map(each -> HexFormat.fromHexDigitsToLong(each.getFileName().toString()))
-          .collect(Collectors.toCollection(HashSet::new));
     }
   }
 }

@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -109,6 +113,18 @@ final class Farm implements AutoCloseable {
   /** Where a peer would keep its copy of an object. */
   Path copy(int peer, long object) {
     return folder.resolve("cluster/peers/" + peer + "/store/objects/" + ObjectIds.name(object));
+  }
+
+  /** The ids of the objects that are on any disk. A put's are in the order of its chunks. */
+  SortedSet<Long> objects() throws IOException {
+    SortedSet<Long> ids = new TreeSet<>();
+    for (int peer = 0; peer < peers; peer++) {
+      try (Stream<Path> files = Files.list(copy(peer, 0).getParent())) {
+        files.forEach(
+            file -> ids.add(HexFormat.fromHexDigitsToLong(file.getFileName().toString())));
+      }
+    }
+    return ids;
   }
 
   /** The peers whose disks have an object, whatever the catalogue says. */

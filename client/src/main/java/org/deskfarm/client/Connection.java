@@ -54,7 +54,8 @@ public final class Connection implements AutoCloseable {
     profile.credentials().requireBegun();
     user = profile.credentials().identity().name();
     transport = new Transport(profile.credentials(), loop);
-    memory = file == null ? new DirectoryFile(null) : memoryOf(file);
+    memory =
+        file == null ? new DirectoryFile(null, profile.credentials()) : memoryOf(file, profile);
     directory = new Directory(loop, transport, memory, profile.peers());
     caller = new Caller(loop, transport, directory);
     caller.checkOfficeFirst();
@@ -101,8 +102,8 @@ public final class Connection implements AutoCloseable {
     memory.close();
   }
 
-  static DirectoryFile memoryOf(Path profileFile) {
-    return new DirectoryFile(beside(profileFile, ".peers"));
+  static DirectoryFile memoryOf(Path profileFile, Profile profile) {
+    return new DirectoryFile(beside(profileFile, ".peers"), profile.credentials());
   }
 
   private static Path beside(Path profileFile, String ending) {

@@ -49,7 +49,7 @@ public final class Rescue implements AutoCloseable {
     }
     credentials = profile.credentials();
     transport = new Transport(profile.credentials(), loop);
-    memory = Connection.memoryOf(profileFile);
+    memory = Connection.memoryOf(profileFile, profile);
     var directory = new Directory(loop, transport, memory, profile.peers());
     recovery = new Recovery(loop, transport, directory);
     transport.receiveWith(new Network.InTurn(directory, recovery));
@@ -117,8 +117,9 @@ public final class Rescue implements AutoCloseable {
   /** The peers that a profile names, or has since heard of. */
   public static List<Contact> peersKnownTo(Path profileFile) throws IOException {
     Map<String, Contact> peers = new LinkedHashMap<>();
-    Profile.read(profileFile).peers().forEach(peer -> peers.put(peer.getName(), peer));
-    try (DirectoryFile memory = Connection.memoryOf(profileFile)) {
+    Profile profile = Profile.read(profileFile);
+    profile.peers().forEach(peer -> peers.put(peer.getName(), peer));
+    try (DirectoryFile memory = Connection.memoryOf(profileFile, profile)) {
       memory.load().getPeersList().forEach(peer -> peers.put(peer.getName(), peer));
     }
     return List.copyOf(peers.values());

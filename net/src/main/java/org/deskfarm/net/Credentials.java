@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,6 +82,17 @@ public final class Credentials {
 
   public boolean sharesClusterWith(Credentials other) {
     return authority.equals(other.authority);
+  }
+
+  /** Tells this cluster from every other: the start of the SHA-256 of its authority's key. */
+  public String cluster() {
+    try {
+      byte[] digest =
+          MessageDigest.getInstance("SHA-256").digest(authority.getPublicKey().getEncoded());
+      return HexFormat.of().formatHex(digest, 0, Long.BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
   }
 
   public Instant expires() {

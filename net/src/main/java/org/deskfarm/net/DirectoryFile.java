@@ -31,6 +31,7 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
   private static final int LONGEST_WAIT_SECONDS = 10;
 
   private final @Nullable Path file;
+  private final String cluster;
   private final AtomicReference<@Nullable Seating> unsaved = new AtomicReference<>();
   private final ScheduledExecutorService writer =
       new ScheduledThreadPoolExecutor(
@@ -40,9 +41,10 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
 
   private volatile Seating written = Seating.getDefaultInstance();
 
-  /** With no file, it remembers nothing. */
-  public DirectoryFile(@Nullable Path file) {
+  /** With no file, it remembers nothing. What another cluster left in the file is ignored. */
+  public DirectoryFile(@Nullable Path file, Credentials credentials) {
     this.file = file;
+    cluster = credentials.cluster();
   }
 
   @Override
@@ -52,7 +54,10 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
       if (lines.size() == 3
           && lines.get(0).equals(VERSION)
           && lines.get(2).equals(checksum(lines.get(1)))) {
-        return Seating.parseFrom(Base64.getDecoder().decode(lines.get(1)));
+        Seating saved = Seating.parseFrom(Base64.getDecoder().decode(lines.get(1)));
+        if (saved.getCluster().isEmpty() || saved.getCluster().equals(cluster)) {
+          return saved.toBuilder().clearCluster().build();
+        }
       }
     } catch (IOException e) {
       LOG.debug("Nothing remembered in {}", file, e);
@@ -95,7 +100,9 @@ public final class DirectoryFile implements Directory.Memory, AutoCloseable {
   private synchronized void write() {
     Seating seating = unsaved.getAndSet(null);
     if (seating != null && file != null) {
-      String content = Base64.getEncoder().encodeToString(seating.toByteArray());
+      String content =
+          Base64.getEncoder()
+              .encodeToString(seating.toBuilder().setCluster(cluster).build().toByteArray());
       try {
         PrivateFiles.write(file, String.join("\n", VERSION, content, checksum(content), ""));
         written = seating;

@@ -2,6 +2,7 @@ package org.deskfarm.peer;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.PeerInfo;
@@ -44,6 +46,10 @@ public final class Peer implements Closeable {
     public static final Limits NONE = new Limits(Integer.MAX_VALUE, Long.MAX_VALUE, false);
   }
 
+  static final String STORE = "store";
+  private static final String SEAT = "seat";
+  private static final String DIRECTORY = "directory";
+
   private static final Logger log = LoggerFactory.getLogger(Peer.class);
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
   private static final long WORK_CHECK_MILLIS = 2_000;
@@ -64,12 +70,14 @@ public final class Peer implements Closeable {
     PeerConfig config = PeerConfig.read(folder);
     Credentials credentials = Credentials.read(folder);
     credentials.requireUnexpired();
+    ClusterMark.require(folder, credentials);
     transport = new Transport(credentials, loop);
     // Opening the store locks the folder, so it comes before anything else there is touched.
-    storage = PeerStorage.open(folder.resolve("store"), config, transport.streams(), this::tell);
+    storage = PeerStorage.open(folder.resolve(STORE), config, transport.streams(), this::tell);
+    ClusterMark.leave(folder, credentials);
     transport.rememberRevocations(folder.resolve("revocations"));
-    memory = new DirectoryFile(folder.resolve("directory"));
-    seatFiles = new SeatFiles(folder.resolve("seat"), loop, config.founder());
+    memory = new DirectoryFile(folder.resolve(DIRECTORY), credentials);
+    seatFiles = new SeatFiles(folder.resolve(SEAT), loop, config.founder());
     Optional<Launcher> launcher = Confinement.of(folder);
     if (launcher.isEmpty()) {
       log.warn(Confinement.UNAVAILABLE);
@@ -99,7 +107,7 @@ public final class Peer implements Closeable {
             workers,
             PieceMemory.ofThisPc(allowed.memoryBytes()),
             folder.resolve("scratch"));
-    var copy = new CopyFile(folder.resolve("seat"), loop, credentials);
+    var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
     var started =
         new Node(describe(config, allowed.slots(), storage.diskId()), directory, caller, ports);
@@ -119,6 +127,16 @@ public final class Peer implements Closeable {
         Thread.startVirtualThread(
             new Renewal(credentials, transport, requests, renewed -> renewed.write(folder))
                 ::keepUp);
+  }
+
+  /**
+   * For a folder that has just been admitted by a working coordinator. What it knew of one is out
+   * of date, may be another cluster's, and holds every file's key, which the new peer may not be
+   * trusted with.
+   */
+  public static void forgetCoordinator(Path folder) throws IOException {
+    Files.deleteIfExists(folder.resolve(DIRECTORY));
+    Folders.empty(folder.resolve(SEAT));
   }
 
   /**

@@ -13,8 +13,10 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.net.Authority;
+import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Profile;
+import org.deskfarm.peer.ClusterMark;
 import org.deskfarm.peer.Peer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,8 +97,10 @@ public final class ClusterCommand extends Subcommand {
         peers.stream().noneMatch(peer -> peer.getName().equals(name)),
         "there has been a peer named " + name + "; choose another --name");
     options.checkWithPlace(this);
+    Credentials credentials = authority.issue(new Identity(Role.PEER, name));
+    ClusterMark.require(options.folder.path(), credentials);
     options.write(peers, true, true, false);
-    authority.issue(new Identity(Role.PEER, name)).write(options.folder.path());
+    credentials.write(options.folder.path());
     terminal()
         .message(
             "Added %s. Start it with `deskfarm peer run`, then run `deskfarm admin recover --peer HOST` with its address."

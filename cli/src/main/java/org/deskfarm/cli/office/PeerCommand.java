@@ -20,6 +20,8 @@ import org.deskfarm.net.Keys;
 import org.deskfarm.net.PolicyFile;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Tokens;
+import org.deskfarm.peer.ClusterMark;
+import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.owner.Caretaker;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,6 +64,7 @@ public final class PeerCommand extends AccessCommand {
       acknowledge(folder, guest);
       return;
     }
+    ClusterMark.require(folder, guest.credentials());
     options.check(this);
     Enrolment.Admitted admitted;
     try (var enrolment = new Enrolment(guest, timeoutOr(Duration.ofSeconds(30)))) {
@@ -71,6 +74,7 @@ public final class PeerCommand extends AccessCommand {
       options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
       PolicyFile.write(folder, policy);
     }
+    Peer.forgetCoordinator(folder);
     admitted.credentials().write(folder);
     Files.delete(options.folder.joiningKey());
     terminal()

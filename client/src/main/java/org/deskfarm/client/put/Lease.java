@@ -3,6 +3,7 @@ package org.deskfarm.client.put;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +62,7 @@ final class Lease {
     PutBegun begun = ask(StoreRequest.newBuilder().setBeginPut(begin)).getPutBegun();
     number = begun.getLease();
     key = begun.getKey().toByteArray();
-    nextId = new AtomicLong(ObjectIds.first(number));
+    nextId = new AtomicLong(ObjectIds.start(number, new SecureRandom().nextLong()));
     takesParts = begun.getTakesParts();
     (begun.getArrivedInPages() ? listArrived() : begun.getArrivedList())
         .forEach(chunk -> arrived.put(place(chunk, chunk.getChunk()), chunk));

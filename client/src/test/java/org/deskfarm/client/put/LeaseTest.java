@@ -7,8 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.BeginPut;
@@ -32,6 +35,18 @@ class LeaseTest {
 
     assertThat(lease.hasArrived(PutChunk.getDefaultInstance(), endingInItsCrc(1))).isTrue();
     assertThat(lease.hasArrived(PutChunk.getDefaultInstance(), changed)).isFalse();
+  }
+
+  /** As after the coordinator was put back to an earlier day. */
+  @Test
+  void twoPutsThatAreGivenTheSameLeaseNumberTheirObjectsApart() throws Exception {
+    var begun = Reply.newBuilder();
+    begun.getStoreBuilder().getPutBegunBuilder().setLease(7);
+    Set<Long> ids = new HashSet<>();
+    for (int put = 0; put < 3; put++) {
+      ids.add(new Lease(_ -> begun.build(), BeginPut.getDefaultInstance()).newObjectId());
+    }
+    assertThat(ids).hasSize(3).allMatch(id -> ObjectIds.lease(id) == 7);
   }
 
   private static Cut endingInItsCrc(long number) throws IOException {

@@ -144,7 +144,7 @@ public final class Coordinator implements Replica {
   @Override
   public void recovered() {
     jobs.recovered(time);
-    catalogue.recovered();
+    catalogue.recovered(loop.random());
     quarantine.recovered();
   }
 

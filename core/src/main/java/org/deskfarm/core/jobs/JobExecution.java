@@ -105,7 +105,7 @@ final class JobExecution implements Winners.Listener {
     tickedAt = context.now();
     loggedAt = tickedAt;
     appliedAsOf = tickedAt;
-    nextAttempt = ObjectIds.first(job.leaseOf(context.mark));
+    nextAttempt = ObjectIds.start(job.leaseOf(context.mark), context.mark);
   }
 
   @Override
@@ -186,7 +186,10 @@ final class JobExecution implements Winners.Listener {
   /** Whether this leader has a lease with room to number another attempt. */
   boolean leased() {
     int lease = job.leaseOf(context.mark);
-    return lease != 0 && ObjectIds.lease(nextAttempt) == lease && !job.shuffle.legacy();
+    return lease != 0
+        && ObjectIds.lease(nextAttempt) == lease
+        && ObjectIds.lease(nextAttempt + ObjectIds.PER_ATTEMPT) == lease
+        && !job.shuffle.legacy();
   }
 
   boolean hasWork() {
@@ -370,7 +373,7 @@ final class JobExecution implements Winners.Listener {
           JobRecord.newBuilder().setOpenLease(context.mark),
           () -> {
             awaitingLog = false;
-            nextAttempt = ObjectIds.first(job.leaseOf(context.mark));
+            nextAttempt = ObjectIds.start(job.leaseOf(context.mark), context.mark);
           });
     } else if (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
       awaitingLog = true;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -89,8 +90,8 @@ public final class Catalogue implements JobStorage {
    * Starts a new history from an old copy. Every lease ends, and objects that the lost history may
    * have committed are never taken for garbage.
    */
-  public void recovered() {
-    leases.recovered();
+  public void recovered(RandomGenerator random) {
+    leases.recovered(random);
   }
 
   public Departures departures() {

@@ -27,6 +27,7 @@ final class Groups {
   private final ObjectTable table;
   private final Peers peers;
   private final Leases leases;
+  private final Rules rules;
   private final LongConsumer changed;
   private final LongConsumer discard;
   private final NavigableMap<Long, Group> groups = new TreeMap<>();
@@ -38,10 +39,16 @@ final class Groups {
   private final NavigableMap<Long, Group> narrow = new TreeMap<>();
 
   Groups(
-      ObjectTable table, Peers peers, Leases leases, LongConsumer changed, LongConsumer discard) {
+      ObjectTable table,
+      Peers peers,
+      Leases leases,
+      Rules rules,
+      LongConsumer changed,
+      LongConsumer discard) {
     this.table = table;
     this.peers = peers;
     this.leases = leases;
+    this.rules = rules;
     this.changed = changed;
     this.discard = discard;
   }
@@ -150,7 +157,10 @@ final class Groups {
     int lease = leases.open();
     leases.close(lease);
     var planned = new ArrayList<Group>();
-    long next = ObjectIds.first(lease);
+    long next =
+        rules.atLeast(2)
+            ? ObjectIds.startOfParity(lease, chunks.longStream())
+            : ObjectIds.first(lease);
     for (LongList data : Grouping.split(table, chunks, width)) {
       var sizes = data.longStream().map(table::size).summaryStatistics();
       long paritySize = ObjectWriter.paritySize(sizes.getMax());

@@ -29,6 +29,7 @@ final class Holdings {
 
   private final ObjectTable table;
   private final Peers peers;
+  private final Leases leases;
   private final Rules rules;
   final Groups groups;
   final DeferredWork deferred;
@@ -37,9 +38,10 @@ final class Holdings {
 
   Holdings(ObjectTable table, Peers peers, Leases leases, Rules rules) {
     this.rules = rules;
+    this.leases = leases;
     this.table = table;
     this.peers = peers;
-    groups = new Groups(table, peers, leases, this::changed, this::discard);
+    groups = new Groups(table, peers, leases, rules, this::changed, this::discard);
     deferred = new DeferredWork(table, groups, this::release);
   }
 
@@ -114,6 +116,7 @@ final class Holdings {
     if (peer == null) {
       return;
     }
+    change.getForeignLeasesList().forEach(leases::foreign);
     repairBytes += change.getRepairBytes();
     change.getGainedList().stream().filter(table::contains).forEach(id -> gain(id, peer));
     change.getMissingList().forEach(id -> lose(id, peer));

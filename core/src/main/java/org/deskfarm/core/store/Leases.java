@@ -4,13 +4,21 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LeasesFact;
 import org.deskfarm.format.wire.StoreFact;
 
 /** The leases under which objects are written. A lease is opened once and closed for good. */
 final class Leases {
-  /** More than a history that was lost with its seats can have used since the last copy. */
-  private static final int RECOVERY_GAP = 1 << 22;
+  /**
+   * A recovery skips one or two of this many parts of the leases that are left: at first a million
+   * or two, which is more than a history that was lost can have used since the last copy.
+   */
+  private static final int RECOVERY_PARTS = 256;
+
+  /** Any peer can make such leases up, so they are not allowed to fill the seats' memory. */
+  private static final int MOST_UNKNOWN = 100_000;
 
   private final IntSortedSet open = new IntAVLTreeSet();
 
@@ -20,7 +28,10 @@ final class Leases {
   private int last;
 
   int open() {
-    open.add(++last);
+    do {
+      last++;
+    } while (isUnknown(last));
+    open.add(last);
     return last;
   }
 
@@ -34,18 +45,37 @@ final class Leases {
 
   /** Whether it is certain that no further object of this lease will ever enter the catalogue. */
   boolean isClosed(int lease) {
-    var range = unknown.floorEntry(lease);
-    return lease > 0
-        && lease <= last
-        && !open.contains(lease)
-        && (range == null || lease > range.getValue());
+    return lease > 0 && lease <= last && !open.contains(lease) && !isUnknown(lease);
   }
 
-  void recovered() {
+  /** Whether only another history can have opened it, and that is still to be noted. */
+  boolean isNewlyForeign(int lease) {
+    return lease > last && !isUnknown(lease) && unknown.size() < MOST_UNKNOWN;
+  }
+
+  /** Such a lease is never opened, so its objects are never garbage. */
+  void foreign(int lease) {
+    if (isNewlyForeign(lease)) {
+      unknown.put(lease, lease);
+    }
+  }
+
+  /**
+   * The gap is left to chance, so that two recoveries from one copy go on from different places.
+   */
+  void recovered(RandomGenerator random) {
     open.forEach(lease -> unknown.put(lease, lease));
     open.clear();
-    unknown.put(last + 1, last + RECOVERY_GAP);
-    last += RECOVERY_GAP;
+    int part = Math.max(1, (ObjectIds.LAST_LEASE - last) / RECOVERY_PARTS);
+    int end = last + part + random.nextInt(part);
+    unknown.subMap(last, false, end, true).clear();
+    unknown.put(last + 1, end);
+    last = end;
+  }
+
+  private boolean isUnknown(int lease) {
+    var range = unknown.floorEntry(lease);
+    return range != null && lease <= range.getValue();
   }
 
   void save(Snapshot.Writer out) {

@@ -114,13 +114,20 @@ final class Reconciler {
         excusedLeases.add(lease);
       }
     }
+    if (catalogue.rules.atLeast(2)) {
+      excusedLeases
+          .intStream()
+          .filter(catalogue.leases::isNewlyForeign)
+          .sorted()
+          .forEach(change::addForeignLeases);
+    }
     delete(garbage);
     unseen
         .longStream()
         .filter(id -> table.heldBy(id, member.peer))
         .sorted()
         .forEach(change::addMissing);
-    if (change.getGainedCount() + change.getMissingCount() == 0) {
+    if (change.getGainedCount() + change.getMissingCount() + change.getForeignLeasesCount() == 0) {
       agree();
     } else {
       log(change, this::agree);

@@ -11,8 +11,6 @@ import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The store after drains, revocations, absences and recoveries. */
@@ -64,15 +62,10 @@ class ComingAndGoingTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "sixty_four_recoveries_end_puts",
-      rank = Rank.HANG_OR_CRASH,
-      summary = "After the 64th `admin recover`, every put is refused.",
-      failsWith = "isn't a new one of this put")
   void aPutWorksAfterManyRecoveries() {
     var office = new FakeOffice(4, 1);
     for (int recovery = 0; recovery < 100; recovery++) {
-      office.catalogue.recovered();
+      office.catalogue.recovered(office.loop.random());
     }
     office.failOver();
     office.run(5_000);

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -248,5 +249,18 @@ class ParityTest {
     ids.forEach(office.catalogue::release);
     office.run(20_000);
     return ids;
+  }
+
+  @Test
+  void otherChunksUnderTheSameLeasesGetOtherParityIds() {
+    List<Long> keys = new ArrayList<>();
+    for (int chunks : new int[] {4, 5}) {
+      var office = new FakeOffice(12, 5);
+      keys.add(
+          requireNonNull(office.catalogue.objects.group(office.put("/claims", chunks).getFirst()))
+              .key());
+    }
+    assertThat(ObjectIds.lease(keys.getFirst())).isEqualTo(ObjectIds.lease(keys.getLast()));
+    assertThat(keys).doesNotHaveDuplicates();
   }
 }

@@ -130,7 +130,7 @@ class ReconcilingTest {
     int closed = office.catalogue.openLease();
     int open = office.catalogue.openLease();
     office.catalogue.closeLease(closed);
-    office.catalogue.recovered();
+    office.catalogue.recovered(office.loop.random());
     int later = office.catalogue.openLease();
     assertThat(later).isGreaterThan(open + 1_000_000);
     IntStream.of(closed, open, open + 50, later + 1)
@@ -140,5 +140,29 @@ class ReconcilingTest {
     assertThat(office.peer("0").disk.keySet())
         .extracting(ObjectIds::lease)
         .containsExactly(open, open + 50, later + 1);
+  }
+
+  @Test
+  void objectsOfALeaseThatTheLogHasNotComeToNeverBecomeGarbage() {
+    int forgotten = office.catalogue.openLease() + 2;
+    long id = ObjectIds.start(forgotten, 1);
+    office.write(id, three);
+    office.failOver();
+    office.run(5_000);
+
+    for (int lease = 0; lease < 5; lease++) {
+      office.catalogue.closeLease(office.catalogue.openLease());
+    }
+    office.run(60_000);
+
+    assertThat(office.holders(id)).isEqualTo(three);
+  }
+
+  @Test
+  void twoRecoveriesFromOneCopyGoOnFromDifferentLeases() {
+    Catalogue other = Catalogue.restore(office.catalogue.snapshot());
+    office.catalogue.recovered(office.loop.random());
+    other.recovered(office.loop.random());
+    assertThat(other.openLease()).isNotEqualTo(office.catalogue.openLease());
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
@@ -57,8 +58,9 @@ final class Operator {
 
   Operator(Authority authority, List<Contact> seeds) throws IOException {
     var loop = new EventLoop();
-    var transport = new Transport(authority.issue(new Identity(Identity.Role.ADMIN, "it")), loop);
-    var directory = new Directory(loop, transport, new DirectoryFile(null), seeds);
+    var credentials = authority.issue(new Identity(Identity.Role.ADMIN, "it"));
+    var transport = new Transport(credentials, loop);
+    var directory = new Directory(loop, transport, new DirectoryFile(null, credentials), seeds);
     var caller = new Caller(loop, transport, directory);
     transport.receiveWith(new Network.InTurn(directory, caller));
     requests = new BlockingRequests(loop, caller, directory, Duration.ofMinutes(5));
@@ -109,9 +111,16 @@ final class Operator {
     ask(
         StoreRequest.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)));
-    for (int number = 0; number < CHUNKS_PER_PUT; number++) {
-      long parity = object(lease + 1, number).getId();
-      crowd.tell(new Note(Note.Kind.WRITE, random.nextInt(crowd.size), parity, CHUNK_BYTES));
+    // A put of this size is planned in two halves, each under a lease of its own.
+    int half = CHUNKS_PER_PUT / 2;
+    for (int plan = 0; plan < 2; plan++) {
+      long first = object(lease, (long) plan * half).getId();
+      long parity =
+          ObjectIds.startOfParity(lease + 1 + plan, LongStream.range(first, first + half));
+      for (int number = 0; number < half; number++) {
+        crowd.tell(
+            new Note(Note.Kind.WRITE, random.nextInt(crowd.size), parity + number, CHUNK_BYTES));
+      }
     }
   }
 

@@ -165,8 +165,10 @@ final class History {
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
     // The commit has planned an object of parity for each chunk, under the next lease.
+    long first = ObjectIds.first(lease);
+    long firstParity = ObjectIds.startOfParity(lease + 1, LongStream.range(first, first + count));
     for (int i = 0; i < count; i++) {
-      long id = ObjectIds.first(lease + 1) + i;
+      long id = firstParity + i;
       Pc holder = any(site.pcs);
       holder.write(id, ObjectWriter.paritySize(sizes[i]));
       var built = CopiesChanged.newBuilder().setHolder(holder.copy()).addGained(id);

@@ -1,13 +1,16 @@
 package org.deskfarm.lab.office;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Supplier;
 import org.deskfarm.core.store.Catalogue;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.GroupFact;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.StorePart;
 import org.deskfarm.lab.local.Trace;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +42,7 @@ class CoordinatorBenchmark {
   private final ModelCoordinator coordinator = office.coordinator;
 
   @Test
-  void measure() {
+  void measure() throws IOException {
     fill();
     List<ByteString> snapshot = List.of();
     for (int round = 0; round < 5; round++) {
@@ -64,20 +67,25 @@ class CoordinatorBenchmark {
   }
 
   /** Parity is handed out as if it had been built, which would take the model a long while. */
-  private void fill() {
+  private void fill() throws IOException {
     office.desks.forEach(Desk::arrive);
     office.timeline.runFor(1);
     var store = new ProductStore(office, scenario);
     for (int put = 0; put < 100; put++) {
-      int before = store.claims().size();
       store.put("/claims/" + put, scenario.storedHistoryBytes() / 100);
-      ObjectRef chunk = store.claims().getLast();
-      long firstParity = ObjectIds.first(ObjectIds.lease(chunk.getId()) + 1);
-      for (int i = 0; i < store.claims().size() - before; i++) {
-        office.anyDesk().keep(chunk.toBuilder().setId(firstParity + i).build());
-      }
       office.timeline.runFor(0);
+      coordinator.store.tick();
     }
+    ObjectRef chunk = store.claims().getFirst();
+    for (ByteString part : coordinator.catalogue.snapshot()) {
+      for (StoreFact fact : StorePart.parseFrom(part).getFactsList()) {
+        GroupFact group = fact.getGroup();
+        for (int i = 0; i < group.getParityCount(); i++) {
+          office.anyDesk().keep(chunk.toBuilder().setId(group.getFirstParity() + i).build());
+        }
+      }
+    }
+    office.timeline.runFor(0);
     for (int tick = 0; tick < 2_000; tick++) {
       coordinator.store.tick();
     }

@@ -7,9 +7,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.ObjectIds;
@@ -152,12 +154,14 @@ final class StateChecks {
         });
     QuarantineChange change = record.getAccess().getQuarantine();
     if (record.getAccess().hasQuarantine() && !change.getClear()) {
-      Set<Long> attempts = new HashSet<>();
+      NavigableSet<Long> attempts = new TreeSet<>();
       office.attempts.stream()
           .filter(each -> each.pc.name().equals(change.getPeer()))
           .forEach(each -> attempts.add(each.task.getAttempt()));
       office.trace.require(
-          kept().noneMatch(run -> attempts.contains(run - run % ObjectIds.PER_ATTEMPT)),
+          kept()
+              .noneMatch(
+                  run -> !attempts.subSet(run - ObjectIds.PER_ATTEMPT, false, run, true).isEmpty()),
           "runs are kept that",
           change.getPeer(),
           "made before its quarantine");

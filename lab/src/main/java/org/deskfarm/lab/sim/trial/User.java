@@ -215,7 +215,7 @@ final class User {
         change(StoreRequest.newBuilder().setCommitPut(commit), done);
         return;
       }
-      long id = ObjectIds.first(lease) + written;
+      long id = ObjectIds.start(lease, lease) + written;
       List<Contents.Row> rows =
           LongStream.rangeClosed(0, random.nextInt(MOST_RECORDS))
               .mapToObj(row -> new Contents.Row(0, 10_000L * lease + 100L * written + row, 0))
