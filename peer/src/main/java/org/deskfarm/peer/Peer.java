@@ -2,6 +2,7 @@ package org.deskfarm.peer;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +14,6 @@ import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
-import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.PeerInfo;
@@ -134,9 +134,18 @@ public final class Peer implements Closeable {
    * of date, may be another cluster's, and holds every file's key, which the new peer may not be
    * trusted with.
    */
-  public static void forgetCoordinator(Path folder) throws IOException {
+  public static void forgetCoordinator(Path folder, boolean mayHoldSeat) throws IOException {
     Files.deleteIfExists(folder.resolve(DIRECTORY));
-    Folders.empty(folder.resolve(SEAT));
+    if (Files.isDirectory(folder.resolve(SEAT))) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder.resolve(SEAT))) {
+        for (Path file : files) {
+          // What was set aside may have changes that the coordinator lacks.
+          if (!(mayHoldSeat && file.getFileName().toString().contains(".set-aside-"))) {
+            Files.delete(file);
+          }
+        }
+      }
+    }
   }
 
   /**

@@ -74,7 +74,7 @@ public final class PeerCommand extends AccessCommand {
       options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
       PolicyFile.write(folder, policy);
     }
-    Peer.forgetCoordinator(folder);
+    Peer.forgetCoordinator(folder, admitted.mayHoldSeat());
     admitted.credentials().write(folder);
     Files.delete(options.folder.joiningKey());
     terminal()
