@@ -7,6 +7,6 @@
 **Fix.** `peer join` erases the seat's files once it has been admitted. A desktop keeps those that were set aside. A
 revoked PC that never joins again still has its log.
 
-**Test.** `UsedFolderIT` and `FormerPeerTest`.
+**Test.** `UsedFolderIT` and `FormerPeerTest`. Neither was run with only this fix taken out.
 
 **Cost.** None known.

@@ -7,7 +7,7 @@ from pathlib import Path
 from office import Office
 
 # The bits of an id that lie below its lease, and below its attempt.
-LEASE_SHIFT, ATTEMPT_SHIFT = 32, 16
+LEASE_SHIFT, ATTEMPT_SHIFT = 36, 16
 
 
 def sections(path: Path) -> int:
