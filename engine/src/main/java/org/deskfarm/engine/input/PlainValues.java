@@ -86,12 +86,12 @@ final class PlainValues {
     return 2 * dates > figures.size() || (named && dates > 0) ? Dated.ALL : Dated.NONE;
   }
 
-  /** Zeros stand for no date, and a value with a word in it can't be taken for one. */
+  /** Zeros stand for no date, and a word or a date with separators can't be taken for one. */
   private static boolean hasFigure(Text value) {
     boolean figure = false;
     for (int i = 0; i < value.length(); i++) {
       byte next = value.byteAt(i);
-      if (next >= 'A' || next < 0) {
+      if (next >= 'A' || next < 0 || (i > 0 && (next == '-' || next == '/'))) {
         return false;
       }
       figure |= next > '0' && next <= '9';

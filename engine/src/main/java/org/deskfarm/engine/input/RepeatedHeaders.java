@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
@@ -11,6 +12,8 @@ import org.deskfarm.format.wire.TextOptions;
 
 /** Knows the headers of files that were joined: as the first has it, or with other columns. */
 final class RepeatedHeaders {
+  private static final Pattern FIGURE = Pattern.compile("[-+.,(\\p{Sc}]*\\d");
+  private static final Pattern FILLER = Pattern.compile("^[\\x00\\x1a]+");
   private static final String JOINED =
       "put the files that were joined separately, or give --allow lookalikes if the row is data";
 
@@ -20,14 +23,25 @@ final class RepeatedHeaders {
   /** The names that aren't figures, as the years of a triangle are. */
   private final List<String> words;
 
-  private final List<List<String>> sample;
+  /** By place, whether most of the file's first rows have a figure there. */
+  private final boolean[] figureColumns;
+
+  private final boolean haveFigures;
   private final TextOptions options;
   private final int[] hashes;
   private final boolean allAscii;
 
   RepeatedHeaders(List<String> header, List<List<String>> sample, TextOptions options) {
     this.header = header;
-    this.sample = sample;
+    haveFigures = header.stream().anyMatch(RepeatedHeaders::isFigure);
+    figureColumns = new boolean[header.size()];
+    for (int place = 0; place < figureColumns.length; place++) {
+      int figures = 0;
+      for (List<String> row : sample) {
+        figures += place < row.size() && isFigure(row.get(place)) ? 1 : 0;
+      }
+      figureColumns[place] = figures > 0 && 2 * figures >= sample.size();
+    }
     this.options = options;
     names = named(ColumnNames.comparable(header));
     words =
@@ -42,7 +56,7 @@ final class RepeatedHeaders {
 
   /** If not, a row that has a figure in it is no header. */
   boolean haveFigures() {
-    return header.stream().anyMatch(RepeatedHeaders::isFigure);
+    return haveFigures;
   }
 
   /** Quick, and true of every spelling of a column's name. */
@@ -63,7 +77,7 @@ final class RepeatedHeaders {
   boolean include(List<String> values) {
     // The file before it may have ended with padding, and no line end.
     List<String> fields =
-        values.stream().map(value -> value.replaceFirst("^[\\x00\\x1a]+", "")).toList();
+        values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList();
     List<String> row = named(ColumnNames.comparable(fields));
     boolean same = !row.isEmpty() && row.equals(names);
     boolean allowed = Allowance.LOOKALIKES.isIn(options);
@@ -107,18 +121,16 @@ final class RepeatedHeaders {
     }
     return 2 * shared > words.size()
         || (shared > 0
-            && fields.stream().noneMatch(f -> f.matches("(?s).*\\d.*"))
+            && fields.stream().noneMatch(f -> f.chars().anyMatch(Character::isDigit))
             && hasWordForFigure(fields));
   }
 
   /** Whether it has a word where most of the file's first rows have a figure. */
   private boolean hasWordForFigure(List<String> fields) {
     return places(fields)
-        .filter(i -> !HeaderCheck.isNull(fields.get(i)) && !isFigure(fields.get(i)))
         .anyMatch(
             i ->
-                2 * sample.stream().filter(row -> i < row.size() && isFigure(row.get(i))).count()
-                    >= Math.max(1, sample.size()));
+                figureColumns[i] && !HeaderCheck.isNull(fields.get(i)) && !isFigure(fields.get(i)));
   }
 
   private IntStream places(List<String> fields) {
@@ -127,7 +139,7 @@ final class RepeatedHeaders {
 
   /** As a stored table's {@code hasColumnOfFigures} means it, and amounts in brackets too. */
   static boolean isFigure(String value) {
-    return value.matches("(?s)[-+.,(\\p{Sc}]*\\d.*");
+    return FIGURE.matcher(value).lookingAt();
   }
 
   /** Of the letters and digits of ASCII, in either case. */

@@ -168,6 +168,14 @@ class SameRowsTest {
   }
 
   @Test
+  void aColumnThatStartsEmptyIsRefusedOnlyIfItMayBeMisread() throws IOException {
+    String empty = "recovered,closed_date,paid_date\n" + "0,,\n".repeat(80);
+
+    assertThat(rows(empty + "5000,20240507,2024-05-08\n", options().setDateFormat("yyyyMMdd")))
+        .endsWith("5000|2024-05-07|2024-05-08");
+  }
+
+  @Test
   void everyAmountIsMadePlainAndNothingElse() throws IOException {
     String file = "a;b\n1;12-\n2;(12)\n3;12 €\n4;1 234\n5; -   \n6; 007\n7;2024-05-07\n8;-   \n";
 

@@ -1,0 +1,21 @@
+# Reading a job's output
+
+Jobs write bytes, so nothing knew an output's delimiter, and each part's first rows were used to guess it. The answer then depended on the number of reducers.
+
+**Chosen.** `Misfits` follows each task's lines under six ways of splitting them: five delimiters with CSV's quotes, and tabs with none. For Streaming it also tries each without a last tab. A way is dropped at its first misfit, so after one line there are as a rule one or two. The task reports one number, the commit takes the union, and every part gets the same options. Rows of numbers that go into tables unspelled have one shape, so only the first of each batch is scanned. That is the risk job's path. The scan was not timed.
+
+Tasks are asked for it only from feature level 2, so old records replay as they did. Older outputs are still read by their first rows, under the stricter rules for `--columns`.
+
+| Considered | Why not |
+|---|---|
+| Split each line by itself: tabs if they fit, else commas | One CSV line with a tab in a field is misread among its neighbours |
+| Always store `--quotes none` for tabs | Misreads R's output, with no way out |
+| Let a reader's `--delimiter` always win | A job that gives it for its other files would break the output. It wins only among the delimiters that fit |
+| Refuse whenever tabs and commas both fit | `Ames, Ann<TAB>5` is too common. A comma with a space after it gives way |
+
+**What bytes can't tell.** These are read in one way, with no refusal:
+
+- Every line is `a,b<TAB>`. That is CSV through Streaming, and also a name with a comma and an empty field. It is read as CSV unless `--delimiter tab` is given.
+- One column whose quotes are just those that CSV needs, as in `"a,b"`. It is read as CSV unless `--quotes none` is given.
+
+`NamedOutputTest` writes 4,000 random outputs in random parts. Each reads back the same, or is refused and then reads back the same with the options.
