@@ -112,7 +112,7 @@ final class SoundJobsIT extends OnOneFarm {
     write(
         "long",
         Stream.generate(() -> new BigInteger(16_000, random).toString(16) + "\n")
-            .limit(30)
+            .limit(45)
             .collect(Collectors.joining()));
     farm.ok("put", "long", "/long");
     Object[] night = {
@@ -136,7 +136,7 @@ final class SoundJobsIT extends OnOneFarm {
 
     farm.ok(night);
 
-    assertThat(farm.lines("/count")).map(String::strip).containsExactly("30");
+    assertThat(farm.lines("/count")).map(String::strip).containsExactly("45");
   }
 
   @Test

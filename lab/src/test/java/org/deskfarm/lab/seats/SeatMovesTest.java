@@ -20,7 +20,7 @@ class SeatMovesTest {
               + " a new address.",
       failsWith = "an answer from the two sound PCs")
   void twoSoundPcsOfThreeCarryOnWheneverTheThirdIsLostDuringAMove() {
-    for (int millis = 0; millis < 300; millis += 3) {
+    for (int millis = 0; millis < 10; millis++) {
       var office = new Office(1, 3);
       office.client().change();
       Pc mover = office.followers().getFirst();
@@ -28,10 +28,9 @@ class SeatMovesTest {
       mover.crash();
       mover.moveTo("elsewhere");
       mover.start();
+      // The move may pass through two seats, which is the worst moment.
+      office.timeline.runUntil(() -> office.seats().size() < 3, 30_000);
       office.timeline.runFor(millis);
-      if (office.seats().size() == 3 && millis < 297) {
-        continue;
-      }
 
       lost.wipe();
 
