@@ -22,6 +22,11 @@ final class ClientChanges {
     return isAskedFor(record) || record.getJob().hasWon();
   }
 
+  /** A request that is answered with a committed job has only joined it, unless it is a retry. */
+  static boolean commitsJob(LogRecord record, Reply outcome) {
+    return showsCommit(outcome) && (!record.hasRequest() || record.getJob().hasResume());
+  }
+
   static boolean showsCommit(ReplyOrBuilder reply) {
     return reply.getJob().getStatus().getState() == JobState.COMMITTED;
   }

@@ -171,7 +171,7 @@ final class Machine implements StateMachine {
     if (ClientChanges.isOne(record, reply)) {
       position = position.toBuilder().setChange(position.toBuilder().clearChange()).build();
     }
-    if (ClientChanges.showsCommit(reply)) {
+    if (ClientChanges.commitsJob(record, reply)) {
       lastOutput = position.getIndex();
     }
     if (reigning()) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
@@ -21,6 +22,7 @@ import org.deskfarm.format.wire.SeatMessage;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVerdict;
 import org.deskfarm.format.wire.SeatVote;
+import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -292,7 +294,11 @@ final class RaftMemberLifecycle {
   private void judged(Member judge, SeatMessage message) {
     SeatVerdict verdict = message.getVerdict();
     unanswered = 0;
-    if (verdict.getRemoved()) {
+    if (verdict.getRemoved() && left != null && othersWithCatalogue() < Acknowledgements.ENOUGH) {
+      // It is one of too few copies, and will be erased when this peer is back.
+      retire();
+      disk.sync(left);
+    } else if (verdict.getRemoved()) {
       erase(message.getLineage().getEpoch() > epoch());
     } else if (verdict.getTwin() && seat != null && directory.leads(judge.getName())) {
       LOG.warn("Another process runs on a copy of this seat's log, so this one stops voting");
@@ -305,6 +311,16 @@ final class RaftMemberLifecycle {
       doubt.readmitted(Positions.of(message.getEpoch(), message.getTerm(), verdict.getFence()));
       wake(own.getTerm() > message.getTerm() ? own : forLeader.build());
     }
+  }
+
+  private long othersWithCatalogue() {
+    Seating seating = directory.published();
+    return Stream.of(seating.getSeatsList(), seating.getStandbysList(), seating.getKeepersList())
+        .flatMap(List::stream)
+        .map(Contact::getName)
+        .filter(name -> !name.equals(raftTransport.contact().getName()))
+        .distinct()
+        .count();
   }
 
   private void wake(SeatVote vote) {

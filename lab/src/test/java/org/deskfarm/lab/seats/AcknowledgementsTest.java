@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.RequestId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +93,22 @@ class AcknowledgementsTest {
     office.pcs.forEach(Pc::cutPower);
     office.pcs.subList(1, 3).forEach(Pc::start);
     assertThat(office.client().hearsOfCommit(10_000)).isTrue();
+
+    var join = LogRecord.newBuilder().setRequest(RequestId.getDefaultInstance());
+    office.leader().tally.log.append(join.setJob(JobRecord.getDefaultInstance()).build(), _ -> {});
+    office.timeline.runFor(100);
+    assertThat(office.client().hearsOfCommit(1_000)).as("after a submit has joined it").isTrue();
+  }
+
+  @Test
+  void aStandbyThatIsOneOfOnlyThreePcsKeepsItsLogWhenItLeaves() {
+    var office = new Office(1, 2, 1);
+    assertThat(office.client().put(5_000)).isTrue();
+    Pc standby = office.members().getLast();
+    standby.leave();
+    office.timeline.runFor(2_000);
+
+    requireSurvival(office, office.pcs.stream().filter(pc -> !pc.equals(standby)).toList());
   }
 
   /** The power fails, these disks are destroyed, and the office is recovered from the rest. */

@@ -9,6 +9,8 @@ import org.deskfarm.format.wire.FileIdentity;
 
 /** Tells a file from a copy of it, as a backup program makes. An image of a whole disk passes. */
 final class FileIdentities {
+  private static final long TOUCH_MILLIS = 2_000;
+
   private FileIdentities() {}
 
   static FileIdentity of(Path file) throws IOException {
@@ -29,7 +31,15 @@ final class FileIdentities {
     boolean dated =
         found.getCreatedNanos() != Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS);
     return written.getInode() != 0
+        && found.getInode() != 0
         && (found.getInode() != written.getInode()
-            || (dated && found.getCreatedNanos() != written.getCreatedNanos()));
+            || (dated && found.getCreatedNanos() != written.getCreatedNanos())
+            || isBackdated(file));
+  }
+
+  /** A restore that overwrites a file gives it the backup's date, but can't set when it changed. */
+  private static boolean isBackdated(Path file) throws IOException {
+    long changed = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
+    return changed - Files.getLastModifiedTime(file).toMillis() > TOUCH_MILLIS;
   }
 }

@@ -12,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -171,6 +173,8 @@ final class LogFile implements AutoCloseable {
     if (!Files.notExists(path)) {
       Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
     }
+    // A rename counts as a change, and a file that changed after its date passes for a copy.
+    Files.setLastModifiedTime(target, FileTime.from(Instant.now()));
     // Java's rename isn't written through on Windows, where only a file can be synced.
     try (FileChannel moved = FileChannel.open(target, WRITE)) {
       moved.force(true);

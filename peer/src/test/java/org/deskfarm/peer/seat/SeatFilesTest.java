@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -173,6 +175,18 @@ class SeatFilesTest {
     }
 
     assertThat(verdicts).containsExactly(0L, 0L, 0L, 1L, 0L);
+  }
+
+  @Test
+  void aLogThatWasOverwrittenInPlaceAndGivenItsOldDateIsACopy() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    byte[] backup = Files.readAllBytes(log());
+    write(disk -> disk.append(record(3)));
+
+    Files.write(log(), backup);
+    Files.setLastModifiedTime(log(), FileTime.from(Instant.now().minusSeconds(60)));
+
+    assertThat(load(false).condition()).isEqualTo(Condition.COPIED);
   }
 
   @Test
