@@ -187,6 +187,26 @@ class BranchesTest {
     assertThat(office.client().await(false, 10_000)).isEmpty();
   }
 
+  @Test
+  @KnownBug(
+      slug = "moved_seat_folder_stops_office",
+      rank = Rank.OUTAGE,
+      summary =
+          "A seat whose folder was moved to another disk passes for a restored one. If a majority"
+              + " needs it, the office waits until every seat is on, or for `admin recover`, and"
+              + " `status` doesn't say why.",
+      failsWith = "an answer from the majority")
+  void aSeatThatWasMovedWhileAnotherIsOffVotes() {
+    var office = new Office(1, 3);
+    Pc moved = office.followers().getFirst();
+    office.followers().getLast().crash();
+    moved.crash();
+    moved.disk = moved.disk.fileCopy();
+    moved.start();
+
+    assertThat(office.client().await(false, 60_000)).as("an answer from the majority").isPresent();
+  }
+
   /** Two seats of three are restored from before a change, and lead while the third is off. */
   private static Pc forkBehindOneSeat(Office office) {
     Pc intact = office.leader();
