@@ -4,6 +4,8 @@ Each entry is one decision: the problem, the options, their measured figures and
 Figures are those of their time, often from a loaded machine. [The manual](../README.md#manual) has today's.
 An entry's last section, "In detail", holds the finer rules and runs that the manual leaves out.
 
+[bugs/](bugs) has a file for each bug that a tester found: how it showed, its cause, its fix and its test.
+
 ## Where we began
 
 - [What we take from Hadoop, volunteer computing and DHT stores](prior-art.md), and what we don't
@@ -15,6 +17,10 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 ## A right answer
 
+- [Scripts share nothing](scripts-share-nothing.md), however splits are packed into tasks
+- [Reading a job's output](named-output.md), and [doubtful rows](doubtful-rows.md) in anybody's
+- [What the Parquet library is shown](parquet-guards.md)
+- [Two releases in one office](two-releases.md)
 - [Exactly once](exactly-once.md), with maps that are made up as the job runs
 - [Where rows start](record-boundaries.md), when a put doesn't know the format
 - [Replacing and repeating](replacing.md) without destroying or misreporting
@@ -29,6 +35,11 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 ## The coordinator
 
+- [A name on three PCs](three-pcs.md) before it is acknowledged
+- [When history is a tree](branches.md): restores, clones and recovery
+- [At most once](answers.md), and refused means not made
+- [Deciding in turn](deciding-in-turn.md), on the state that a record is applied to
+- [Weighing requests](weighing-requests.md) before they are logged
 - [Driving MicroRaft](driving-microraft.md) from one loop
 - [Keeping a majority](seat-moves.md) through the storm
 - [Letting a restarted seat keep its log](readmission.md)
@@ -41,6 +52,9 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 ## The store
 
+- [Reading before giving up](sound-copies.md) a copy or parity
+- [Ids that outlive the log](object-ids.md)
+- [Versions of a name](versions-of-a-name.md) that no clock can confuse
 - [Parity](parity.md): how wide, how much, and on top of how many copies
 - [Computing parity](parity-sums.md) where the terms lie
 - [Habits](habits.md): what an office's store should and shouldn't copy

@@ -84,6 +84,7 @@ final class AwkwardFilesIT extends OnOneFarm {
     }
     farm.ok("put", "delta", "/delta");
 
+    assertThat(farm.refused("get", "--table", "/delta", "delta.csv")).contains("_delta_log");
     assertDoneOrRefused(
         claimsIn("/delta"), "_delta_log", () -> assertThat(farm.lines("/delta.out")).hasSize(16));
   }

@@ -45,6 +45,10 @@ public final class TableDownload {
         hidden.add(file.getPath());
       }
     }
+    String objection = InputNames.objectionToLeavingOut(hidden);
+    if (objection != null) {
+      throw new IOException(objection);
+    }
     if (files.isEmpty()) {
       throw new IOException(
           opened.getBase()
