@@ -108,13 +108,16 @@ final class Handovers {
 
   /**
    * The catalogue forgets a lost peer's copies, and learns of them again only from its inventory.
-   * Until then the peer may have any object that has fewer than this many copies.
+   * Nor does it list those that a peer has set aside. Such a peer may have any object that has
+   * fewer than this many copies.
    */
   private long mayHaveUnlisted(Peer peer, Handover handover, int copies) {
-    if (members.counts(peer) || table.count(peer) > 0) {
+    Member present = members.named(peer.name());
+    boolean setAside = present != null && present.session.disk().getSetAside() > 0;
+    if (!setAside && (members.counts(peer) || table.count(peer) > 0)) {
       return 0;
     }
-    if (loop.now() >= handover.recountAt) {
+    if (loop.now() >= handover.recountAt || handover.lacking == 0) {
       handover.recountAt = loop.now() + RECOUNT_MILLIS;
       handover.lacking =
           IntStream.range(0, table.rows())

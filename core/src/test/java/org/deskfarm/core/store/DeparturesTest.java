@@ -110,6 +110,24 @@ class DeparturesTest {
     assertThat(office.holders(id)).filteredOn(peer -> peer.up).hasSizeGreaterThan(2);
   }
 
+  @Test
+  void aPeerIsNeededWhileWhatItHasSetAsideMayBeTheLastCopy() {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.holders(id).forEach(peer -> peer.damage(id));
+    office.run(5_000);
+    FakePeer ill = office.peer("0");
+
+    assertThat(
+            office
+                .awaitHandover(AccessRequest.newBuilder().addToRevoke(ill.name), 0)
+                .getShortOfCopies())
+        .isOne();
+    drain(office, ill);
+    assertThat(stillNeeded(office, ill)).isOne();
+  }
+
   private static void drain(FakeOffice office, FakePeer peer) {
     office.catalogue.departures().drain(peer.name);
     peer.info = peer.info.toBuilder().setDraining(true).build();

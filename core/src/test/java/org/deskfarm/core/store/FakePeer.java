@@ -202,7 +202,11 @@ final class FakePeer {
 
     Report next(List<StoreEvent> events) {
       long digest = disk.keySet().stream().mapToLong(ObjectIds::hash).sum();
-      var state = DiskState.newBuilder().setInventoryDigest(digest).setFreeBytes(freeBytes);
+      var state =
+          DiskState.newBuilder()
+              .setInventoryDigest(digest)
+              .setFreeBytes(freeBytes)
+              .setSetAside(setAside.size());
       if (diskBytes > 0) {
         long used = disk.size() * FakeOffice.CHUNK_BYTES;
         state.setUsedBytes(used).setFreeBytes(diskBytes - used);

@@ -91,7 +91,7 @@ public final class PeerStorage implements Storage, Closeable {
 
   @Override
   public DiskState state() {
-    return holdings.state();
+    return holdings.state().toBuilder().setSetAside(store.aside.count()).build();
   }
 
   @Override

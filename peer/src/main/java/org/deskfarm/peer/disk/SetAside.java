@@ -33,6 +33,10 @@ final class SetAside {
     return entry == null ? null : entry.file;
   }
 
+  synchronized int count() {
+    return entries.size();
+  }
+
   synchronized boolean remove(long id) {
     return entries.remove(id) != null;
   }
