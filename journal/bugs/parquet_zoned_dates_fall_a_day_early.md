@@ -8,7 +8,7 @@
 
 **Fix.** `FrameTypes` reads Arrow's schema, or else pandas' own note, and an instant is spelled in that zone, with its offset.
 
-**Test.** `AwkwardParquetTest.midnightInAZoneIsOnItsOwnDay`. The path for pandas' own note has no test.
+**Test.** `AwkwardParquetTest.midnightInAZoneIsOnItsOwnDay`. `FrameTypesTest` has pandas' own note.
 
 **Cost.** A script gets the same instants in another spelling. Two small libraries were added, for Arrow's schema.
 

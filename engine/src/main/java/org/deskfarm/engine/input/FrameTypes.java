@@ -44,7 +44,7 @@ final class FrameTypes {
   /** The zone in which a column's instants were written down. */
   ZoneId zone(String column) {
     String zone = zones.get(column);
-    return zone == null ? ZoneOffset.UTC : ZoneId.of(zone);
+    return zone == null ? ZoneOffset.UTC : ZoneId.of(zone, ZoneId.SHORT_IDS);
   }
 
   /** The name of a column's type, if its stored numbers or bytes mean nothing without it. */

@@ -64,4 +64,11 @@ class DisguisedFilesTest {
                 Records.DEFAULTS))
         .isEqualTo(Records.rows(Records.local(file), Records.DEFAULTS));
   }
+
+  @Test
+  void hivesTextMayStartAsAnOrcFileDoes() throws IOException {
+    Source prices = Source.ofBytes("prices", "ORCL\u0001104.06\n".getBytes(UTF_8));
+
+    assertThat(Records.lines(List.of(prices), Records.DEFAULTS)).hasSize(1);
+  }
 }

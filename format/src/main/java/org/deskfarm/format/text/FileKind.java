@@ -41,7 +41,7 @@ public enum FileKind {
    */
   BINARY(
       "binary, not text",
-      "ORC.{0,32}[\\x00-\\x08]|(RD[XB]\\d\\n"
+      "ORC.{0,32}[\\x00\\x04-\\x08]|(RD[XB]\\d\\n"
           + ")?[XB]\\n"
           + "\\x00*[\\x02\\x03]\\x00|SQLite format"
           + " 3\\x00|.{8}DUCK.\\x00|<stata_dta>|[q-s][\\x01\\x02]\\x01\\x00|\\$FL[23]@|ARROW1\\x00|\\x89HDF\\r"

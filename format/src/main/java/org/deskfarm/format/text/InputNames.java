@@ -47,8 +47,16 @@ public final class InputNames {
 
   /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
-      Set.of(
-          ".lnk", ".xlk", ".wbk", ".crdownload", ".part", ".partial", ".download", ".opdownload");
+      Set.of(".lnk", ".xlk", ".wbk", ".crdownload", ".opdownload");
+
+  /**
+   * Browsers add these to a file's own ending. After a bare number, as Dask has them, they are
+   * data.
+   */
+  private static final Set<String> UNFINISHED_EXTENSIONS = Set.of(".part", ".partial", ".download");
+
+  private static final Pattern TWO_EXTENSIONS =
+      Pattern.compile("(?s).*\\.(?!\\d+\\.)[^.]+\\.[^.]+");
 
   /** Delta's and Hudi's. Such a table's folder also holds the rows that have been replaced. */
   private static final List<String> TABLE_LOGS = List.of("/_delta_log/", "/.hoodie/");
@@ -76,7 +84,11 @@ public final class InputNames {
         || (colon && STREAM.matcher(name).matches())) {
       return Kind.LITTER;
     }
-    boolean hidden = name.startsWith("_") || name.startsWith(".");
+    boolean hidden =
+        name.startsWith("_")
+            || name.startsWith(".")
+            || (UNFINISHED_EXTENSIONS.contains(extension)
+                && TWO_EXTENSIONS.matcher(name).matches());
     return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
   }
 

@@ -2,6 +2,8 @@ package org.deskfarm.format.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +28,11 @@ class InputNamesTest {
   })
   void tellsDataFromWhatLiesBesideIt(String name, InputNames.Kind kind) {
     assertThat(InputNames.kindOf(name)).isEqualTo(kind);
+  }
+
+  @Test
+  void numberedPartsAreDataAndHalfADownloadIsNot() {
+    assertThat(List.of("0.part", "claims.17.part", "may.partial")).allMatch(InputNames::isInput);
+    assertThat(List.of("may.csv.part", "may.7z.download")).noneMatch(InputNames::isInput);
   }
 }
