@@ -11,6 +11,7 @@ more fields than a mapper's.
 **Test.** `HadoopCompatibilityTest.aCombinerThatChangesNothingChangesNoPartAndNoLine` and
 `aCombinerMayWriteAsItsReducerDoes`. Both failed on the old code.
 
-**Cost.** None known.
+**Cost.** It caused two bugs, since fixed: [one with separators](combiner_value_split_at_input_separator.md) and
+[one with key fields](combiner_ignores_reduce_key_fields.md).
 
 If a key has fewer fields than `--key-fields`, a value that the combiner adds still can't be told from a key's field.

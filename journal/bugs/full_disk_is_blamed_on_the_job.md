@@ -6,9 +6,9 @@ job failed after five attempts.
 **Cause.** Anything thrown inside a task was the program's fault.
 
 **Fix.** A worker loads zstd before the task, and a failure is the PC's. So is any failure whose message or log has the
-system's words for a full disk, which covers scripts and other libraries.
+system's words for a full disk, which covers scripts and other libraries, [if the disk bears them out](script_words_are_taken_for_full_disk.md).
 
-**Test.** `WorkersTest.aFullDiskIsBlamedOnThePcWhoeverMeetsIt`, which failed on the old code, and
+**Test.** `FullDiskTest.aFullDiskIsBlamedOnThePcWhoeverMeetsIt`, whose first form failed on the old code, and
 `CrampedPcsIT.aTaskThatHasNoRoomForItsLibrariesIsNotTheJobsFault`.
 
 **Cost.** A job that itself fills every disk fails after 20 tries of a task, not 4.

@@ -28,6 +28,10 @@ final class ShuffledLines {
 
   private final int keyField;
   private final int valueField;
+  private final boolean combinerHasTwoForms;
+
+  /** Whether a key has been seen that would be cut if it were split as a reducer's line. */
+  private volatile boolean keysHoldReducersSeparator;
 
   ShuffledLines(StreamingSettings settings) {
     this.settings = settings;
@@ -38,6 +42,9 @@ final class ShuffledLines {
             .toList();
     keyField = sortFields.size();
     valueField = keyField + 1;
+    combinerHasTwoForms =
+        !settings.combiner.isEmpty()
+            && !settings.combinerAsFed.fields().isLike(settings.combinerAsReducer.fields());
   }
 
   Layout layout() {
@@ -52,24 +59,39 @@ final class ShuffledLines {
     return (line, start, end) -> emitter.split(settings.mapOutput, line, start, end);
   }
 
-  /** Takes a combiner's lines. One that fits none of its forms is split as a mapper's. */
+  /**
+   * Takes a combiner's lines. Of its two forms the one with the shorter key counts, since a value
+   * may hold either separator. But where keys hold the reducer's, it can't be trusted to end one,
+   * and the form that was fed goes first. A line that fits neither is split as a mapper's.
+   */
   LineSplitter.Receiver fromCombiner(RecordSink sink) {
     var emitter = new Emitter(sink);
+    boolean fedFirst = !combinerHasTwoForms || keysHoldReducersSeparator;
     return (line, start, end) -> {
-      for (KeyValueSplit form : settings.combinerOutput) {
-        int keyEnd = form.keyEnd(line, start, end);
-        if (keyEnd == end && form.hasValue()) {
-          // A key with too few fields was fed with a separator after it, which is not its own.
-          keyEnd = form.fields().beforeTrailingSeparator(line, start, end);
-        }
-        if (keyEnd < end) {
-          int valueStart = form.fields().after(keyEnd, end);
-          emitter.emit(line, start, keyEnd, line, valueStart, end, valueStart < end);
-          return;
+      KeyValueSplit form = settings.combinerAsFed;
+      int keyEnd = combinedKeyEnd(form, line, start, end);
+      if (keyEnd == end || !fedFirst) {
+        int otherEnd = combinedKeyEnd(settings.combinerAsReducer, line, start, end);
+        if (otherEnd < keyEnd) {
+          form = settings.combinerAsReducer;
+          keyEnd = otherEnd;
         }
       }
-      emitter.split(settings.mapOutput, line, start, end);
+      if (keyEnd < end) {
+        int valueStart = form.fields().after(keyEnd, end);
+        emitter.emit(line, start, keyEnd, line, valueStart, end, valueStart < end);
+      } else {
+        emitter.split(settings.mapOutput, line, start, end);
+      }
     };
+  }
+
+  /** A key with too few fields was fed with a separator after it, which is not its own. */
+  private static int combinedKeyEnd(KeyValueSplit form, byte[] line, int start, int end) {
+    int keyEnd = form.keyEnd(line, start, end);
+    return keyEnd == end && form.hasValue()
+        ? form.fields().beforeTrailingSeparator(line, start, end)
+        : keyEnd;
   }
 
   Aggregate.Pairs pairsInto(RecordSink sink) {
@@ -142,6 +164,11 @@ final class ShuffledLines {
         int valueEnd,
         boolean separated)
         throws IOException {
+      if (combinerHasTwoForms
+          && !keysHoldReducersSeparator
+          && settings.combinerAsReducer.keyEnd(key, keyStart, keyEnd) < keyEnd) {
+        keysHoldReducersSeparator = true;
+      }
       for (int field = 0; field < sortKeys.length; field++) {
         SortKey sortKey = sortKeys[field];
         sortKey.set(key, keyStart, keyEnd);

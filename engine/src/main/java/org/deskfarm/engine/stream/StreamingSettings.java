@@ -37,8 +37,10 @@ public final class StreamingSettings {
   final MapperFormat mapInput;
   final KeyValueSplit mapOutput;
 
-  /** How a combiner's lines may be split: the first that fits counts. */
-  final List<KeyValueSplit> combinerOutput;
+  /** The two forms that a combiner may write in. */
+  final KeyValueSplit combinerAsFed;
+
+  final KeyValueSplit combinerAsReducer;
 
   final KeyValueSplit reduceOutput;
   final boolean reducerReadsValues;
@@ -110,7 +112,10 @@ public final class StreamingSettings {
     reduceOutput = split("reduce");
     reducerReadsValues = !given.is("stream.reduce.input", "keyonlytext");
     reduceInputSeparator = given.separator("stream.reduce.input.field.separator").getBytes(UTF_8);
-    combinerOutput = combinerOutput();
+    var fed = new Fields(given.separator("stream.reduce.input.field.separator"));
+    combinerAsFed = combinerForm(fed, reducerReadsValues, 1);
+    combinerAsReducer =
+        combinerForm(reduceOutput.fields(), reduceOutput.hasValue(), reduceOutput.keyFields());
     plainOutput = given.flag(PLAIN_OUTPUT, false);
     outputSeparator = given.separator(HadoopNames.OUTPUT_SEPARATOR).getBytes(UTF_8);
     keyFields = new Fields(given.separator(HadoopNames.KEY_FIELD_SEPARATOR));
@@ -186,21 +191,18 @@ public final class StreamingSettings {
   }
 
   /**
-   * A combiner writes as it was fed, or as a reducer writes. Either way its key has no more fields
-   * than a mapper's: were a value part of it, that value would choose the partition.
+   * A combiner's key has no more fields than a mapper's, nor than were given for a reducer's: were
+   * a value part of it, that value would choose the partition.
+   *
+   * @param otherwise the key's fields if the separator is not the mapper's
    */
-  private List<KeyValueSplit> combinerOutput() {
+  private KeyValueSplit combinerForm(Fields fields, boolean hasValue, int otherwise) {
     int mapped = mapOutput.hasValue() ? mapOutput.keyFields() : 1;
-    var fed = new Fields(given.separator("stream.reduce.input.field.separator"));
-    Fields written = reduceOutput.fields();
-    return List.of(
-        new KeyValueSplit(fed, fed.isLike(mapOutput.fields()) ? mapped : 1, reducerReadsValues),
-        new KeyValueSplit(
-            written,
-            written.isLike(mapOutput.fields())
-                ? mapped
-                : Math.min(mapped, reduceOutput.keyFields()),
-            reduceOutput.hasValue()));
+    int count = fields.isLike(mapOutput.fields()) ? mapped : Math.min(mapped, otherwise);
+    if (given.has("stream.num.reduce.output.key.fields") && fields.isLike(reduceOutput.fields())) {
+      count = Math.min(count, reduceOutput.keyFields());
+    }
+    return new KeyValueSplit(fields, count, hasValue);
   }
 
   /** What the partitioner or the comparator takes for one key must reach one reducer process. */

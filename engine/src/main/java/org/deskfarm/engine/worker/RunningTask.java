@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.LogTail;
@@ -21,9 +21,6 @@ final class RunningTask {
   /** Inherited, so that what a job's own threads print reaches its log too. */
   private static final InheritableThreadLocal<@Nullable LogTail> LOG =
       new InheritableThreadLocal<>();
-
-  private static final Pattern FULL_DISK =
-      Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
 
   private final Workload workload;
   private final TaskContext context;
@@ -84,25 +81,8 @@ final class RunningTask {
       runOn(null);
       LOG.remove();
     }
-    blameFullDisk(result.setLog(log.text()));
+    FullDisk.blame(result.setLog(log.text()), Path.of(workload.getScratch()));
     return result.build();
-  }
-
-  /**
-   * A full disk reaches us through scripts, libraries and the job's code, each in a form of its
-   * own. They have in common only the system's words for it.
-   */
-  private static void blameFullDisk(TaskResult.Builder result) {
-    Blame blame = result.getFailure().getBlame();
-    String message = result.getFailure().getMessage();
-    if (result.hasFailure()
-        && (blame == Blame.PROGRAM || blame == Blame.INPUT)
-        && FULL_DISK.matcher(message + result.getLog()).find()) {
-      result
-          .getFailureBuilder()
-          .setBlame(Blame.HOST)
-          .setMessage("This PC's disk is full. " + message);
-    }
   }
 
   /** Printing recurses into each cause and runs the job's code, and must not cost the result. */

@@ -131,6 +131,28 @@ class HadoopCompatibilityTest {
     assertThat(String.join("", job.run(3))).isEqualTo("3\t\n");
   }
 
+  @ParameterizedTest
+  @CsvSource({"',', '\t'", "',', ';'", "'\t', ','"})
+  void aCombinersValueMayHoldTheSeparatorThatItWasFedWith(String fed, String written)
+      throws IOException {
+    job.input("k" + fed + "1\nk" + fed + "2\nk" + fed + "3\n")
+        .set("stream.map.output.field.separator", fed)
+        .set("stream.reduce.input.field.separator", fed)
+        .set("stream.reduce.output.field.separator", written);
+    job.combiner("awk -F '%s' '{print $1 \"%s\" $2 \"%s1\"}'".formatted(fed, written, fed));
+    job.reducer("awk -F '%s' '{n[$1] += $3} END {for (k in n) print k n[k]}'".formatted(fed));
+    assertThat(String.join("", job.run(3))).isEqualTo("k3\t\n");
+  }
+
+  @Test
+  void theReducersKeyFieldsShortenACombinersKey() throws IOException {
+    job.input("k\tx\t1\nk\tx\t2\nk\tx\t3\n")
+        .set("stream.num.map.output.key.fields", "2")
+        .set("stream.num.reduce.output.key.fields", "1");
+    job.combiner("awk '{print $1 \"\\t\" $3 \"\\t1\"}'").reducer("wc -l");
+    assertThat(String.join("", job.run(3))).isEqualTo("3\t\n");
+  }
+
   @Test
   void keyFieldBasedPartitionerWithNoOptionsHashesTheKeyAsAString() throws IOException {
     job.input("a\t1\nb\t2\n\u00e9\t3\n").set(HadoopNames.PARTITIONER, "KeyFieldBasedPartitioner");

@@ -291,8 +291,11 @@ class WorkersTest {
   }
 
   @Test
-  void aFullDiskIsBlamedOnThePcWhoeverMeetsIt() throws Exception {
-    assertBlames(run(script("/bin/echo row >/dev/full")), Blame.HOST, "disk is full");
+  void aScriptThatOnlyQuotesTheWordsForAFullDiskIsBlamedItself() throws Exception {
+    TaskResult result = run(script("echo bad line: No space left on device >&2; exit 1"));
+
+    assertThat(result.getFailure().getBlame()).isEqualTo(Blame.PROGRAM);
+    assertThat(result.getFailure().getMessage()).doesNotContain("disk is full");
   }
 
   @Test
