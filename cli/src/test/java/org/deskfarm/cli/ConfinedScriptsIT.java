@@ -1,0 +1,93 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.deskfarm.net.PeerConfig;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scripts on PCs that confine their jobs. */
+final class ConfinedScriptsIT {
+  @TempDir Path folder;
+  private Rollout office;
+
+  @BeforeEach
+  void start() throws Exception {
+    office = new Rollout(Deskfarm.LAUNCHER, folder);
+    office.found("a");
+    assumeTrue(
+        Files.readString(folder.resolve("a").resolve(PeerConfig.FILE)).contains("jobs = true"));
+    String token = office.invite("--uses=2");
+    office.add("b", token, "--laptop");
+    office.add("c", token, "--laptop");
+    office.awaitPresent(3);
+    office.ok("put", Samples.text(folder.resolve("in"), "a\n"), "/in");
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    office.close();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "long_tmpdir_breaks_python_sockets",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "On a confined PC, TMPDIR is too long for a socket, so Python's"
+              + " `multiprocessing.Manager()` fails.",
+      failsWith = "path too long",
+      seconds = 120)
+  void aScriptCanMakeASocketInItsTemporaryFolder() throws Exception {
+    Samples.text(
+        folder.resolve("map.py"),
+        "import multiprocessing, sys\nsys.stdin.read()\nmultiprocessing.Manager().shutdown()\n");
+
+    office.ok(
+        "stream",
+        "--files=map.py",
+        "--mapper=python3 map.py",
+        "--reducers=0",
+        "--input=/in",
+        "--output=/out");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "confined_jobs_share_shared_memory",
+      rank = Rank.SECURITY,
+      summary = "On a confined PC, one user's job can read what another's left in /dev/shm.",
+      failsWith = "not to contain.*private",
+      seconds = 120)
+  void aJobCannotReadWhatAnotherUsersLeftInSharedMemory() throws Exception {
+    Path left = Path.of("/dev/shm").resolve(folder.getFileName());
+    office.ok("user", "add", "bob");
+    try {
+      office.run(
+          "stream",
+          "--mapper=sh -c 'cat; echo private >%s'".formatted(left),
+          "--reducers=0",
+          "--input=/in",
+          "--output=/first");
+
+      office.ok(
+          "--profile=bob.profile",
+          "stream",
+          "--mapper=sh -c 'cat - %s; true'".formatted(left),
+          "--reducers=0",
+          "--input=/in",
+          "--output=/second");
+
+      assertThat(office.ok("cat", "/second").out()).doesNotContain("private");
+    } finally {
+      Files.deleteIfExists(left);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.deskfarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** Scripts that do ordinary things with their files and their input. */
+final class OrdinaryScriptsIT extends OnOneFarm {
+  @Test
+  @KnownBug(
+      slug = "copy_of_shipped_folder_is_read_only",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Unless the peer runs as root, a script can't write in its own `cp -rL` copy of a shipped"
+              + " folder.",
+      failsWith = "dr-")
+  void aScriptsCopyOfAShippedFolderIsWritable() throws Exception {
+    write("model/rates", "1\n");
+
+    mapOneLine(
+            "copy",
+            "--files=model",
+            "--mapper=sh -c 'cat >/dev/null; cp -rL model run; stat -c %A run'")
+        .expect(0);
+
+    assertThat(farm.lines("/copy.out").getFirst()).startsWith("drw");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "reading_shipped_sqlite_fails_job",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A job fails if it only reads a shipped SQLite file of over 16 MiB that is in WAL mode.",
+      failsWith = "Something was written",
+      seconds = 120)
+  void aLargeShippedDatabaseCanBeRead() throws Exception {
+    write(
+        "make.py",
+        """
+        import sqlite3
+        base = sqlite3.connect("rates.db")
+        base.executescript("pragma journal_mode = wal; create table rates as select zeroblob(20000000)")
+        base.close()
+        """);
+    write(
+        "read.py",
+        """
+        import sqlite3, sys
+        sys.stdin.read()
+        print(*sqlite3.connect("rates.db").execute("select count(*) from rates").fetchone())
+        """);
+    bash("python3 make.py").expect(0);
+
+    mapOneLine("base", "--files=rates.db,read.py", "--mapper=python3 read.py").expect(0);
+
+    assertThat(farm.lines("/base.out")).map(String::strip).containsExactly("1");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "script_words_are_taken_for_full_disk",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "A script's own failure is reported as a full disk if its error quotes \"No space left on"
+              + " device\".",
+      failsWith = "disk is full",
+      seconds = 120)
+  void aQuotedErrorIsNotTakenForThePcs() throws Exception {
+    write("fail.sh", "echo 'bad log line: No space left on device' >&2; exit 1\n");
+
+    assertThat(mapOneLine("quote", "--files=fail.sh", "--mapper=sh fail.sh").expect(1).err())
+        .doesNotContain("disk is full");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "impure_map_missed_by_sample",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Under `--incremental`, a map that reads an outside table commits stale lines if the"
+              + " change touches only input that isn't sampled.",
+      failsWith = "old",
+      seconds = 120)
+  void aChangeOutsideThatTouchesOneSplitIsNotMissed() throws Exception {
+    write("rate", "old\n");
+    write(
+        "rate.sh",
+        "while read -r line; do case $line in *special) cat '%s/rate';; esac; done\n"
+            .formatted(folder));
+    farm.ok(
+        "put", write("days", "usual\n".repeat(20) + "special\n" + "usual\n".repeat(20)), "/days");
+    Object[] night = {
+      "stream",
+      "--files=rate.sh",
+      "--mapper=sh rate.sh",
+      "--reducer=cat",
+      "--lines-per-map=1",
+      "--input=/days",
+      "--output=/rated",
+      "--replace",
+      "--incremental=/rated.state"
+    };
+    farm.ok(night);
+    write("rate", "new\n");
+
+    farm.ok(night);
+
+    assertThat(farm.lines("/rated")).map(String::strip).containsExactly("new");
+  }
+
+  private static Deskfarm.Result mapOneLine(String name, String files, String mapper)
+      throws Exception {
+    farm.ok("put", write(name + ".in", "a\n"), "/" + name);
+    return farm.run(
+        "stream", files, mapper, "--reducers=0", "--input=/" + name, "--output=/" + name + ".out");
+  }
+}

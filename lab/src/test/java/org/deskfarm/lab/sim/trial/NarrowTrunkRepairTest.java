@@ -1,0 +1,48 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.deskfarm.format.wire.Fsck;
+import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+class NarrowTrunkRepairTest {
+  /**
+   * The seeds allow repair two minutes, and a rare one ends like this. The trunk needs about 90 s.
+   */
+  @Test
+  @KnownBug(
+      slug = "repair_unfinished_on_narrow_trunk",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Behind a narrow trunk, what was written during a fault can still lack its full"
+              + " protection two minutes after it.",
+      failsWith = "objects that lack protection")
+  void whatOneFloorTookAloneIsProtectedWithinTwoMinutes() {
+    var scene = new Scene(1, new Office.Plan(12, 2, 2, 40_000_000), 1);
+    List<Pc> farFloor = scene.office.pcs.subList(6, 12);
+    farFloor.forEach(pc -> pc.disk.full = true);
+    scene.office.runFor(5_000);
+    for (int file = 0; file < 15; file++) {
+      String name = "/day" + file;
+      scene.user.<Reply>await("a day is put", done -> scene.user.put(name, 15, done));
+    }
+
+    farFloor.forEach(pc -> pc.disk.full = false);
+    scene.office.runFor(120_000);
+
+    var fsck = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath("/"));
+    FsckReport report =
+        scene
+            .user
+            .<Reply>await("fsck answers", done -> scene.user.ask(fsck, done))
+            .getStore()
+            .getFsck();
+    assertThat(report.getUnprotected()).as("objects that lack protection").isZero();
+  }
+}
