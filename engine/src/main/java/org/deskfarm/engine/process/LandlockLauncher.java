@@ -1,11 +1,8 @@
 package org.deskfarm.engine.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 
 /** Starts processes in an enclosure, through a {@link LandlockStarter}. */
 record LandlockLauncher(Platform.Enclosure enclosure) implements Launcher {
@@ -36,6 +33,6 @@ record LandlockLauncher(Platform.Enclosure enclosure) implements Launcher {
   /** A user's name may not be fit for a folder. */
   @Override
   public Path partOf(Path writable, String user) {
-    return writable.resolve("user-" + UUID.nameUUIDFromBytes(user.getBytes(UTF_8)));
+    return writable.resolve(ShortNames.of(user));
   }
 }

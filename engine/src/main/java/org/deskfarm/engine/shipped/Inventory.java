@@ -138,12 +138,30 @@ public final class Inventory {
           entries
               .filter(each -> !written.containsKey(each) && !complete.containsKey(each))
               .toList();
+      if (path.equals(folder) && hasSharedDatabase()) {
+        for (Path each : added) {
+          if (!each.endsWith(PYTHON_CACHE) && !SharedDatabases.isLeftByReader(each)) {
+            return true;
+          }
+        }
+        return false;
+      }
       return added.isEmpty()
           ? !Files.getLastModifiedTime(path).equals(complete.get(path))
           : !added.equals(List.of(path.resolve(PYTHON_CACHE)));
     } catch (IOException | UncheckedIOException unreadable) {
       return true;
     }
+  }
+
+  /** Its readers change the time of the top folder, which then proves nothing. */
+  private boolean hasSharedDatabase() throws IOException {
+    for (Path file : written.keySet()) {
+      if (folder.equals(file.getParent()) && SharedDatabases.isOne(file)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean holds(Path path, Content content, boolean read) {

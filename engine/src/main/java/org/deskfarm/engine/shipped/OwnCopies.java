@@ -37,7 +37,7 @@ public final class OwnCopies implements AutoCloseable {
     try (Stream<Path> entries = Files.list(installed)) {
       for (Path entry : entries.toList()) {
         Path target = workingFolder.resolve(entry.getFileName());
-        if (Files.exists(target, NOFOLLOW_LINKS)) {
+        if (Files.exists(target, NOFOLLOW_LINKS) || SharedDatabases.isLeftByReader(entry)) {
           continue;
         }
         if (Files.isRegularFile(entry) && Files.size(entry) <= ShippedFiles.COPY_LIMIT) {

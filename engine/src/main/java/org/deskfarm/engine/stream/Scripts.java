@@ -12,6 +12,7 @@ import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
+import org.deskfarm.engine.process.ShortNames;
 import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -72,7 +73,7 @@ final class Scripts {
       input.flush();
       return input.lines();
     }
-    Path folder = Files.createTempDirectory(scratch, "script-");
+    Path folder = ShortNames.newFolder(scratch, "");
     try {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
       Path temporaryFolder = Files.createDirectory(folder.resolve("tmp"));

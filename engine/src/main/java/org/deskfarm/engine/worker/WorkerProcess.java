@@ -15,6 +15,7 @@ import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.engine.process.ShortNames;
 import org.deskfarm.format.wire.WorkerOrder;
 import org.deskfarm.format.wire.WorkerReport;
 import org.deskfarm.format.wire.Workload;
@@ -59,7 +60,7 @@ final class WorkerProcess {
 
   static WorkerProcess start(Launcher launcher, Path parentFolder, int tasks, long taskBytes)
       throws IOException {
-    Path folder = Files.createTempDirectory(Files.createDirectories(parentFolder), "worker-");
+    Path folder = ShortNames.newFolder(Files.createDirectories(parentFolder), "worker-");
     Link.Invitation invitation = null;
     try {
       Files.createDirectory(TaskJvm.workingFolder(folder));

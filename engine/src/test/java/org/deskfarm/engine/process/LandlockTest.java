@@ -90,6 +90,12 @@ class LandlockTest {
   }
 
   @Test
+  void aUsersPartLeavesRoomForTheNameOfASocket() {
+    assertThat(launcher.partOf(Path.of("scratch"), "a user with a long name").toString())
+        .matches("scratch/[0-9a-z]{1,12}");
+  }
+
+  @Test
   void partsThatWereMovedAndLinkedToAreClosedWhereTheyLieNow(@TempDir Path disk)
       throws IOException {
     for (String part : List.of("seat", "store/objects")) {
