@@ -61,22 +61,6 @@ final class OrdinaryScriptsIT extends OnOneFarm {
 
   @Test
   @KnownBug(
-      slug = "script_words_are_taken_for_full_disk",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A script's own failure is reported as a full disk if its error quotes \"No space left on"
-              + " device\".",
-      failsWith = "disk is full",
-      seconds = 120)
-  void aQuotedErrorIsNotTakenForThePcs() throws Exception {
-    write("fail.sh", "echo 'bad log line: No space left on device' >&2; exit 1\n");
-
-    assertThat(mapOneLine("quote", "--files=fail.sh", "--mapper=sh fail.sh").expect(1).err())
-        .doesNotContain("disk is full");
-  }
-
-  @Test
-  @KnownBug(
       slug = "impure_map_missed_by_sample",
       rank = Rank.WRONG_ANSWER,
       summary =

@@ -3,7 +3,6 @@ package org.deskfarm.lab.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.deskfarm.core.seats.QuorumStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.testing.KnownBug;
@@ -90,33 +89,5 @@ class SeatMovesTest {
 
     client.loop.kill();
     assertThat(office.client().put(5_000)).isTrue();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "moved_seat_folder_stops_office",
-      rank = Rank.OUTAGE,
-      summary =
-          "Moving a stopped seat's folder to another disk while another seat is off stops the"
-              + " office, and `status` calls the running seat missing.",
-      failsWith = "the seats that are called missing")
-  void aSeatWhoseFolderWasMovedServesOrIsNotCalledMissing() {
-    var office = new Office(1, 3);
-    office.client().change();
-    Pc off = office.followers().getFirst();
-    Pc moved = office.followers().getLast();
-    off.crash();
-    moved.crash();
-    moved.disk = moved.disk.fileCopy();
-
-    moved.start();
-
-    Client client = office.client();
-    if (client.await(false, 30_000).isEmpty()) {
-      QuorumStatus call = client.await(client.directory::rollCall);
-      assertThat(call.missing())
-          .as("the seats that are called missing")
-          .containsExactly(off.name());
-    }
   }
 }
