@@ -76,7 +76,7 @@ public final class Authorizer {
     changes = books.changes();
     level = books.level();
     policy = books.policy();
-    rollout = new Rollout(loop, log, sessionManager);
+    rollout = new Rollout(loop, log, sessionManager, books.catalogue().departures().members());
     sessionManager.announce(policy.current(), level.current());
     levelReviewAt = loop.now();
     departures = books.catalogue().departures();

@@ -9,6 +9,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 
 /**
@@ -26,10 +27,20 @@ final class Rollout {
   private final Map<String, Long> olderMembersSeenAt = new HashMap<>();
   private boolean olderWorks;
 
-  Rollout(Loop loop, Replica.Log log, SessionManager sessions) {
+  /**
+   * {@code logged} are the peers as the log has them. The last leader may be one that is napping.
+   */
+  Rollout(Loop loop, Replica.Log log, SessionManager sessions, Stream<PeerInfo> logged) {
     this.loop = loop;
     this.log = log;
     this.sessions = sessions;
+    List<String> members = members().toList();
+    logged
+        .filter(peer -> Releases.isOlder(peer.getRelease()))
+        .map(peer -> peer.getContact().getName())
+        .filter(name -> members.contains(name) && !name.equals(log.seating().getLeader().getName()))
+        .forEach(name -> olderMembersSeenAt.put(name, loop.now()));
+    olderWorks = !olderMembersSeenAt.isEmpty();
   }
 
   boolean mayWork(PeerInfo peer) {
@@ -38,8 +49,8 @@ final class Rollout {
 
   /** On a change, every peer's session is ended, so that its next one is screened afresh. */
   void review() {
-    Stream.concat(log.seating().getSeatsList().stream(), log.seating().getStandbysList().stream())
-        .map(member -> sessions.session(member.getName()))
+    members()
+        .map(sessions::session)
         .filter(Objects::nonNull)
         .forEach(
             member ->
@@ -53,5 +64,11 @@ final class Rollout {
         sessions.evict(session, "the other release now runs the tasks");
       }
     }
+  }
+
+  private Stream<String> members() {
+    return Stream.concat(
+            log.seating().getSeatsList().stream(), log.seating().getStandbysList().stream())
+        .map(Contact::getName);
   }
 }

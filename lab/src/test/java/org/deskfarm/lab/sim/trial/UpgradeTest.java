@@ -39,6 +39,9 @@ class UpgradeTest {
     scene.awaitWinners(job, false, 3);
 
     Runnable wake = scene.office.pcs.getLast().sleep(false);
+    Pc leader = scene.office.leader();
+    leader.crash();
+    leader.start();
     scene.office.runFor(90_000);
     wake.run();
 
