@@ -27,8 +27,9 @@ final class Numbers {
   private static final int GROUP = 3;
   private static final int NO_BYTE = 0x100;
 
-  /** These may be an id, whose zeros matter, and a script can read them as they are. */
-  private static final Pattern PADDED_DIGITS = Pattern.compile(" *\\+?\\d+ *");
+  /** Padded digits, whose zeros may matter; an area code; and a telephone number. */
+  private static final Pattern MAYBE_ID =
+      Pattern.compile(" *(\\+?\\d+|\\(0\\d+\\)|\\+\\d{1,3}(\\h\\d{3}){3,}) *");
 
   static {
     Arrays.setAll(TENS, power -> Math.powExact(10L, power));
@@ -152,9 +153,7 @@ final class Numbers {
     } else if (scan(text) == NOT_PLAIN) {
       var written = new String(text.toByteArray(), UTF_8);
       BigDecimal value =
-          PADDED_DIGITS.matcher(written).matches()
-              ? null
-              : SpelledNumber.valueOf(written, declaredMark);
+          MAYBE_ID.matcher(written).matches() ? null : SpelledNumber.valueOf(written, declaredMark);
       return value == null ? null : Text.of(value.toPlainString());
     }
     int length = 0;

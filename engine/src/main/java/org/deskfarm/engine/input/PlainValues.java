@@ -22,6 +22,8 @@ final class PlainValues {
   }
 
   private static final Pattern NAME_OF_DATE = Pattern.compile("(?i)date|datum|(\\b|_)dt(\\b|_)");
+  private static final Pattern SEPARATED_DATE =
+      Pattern.compile("\\h*\\d{1,4}[-/](\\d\\d?|\\p{L}{3})[-/]\\d{1,4}([ T].*)?");
 
   private final RowReader row;
   private final boolean hasDecimalMark;
@@ -54,7 +56,7 @@ final class PlainValues {
   Text get(int place) {
     Text value = row.field(place);
     Text plain = dated[place] == Dated.NONE ? null : row.dates.respell(columns[place], value);
-    if (plain == null && dated[place] == Dated.ALL && hasFigure(value)) {
+    if (plain == null && dated[place] == Dated.ALL && hasFigure(value.toString())) {
       throw doubt(place, value, "is not a date, though its column seems to hold dates");
     } else if (plain != null && dated[place] == Dated.UNKNOWN) {
       throw doubt(place, value, "may be a date or a number");
@@ -73,29 +75,28 @@ final class PlainValues {
 
   /** Whichever rows come first, a column is either rewritten whole, or not at all, or refused. */
   private Dated judged(int place) {
-    List<String> figures =
+    List<String> filled =
         row.header.sample().stream()
             .map(values -> place < values.size() ? values.get(place) : "")
-            .filter(value -> hasFigure(Text.of(value)))
+            .filter(value -> !HeaderCheck.isNull(value) && !value.matches("[0.,]+"))
             .toList();
+    List<String> figures = filled.stream().filter(PlainValues::hasFigure).toList();
     long dates = figures.stream().filter(row.dates::isGiven).count();
     boolean named = NAME_OF_DATE.matcher(row.columnNames().get(place)).find();
     if (figures.isEmpty()) {
       return named ? Dated.ALL : Dated.UNKNOWN;
+    } else if (named && dates > 0) {
+      return Dated.ALL;
+    } else if (2 * dates <= figures.size()) {
+      return Dated.NONE;
     }
-    return 2 * dates > figures.size() || (named && dates > 0) ? Dated.ALL : Dated.NONE;
+    // Among words, a few digits may as well be a code.
+    return 2 * dates > filled.size() ? Dated.ALL : Dated.UNKNOWN;
   }
 
-  /** Zeros stand for no date, and a word or a date with separators can't be taken for one. */
-  private static boolean hasFigure(Text value) {
-    boolean figure = false;
-    for (int i = 0; i < value.length(); i++) {
-      byte next = value.byteAt(i);
-      if (next >= 'A' || next < 0 || (i > 0 && (next == '-' || next == '/'))) {
-        return false;
-      }
-      figure |= next > '0' && next <= '9';
-    }
-    return figure;
+  /** Of a number or a code. Zeros, a word or a date with separators may stand among dates. */
+  private static boolean hasFigure(String value) {
+    return value.chars().anyMatch(c -> c > '0' && c <= '9')
+        && !SEPARATED_DATE.matcher(value).matches();
   }
 }

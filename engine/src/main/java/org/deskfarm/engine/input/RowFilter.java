@@ -3,8 +3,10 @@ package org.deskfarm.engine.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.table.Cells;
@@ -32,7 +34,10 @@ final class RowFilter {
       Pattern.compile(
           "(?=[TGS])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe)?|totaal) ?:?");
 
-  /** How each of those begins, and Excel's {@code sep=}. */
+  /** An accountant's zero, a currency sign, or a spreadsheet's error. */
+  private static final Pattern NO_FIGURE = Pattern.compile("[\\p{Sc}\\p{Pd}\\h]+|#[A-Z/0]+[!?]?");
+
+  /** How each label of a total begins, and Excel's {@code sep=}. */
   private static final List<byte[]> OPENINGS =
       List.of("tota", "grand t", "sub", "sum", "gesamt", "sep=").stream()
           .map(opening -> opening.getBytes(UTF_8))
@@ -167,7 +172,9 @@ final class RowFilter {
     boolean note = false;
     byte[] inQuotes = null;
     for (byte[] prefix : prefixes) {
-      boolean behind = has(prefix, text);
+      // A prefix that ends with the delimiter is a whole value, and in quotes no value ends there.
+      boolean whole = prefix[prefix.length - 1] == splitter.dialect.delimiter();
+      boolean behind = has(prefix, text) && !(whole && quotes > 0);
       // A writer may put #1 in quotes just so that it isn't taken for a comment.
       boolean mark = quotes > 0 && prefix[0] > 0 && !Character.isLetterOrDigit(prefix[0]);
       note |= has(prefix, window.start) || (behind && !mark);
@@ -258,23 +265,32 @@ final class RowFilter {
       return true;
     }
     List<String> values = Header.values(splitter);
-    List<String> rest =
-        values.stream().skip(field + 1).filter(other -> !HeaderCheck.isNull(other)).toList();
     if (TOTAL.matcher(values.get(field)).matches()
-        && !rest.isEmpty()
-        && rest.stream().allMatch(HeaderCheck::isFigure)
         && !Allowance.TOTALS.isIn(options)
-        && !values.get(field).equals(name(field))) {
-      String written = written();
-      String label = values.get(field);
+        && !values.get(field).equals(name(field))
+        && values.stream().skip(field + 1).anyMatch(HeaderCheck::isFigure)
+        && IntStream.range(field + 1, values.size()).allMatch(c -> fitsTotal(c, values.get(c)))) {
+      // With its delimiter, the label Total isn't the start of "Total loss".
+      Window window = splitter.window;
+      var prefix =
+          new String(window.bytes, window.start, splitter.start(field + 1) - window.start, UTF_8);
       throw new BadRecordException(
-          "the row looks like a total of other rows; leave it out with --skip-prefix '%s', or give --allow totals if it is data"
-              .formatted(
-                  field == 0
-                      ? label
-                      : written.substring(0, written.indexOf(label) + label.length())));
+          "the row looks like a total of other rows; leave it out with --skip-prefix '%s'%s, or give --allow totals if it is data"
+              .formatted(prefix, prefix.endsWith("\t") ? " (which ends with a tab)" : ""));
     }
     return false;
+  }
+
+  /** A figure, what stands in for one, a currency, or what all of the first rows have there. */
+  private boolean fitsTotal(int column, String other) {
+    List<List<String>> sample = header.sample();
+    return HeaderCheck.isFigure(other)
+        || HeaderCheck.isNull(other)
+        || NO_FIGURE.matcher(other).matches()
+        || Currency.availableCurrencies().map(Currency::getCurrencyCode).anyMatch(other::equals)
+        || (sample.size() > 1
+            && sample.stream()
+                .allMatch(row -> column < row.size() && row.get(column).equals(other)));
   }
 
   private boolean isHeader() {

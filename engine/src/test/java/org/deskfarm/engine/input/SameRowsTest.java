@@ -18,6 +18,8 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,9 @@ class SameRowsTest {
         "sep=,,|left out",
         "Total,550,|total of other rows",
         "\"Grand total\",\"1,550.00\",|total of other rows",
+        "Total,550, $-   |total of other rows",
+        "Total,550,EUR|total of other rows",
+        "Total,550,roof and gutters of the hall|total of other rows",
         ",Total,550|total of other rows",
         "id,paid,note|repeats the header",
         "claim,note,paid|repeats the header",
@@ -84,6 +89,7 @@ class SameRowsTest {
         "070524,0\n070524,120500",
         "070524,0\n070524,987654",
         "070524,5\n999999,120500",
+        "070524,AB0001\n070524,120501",
         "Ames,Ann\t\nBell,Bo\tfraud",
         "A;12,50\nB;7",
         "A,1\n;;"
@@ -105,6 +111,51 @@ class SameRowsTest {
     }
 
     assertThat(answers).hasSizeLessThan(2).allMatch(answer -> answer.size() == rows.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AB0001", "1500-", "£300", "GLASS", "12-34-56"})
+  void digitsAmongCodesAreNoDate(String code) throws IOException {
+    String file = "a,b\n120501,070524\n" + (code + ",070524\n").repeat(2);
+    var options = options().setDateFormat("ddMMyy");
+    try {
+      assertThat(Records.plainRows(options.build(), Records.fetched("/a", file)))
+          .startsWith("120501|2024-05-07");
+    } catch (TaskException | BadRecordException refusal) {
+      assertThat(refusal).hasMessageContaining("--date-columns");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Total,", "\"Total\",", "Total ,", " Total,"})
+  void theAdviceForATotalLeavesOutNothingElse(String label) throws IOException {
+    assertSettled(
+        "a,b\nTotal loss,1\n\"Total, by fire\",2\n" + label + "3\n",
+        options(),
+        "--skip-prefix '" + label + "'",
+        options().addSkipPrefixes(label),
+        "Total loss|1",
+        "Total, by fire|2");
+  }
+
+  @Test
+  void aTelephoneNumberIsNoAmount() throws IOException {
+    Source file = Records.fetched("/a", "a,b\n(030),(30)\n+44 207 946 095,1 250\n");
+
+    assertThat(Records.plainRows(options().setDecimalMark(".").build(), file))
+        .containsExactly("(030)|-30", "+44 207 946 095|1250");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "open_range_becomes_negative",
+      rank = Rank.WRONG_ANSWER,
+      summary = "Under `--decimal-mark`, `2024-` among ranges of years reaches a script as -2024.",
+      failsWith = "-2024")
+  void anOpenRangeOfYearsIsNoAmount() throws IOException {
+    Source file = Records.fetched("/a", "years,paid\n2015-2019,1\n2019-2023,2\n2024-,3\n");
+
+    assertThat(Records.plainRows(options().setDecimalMark(".").build(), file)).endsWith("2024-|3");
   }
 
   @Test
