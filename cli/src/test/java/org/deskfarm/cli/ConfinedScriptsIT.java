@@ -37,14 +37,6 @@ final class ConfinedScriptsIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "long_tmpdir_breaks_python_sockets",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "On a confined PC, TMPDIR is too long for a socket, so Python's"
-              + " `multiprocessing.Manager()` fails.",
-      failsWith = "path too long",
-      seconds = 120)
   void aScriptCanMakeASocketInItsTemporaryFolder() throws Exception {
     Samples.text(
         folder.resolve("map.py"),

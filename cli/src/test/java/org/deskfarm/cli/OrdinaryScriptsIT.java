@@ -29,13 +29,6 @@ final class OrdinaryScriptsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "reading_shipped_sqlite_fails_job",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A job fails if it only reads a shipped SQLite file of over 16 MiB that is in WAL mode.",
-      failsWith = "Something was written",
-      seconds = 120)
   void aLargeShippedDatabaseCanBeRead() throws Exception {
     write(
         "make.py",

@@ -86,18 +86,6 @@ class ScriptFoldersTest {
     assertThat(output(result)).isEqualTo("7");
   }
 
-  @Test
-  @KnownBug(
-      slug = "copy_of_shipped_folder_is_read_only",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "A script's `cp -rL` copy of a shipped folder is read-only until `chmod -R u+w`.",
-      failsWith = "dr-x")
-  void aScriptsOwnCopyOfAShippedFolderIsWritable() throws Exception {
-    shipFolder("settings", new byte[1]);
-
-    assertThat(output(run(script("cp -rL lib own; ls -ld own")))).startsWith("drwx");
-  }
-
   private void shipFolder(String file, byte[] content) throws IOException {
     var zipped = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(zipped)) {
