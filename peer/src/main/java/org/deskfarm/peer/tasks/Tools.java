@@ -39,8 +39,8 @@ public record Tools(
     return sealedPart(scratch).resolve(kind + "-" + FOLDERS.incrementAndGet());
   }
 
-  /** The same in the part that is this user's alone. */
+  /** The same in the part that is this user's alone. It is short, since TMPDIR lies under it. */
   Path newAttemptFolder(String user) {
-    return workers.partOf(scratch, user).resolve("attempt-" + FOLDERS.incrementAndGet());
+    return workers.partOf(scratch, user).resolve("a" + FOLDERS.incrementAndGet());
   }
 }
