@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -24,11 +25,15 @@ final class PlainValues {
   private static final Pattern NAME_OF_DATE = Pattern.compile("(?i)date|datum|(\\b|_)dt(\\b|_)");
   private static final Pattern SEPARATED_DATE =
       Pattern.compile("\\h*\\d{1,4}[-/](\\d\\d?|\\p{L}{3})[-/]\\d{1,4}([ T].*)?");
+  private static final Pattern RANGE = Pattern.compile("\\d+-\\d+");
 
   private final RowReader row;
   private final boolean hasDecimalMark;
   private final Dated[] dated;
   private final Column[] columns;
+
+  /** Among ranges, 2024- is an open one, and no amount with its minus behind. */
+  private final boolean[] hasRanges;
 
   PlainValues(RowReader row) {
     this.row = row;
@@ -37,7 +42,9 @@ final class PlainValues {
     List<String> named = format.isEmpty() ? List.of() : row.options.getDateColumnsList();
     dated = new Dated[row.fieldCount()];
     columns = new Column[row.fieldCount()];
+    hasRanges = new boolean[row.fieldCount()];
     for (int place = 0; place < columns.length; place++) {
+      hasRanges[place] = hasDecimalMark && firstValues(place).anyMatch(RANGE.asMatchPredicate());
       if (format.isEmpty() || !named.isEmpty()) {
         dated[place] = Dated.NONE;
       } else if (format.matches("(?!.*MMM)[yuMdDHkmsS]+")) {
@@ -60,10 +67,21 @@ final class PlainValues {
       throw doubt(place, value, "is not a date, though its column seems to hold dates");
     } else if (plain != null && dated[place] == Dated.UNKNOWN) {
       throw doubt(place, value, "may be a date or a number");
-    } else if (plain == null && hasDecimalMark) {
+    } else if (plain == null && hasDecimalMark && !(hasRanges[place] && isOpenRange(value))) {
       plain = row.numbers.respell(value);
     }
     return plain != null ? plain : value;
+  }
+
+  private static boolean isOpenRange(Text value) {
+    return value.length() > 0
+        && value.byteAt(value.length() - 1) == '-'
+        && value.toString().matches("\\d+-");
+  }
+
+  private Stream<String> firstValues(int place) {
+    return row.header.sample().stream()
+        .map(values -> place < values.size() ? values.get(place) : "");
   }
 
   private BadRecordException doubt(int place, Text value, String problem) {
@@ -76,8 +94,7 @@ final class PlainValues {
   /** Whichever rows come first, a column is either rewritten whole, or not at all, or refused. */
   private Dated judged(int place) {
     List<String> filled =
-        row.header.sample().stream()
-            .map(values -> place < values.size() ? values.get(place) : "")
+        firstValues(place)
             .filter(value -> !HeaderCheck.isNull(value) && !value.matches("[0.,]+"))
             .toList();
     List<String> figures = filled.stream().filter(PlainValues::hasFigure).toList();

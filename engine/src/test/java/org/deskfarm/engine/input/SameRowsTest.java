@@ -147,15 +147,26 @@ class SameRowsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "open_range_becomes_negative",
-      rank = Rank.WRONG_ANSWER,
-      summary = "Under `--decimal-mark`, `2024-` among ranges of years reaches a script as -2024.",
-      failsWith = "-2024")
   void anOpenRangeOfYearsIsNoAmount() throws IOException {
     Source file = Records.fetched("/a", "years,paid\n2015-2019,1\n2019-2023,2\n2024-,3\n");
 
     assertThat(Records.plainRows(options().setDecimalMark(".").build(), file)).endsWith("2024-|3");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "open_range_becomes_negative",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Under `--decimal-mark`, the open range `2024-` reaches a script as -2024 if no closed"
+              + " range is in its column's first rows.",
+      failsWith = "-2024")
+  void anOpenRangeIsNoAmountThoughTheClosedOnesComeLate() throws IOException {
+    String file = "years,paid\n" + "2024-,1\n".repeat(100) + "2019-2023,2\n";
+
+    assertThat(
+            Records.plainRows(options().setDecimalMark(".").build(), Records.fetched("/a", file)))
+        .startsWith("2024-|1");
   }
 
   @Test
