@@ -13,6 +13,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.text.Misfits;
+import org.deskfarm.format.text.OptionsInForce;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
@@ -96,6 +98,45 @@ class NamedOutputTest {
   @Test
   void linesOfTwoKindsAreRefused() {
     assertThatThrownBy(() -> read(2, "a,1", "b\t2")).hasMessageContaining("no one delimiter");
+  }
+
+  @Test
+  void aShortLineAmongTabsIsRefusedUntilTheDelimiterIsGiven() throws IOException {
+    var told = TextOptions.newBuilder().setDelimiter("\t").setShortRows(true).build();
+    for (String mark : List.of(", ", ",", ";")) {
+      List<String> lines = List.of("a" + mark + "b\t5", "c" + mark + "d\t6", "e" + mark + "f");
+      Source[] parts = written(2, lines, true);
+
+      assertThatThrownBy(() -> Records.plainRows(DEFAULTS, parts))
+          .hasMessageContaining("--delimiter");
+      assertThat(Records.plainRows(told, parts))
+          .containsExactly("a" + mark + "b|5", "c" + mark + "d|6", "e" + mark + "f|");
+    }
+  }
+
+  @Test
+  void aLineThatHeldATabLeavesNoneOnTheOthers() throws IOException {
+    assertThat(read(3, "a,b,c\t", "d,e\tf,g", "h,i,\"j\"\t"))
+        .containsExactly("a|b|c", "d|e\tf|g", "h|i|j");
+    assertThat(read(1, "a\t", "b\tc")).containsExactly("a", "b\tc");
+  }
+
+  @Test
+  void aDelimiterThatMayBeForOtherFilesDoesNotResplitAnOutput() {
+    var misfits = new Misfits(2, true);
+    byte[] line = "Ames, Ann\t5\n".getBytes(UTF_8);
+    misfits.feed(line, 0, line.length);
+    var task = TaskOutput.newBuilder().setMisfits(misfits.finish()).build();
+    var plain = Manifest.newBuilder().setSize(line.length).build();
+    var output =
+        plain.toBuilder().setReading(Misfits.reading(List.of("a", "b"), List.of(task))).build();
+    var commas = TextOptions.newBuilder().setDelimiter(",").build();
+    var tabs = TextOptions.newBuilder().setDelimiter("\t").build();
+
+    assertThat(OptionsInForce.unused(commas, List.of(plain, output).iterator())).contains("put");
+    assertThat(OptionsInForce.unused(commas, List.of(output, plain).iterator())).contains("put");
+    assertThat(OptionsInForce.unused(commas, List.of(output, output).iterator())).isNull();
+    assertThat(OptionsInForce.unused(tabs, List.of(output, plain).iterator())).isNull();
   }
 
   private String field(boolean csv) {

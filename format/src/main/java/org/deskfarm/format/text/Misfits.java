@@ -17,10 +17,13 @@ public final class Misfits {
 
   private static final int COMMAS = 1;
 
+  /** The ways of commas, semicolons and bars. */
+  private static final int PUNCTUATION = 0b1110;
+
   /** Tabs again, with quotes as ordinary characters. */
   private static final int BARE = DELIMITERS.length();
 
-  /** The same ways follow again, for lines that all end with the tab that Streaming adds. */
+  /** The same ways follow again, without the tab that Streaming adds to a line that has none. */
   private static final int WAYS = BARE + 1;
 
   private static final int SOME_LINE_LACKS_TAB = 1 << (2 * WAYS);
@@ -28,10 +31,23 @@ public final class Misfits {
   /** A space follows a comma that would be a delimiter. */
   private static final int SPACED = SOME_LINE_LACKS_TAB << 1;
 
+  private static final int SOME_LINE_ENDS_OTHERWISE = SPACED << 1;
+
+  /**
+   * From this bit on, by way of punctuation: a row has tabs enough, outside quotes, to split it.
+   */
+  private static final int TABBED = 2 * WAYS + 3;
+
+  /** Each of those bits has a twin so much higher, which says that a second row has too. */
+  private static final int AGAIN = 3;
+
+  private static final int TABBED_ONCE = (PUNCTUATION | PUNCTUATION << WAYS) << TABBED;
+
   private final int columns;
   private final List<Way> fitting = new ArrayList<>();
   private int bits;
   private byte previous = '\n';
+  private boolean lineHasTab;
 
   /**
    * @param mayGainTabs the lines may have passed through Streaming, as keys with no value
@@ -47,9 +63,12 @@ public final class Misfits {
   /** Text may come in pieces of any size. */
   public void feed(byte[] bytes, int from, int to) {
     for (int at = from; at < to && (bits & SOME_LINE_LACKS_TAB) == 0; at++) {
-      if (bytes[at] == '\n' && previous != '\t') {
-        bits |= SOME_LINE_LACKS_TAB;
+      if (bytes[at] == '\n') {
+        bits |= lineHasTab ? 0 : SOME_LINE_LACKS_TAB;
+        bits |= previous == '\t' ? 0 : SOME_LINE_ENDS_OTHERWISE;
+        lineHasTab = false;
       }
+      lineHasTab |= bytes[at] == '\t';
       previous = bytes[at];
     }
     previous = from < to ? bytes[to - 1] : previous;
@@ -75,7 +94,7 @@ public final class Misfits {
   public static TextOptions reading(List<String> columns, List<TaskOutput> parts) {
     return parts.stream().allMatch(TaskOutput::hasMisfits)
         ? reading(
-            columns, parts.stream().mapToInt(TaskOutput::getMisfits).reduce(0, (a, b) -> a | b))
+            columns, parts.stream().mapToInt(TaskOutput::getMisfits).reduce(0, Misfits::union))
         : TextOptions.newBuilder().addAllColumns(columns).build();
   }
 
@@ -91,24 +110,34 @@ public final class Misfits {
           .build();
     }
     // The tab at each line's end may come before a last field that is always empty.
-    boolean emptyLast = tabEnded && (has(~bits, 0) || has(~bits, BARE));
-    int tabs = emptyLast ? ~bits : fit;
-    var delimiters = new StringBuilder(has(tabs, 0) || has(tabs, BARE) ? "\t" : "");
+    boolean allEnd = tabEnded && (bits & SOME_LINE_ENDS_OTHERWISE) == 0;
+    boolean emptyLast = allEnd && (has(~bits, 0) || has(~bits, BARE));
+    boolean lastTabDelimits = emptyLast || !allEnd;
+    int tabs = lastTabDelimits ? ~bits : fit;
+    boolean tabsFit = has(tabs, 0) || has(tabs, BARE);
+    var delimiters = new StringBuilder(tabsFit ? "\t" : "");
     for (int way = 1; way < BARE; way++) {
       delimiters.append(has(fit, way) ? DELIMITERS.substring(way, way + 1) : "");
     }
+    // One odd line must not hand rows of tabs to a comma, semicolon or bar within their values.
     boolean spaced = (bits & SPACED) != 0;
+    int tabbed = bits >> (TABBED + (tabEnded ? WAYS : 0) + (spaced ? 0 : AGAIN));
+    boolean tabsMayBeMeant = !tabsFit && (fit & tabbed & PUNCTUATION) != 0;
     String likely =
         emptyLast && has(fit, COMMAS) && !spaced ? delimiters.substring(1) : "" + delimiters;
     likely = Delimiters.likeliest(likely, spaced);
     options
         .getOutputBuilder()
-        .setDelimiters(delimiters.toString())
-        .setTabEnded(tabEnded ? DELIMITERS.substring(emptyLast ? 1 : 0) : "");
+        .setDelimiters((tabsMayBeMeant ? "\t" : "") + delimiters)
+        .setTabEnded(tabEnded ? DELIMITERS.substring(lastTabDelimits ? 1 : 0) : "");
     if (has(tabs, 0) != has(tabs, BARE)) {
       options.setQuoting(has(tabs, BARE) ? Quoting.UNQUOTED : Quoting.DOUBLED);
     }
-    return options.setDelimiter(likely.length() == 1 ? likely : "").build();
+    return options.setDelimiter(likely.length() == 1 && !tabsMayBeMeant ? likely : "").build();
+  }
+
+  private static int union(int some, int others) {
+    return some | others | (some & others & TABBED_ONCE) << AGAIN;
   }
 
   private static boolean has(int bits, int way) {
@@ -131,6 +160,7 @@ public final class Misfits {
     private final boolean quotes;
     private final boolean tabEnded;
     private int fields = 1;
+    private int tabs;
     private boolean heldTab;
 
     /** The last byte that was not a space. */
@@ -166,6 +196,8 @@ public final class Misfits {
         place = Place.FIELD_START;
       } else if (next == '\n' || next == '\r') {
         fits = fields == columns || (fields == 1 && place == Place.FIELD_START);
+        bits = union(bits, tabs >= columns - 1 ? TABBED_ONCE & 1 << (TABBED + number) : 0);
+        tabs = 0;
         fields = 1;
         place = Place.FIELD_START;
       } else if (next == '"' && quotes) {
@@ -176,6 +208,7 @@ public final class Misfits {
         if (next == ' ' && place == Place.FIELD_START && last == ',') {
           bits |= delimiter == ',' ? SPACED : 0;
         }
+        tabs += next == '\t' ? 1 : 0;
         fits = place != Place.AFTER_QUOTE;
         place = Place.UNQUOTED;
       }

@@ -58,18 +58,34 @@ public final class OptionsInForce {
     options.setShortRows(reader.getShortRows()).setHasHeader(reader.getHasHeader());
   }
 
-  /** A message for the user, if the reader has an option that would hold for none of the files. */
+  /**
+   * A message for the user, if the reader has an option that would hold for none of the files, or a
+   * delimiter that would overrule an output's own though it may be meant for other files.
+   */
   public static @Nullable String unused(TextOptions reader, Iterator<Manifest> files) {
     Map<String, Predicate<TextOptions>> unused = holding(reader);
     unused.values().removeIf(holds -> holds.test(TextOptions.getDefaultInstance()));
     boolean anyText = false;
-    while (!unused.isEmpty() && files.hasNext()) {
+    boolean overrules = false;
+    boolean needed = false;
+    boolean delimits = !reader.getDelimiter().isEmpty();
+    while ((delimits || !unused.isEmpty()) && files.hasNext()) {
       Manifest file = files.next();
       if (file.getSize() > 0) {
         TextOptions inForce = of(file.hasReading() ? file.getReading() : null, reader);
         unused.values().removeIf(holds -> holds.test(inForce));
         anyText = true;
+        String own = file.getReading().getDelimiter();
+        if (delimits && inForce.getDelimiter().equals(reader.getDelimiter())) {
+          needed |= own.isEmpty();
+          overrules |= !own.isEmpty() && !own.equals(reader.getDelimiter());
+        }
       }
+    }
+    if (overrules && needed) {
+      return "--delimiter may be meant for the other files alone, but would also split a job's"
+          + " output otherwise than it was stored. Leave the option off, or give it to put for"
+          + " those files";
     }
     if (unused.isEmpty() || !anyText) {
       return null;
