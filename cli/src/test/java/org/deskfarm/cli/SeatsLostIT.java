@@ -41,14 +41,6 @@ final class SeatsLostIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "after_large_input_kills_every_seat",
-      rank = Rank.OUTAGE,
-      summary =
-          "A job under `--after` whose input has very many files or folders kills every seat when"
-              + " its wait ends, and again at each restart.",
-      failsWith = "seats that still run",
-      seconds = 240)
   void aFollowerWithALargeInputStarts() throws Exception {
     try (Farm farm = Farm.start(folder, 3)) {
       for (int day = 0; day < 8_000; day++) {

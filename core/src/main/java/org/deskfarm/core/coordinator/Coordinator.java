@@ -14,6 +14,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.JobTable;
 import org.deskfarm.core.quarantine.Quarantine;
 import org.deskfarm.core.seats.Instalments;
@@ -70,7 +71,12 @@ public final class Coordinator implements Replica {
 
   @Override
   public Reply apply(LogRecord logged) {
-    LogRecord record = instalments.take(logged);
+    LogRecord record;
+    try {
+      record = instalments.take(logged);
+    } catch (Refused refused) {
+      return Reply.newBuilder().setRefusal(refused.toMessage()).build();
+    }
     if (record == null) {
       return Reply.getDefaultInstance();
     }

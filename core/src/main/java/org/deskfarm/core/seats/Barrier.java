@@ -21,6 +21,7 @@ public final class Barrier {
   private final BiConsumer<LogRecord, Consumer<Reply>> log;
   private final Deque<Runnable> decisions = new ArrayDeque<>();
   private final Deque<Runnable> sequels = new ArrayDeque<>();
+  private final Deque<Runnable> asked = new ArrayDeque<>();
   private final Deque<Held> held = new ArrayDeque<>();
   private int unapplied;
   private boolean deciding;
@@ -39,14 +40,17 @@ public final class Barrier {
     }
   }
 
-  /** A decision that another asks for is its sequel: nothing comes between the two. */
+  /**
+   * A decision that another asks for is its sequel: nothing comes between the two, not even a
+   * sequel that was asked for earlier.
+   */
   public void decide(Runnable decision) {
-    (deciding ? sequels : decisions).add(decision);
+    (deciding ? asked : decisions).add(decision);
     loop.execute(this::advance);
   }
 
   private boolean waiting() {
-    return !decisions.isEmpty() || !sequels.isEmpty();
+    return !decisions.isEmpty() || !sequels.isEmpty() || !asked.isEmpty();
   }
 
   private void pass(LogRecord record, Consumer<Reply> applied) {
@@ -68,6 +72,8 @@ public final class Barrier {
         (sequels.isEmpty() ? decisions : sequels).remove().run();
       } finally {
         deciding = false;
+        asked.reversed().forEach(sequels::addFirst);
+        asked.clear();
       }
       while (sequels.isEmpty() && !held.isEmpty()) {
         Held next = held.remove();

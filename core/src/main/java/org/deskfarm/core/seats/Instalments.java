@@ -6,9 +6,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Rules;
 import org.deskfarm.format.wire.Instalment;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,8 @@ public final class Instalments {
         Instalment.newBuilder()
             .setData(whole.substring(from, to))
             .setFirst(from == 0)
-            .setLast(last);
+            .setLast(last)
+            .setChecksum(last ? checksum(whole) : 0);
     log.decide(
         () -> {
           log.append(head.toBuilder().setInstalment(piece).build(), last ? applied : _ -> {});
@@ -53,12 +57,21 @@ public final class Instalments {
         });
   }
 
+  private static int checksum(ByteString whole) {
+    var crc = new CRC32C();
+    whole.asReadOnlyByteBufferList().forEach(crc::update);
+    return (int) crc.getValue();
+  }
+
   /** Those of an unfinished record. */
   public List<ByteString> pieces() {
     return pieces;
   }
 
-  /** Takes each record of the log, and returns the one to apply now, if any. */
+  /**
+   * Takes each record of the log, and returns the one to apply now, if any. Pieces that don't make
+   * up their record are {@link Refused}.
+   */
   public @Nullable LogRecord take(LogRecord record) {
     Instalment piece = record.getInstalment();
     // The pieces of a leader that was deposed before its last.
@@ -74,6 +87,10 @@ public final class Instalments {
     }
     ByteString whole = ByteString.copyFrom(pieces);
     pieces.clear();
+    if (checksum(whole) != piece.getChecksum()) {
+      throw new Refused(
+          Reason.UNAVAILABLE, "a large change did not reach the log whole; try again");
+    }
     try {
       return LogRecord.newBuilder()
           .mergeFrom(whole)

@@ -8,6 +8,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
@@ -51,6 +52,7 @@ final class Decisions {
       }
       case MOVE -> !Spellings.isPlain(asked.getMove().getFrom() + asked.getMove().getTo());
       case RESTORE -> !Spellings.isPlain(asked.getRestore().getPath() + asked.getRestore().getTo());
+      case EMPTY_TRASH -> !Spellings.isPlain(asked.getEmptyTrash().getPath());
       case REMOVE -> !meansItself(asked.getRemove().getPath());
       default -> false;
     };
@@ -66,6 +68,7 @@ final class Decisions {
         case REMOVE -> resolve(asked.getRemoveBuilder());
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());
+        case EMPTY_TRASH -> respell(asked.getEmptyTrashBuilder());
         default -> {}
       }
       return asked.setOwned(true);
@@ -163,7 +166,14 @@ final class Decisions {
     }
   }
 
+  private void respell(EmptyTrash.Builder empty) {
+    empty.setPath(
+        Spellings.inTrash(Paths.tidy(empty.getPath()), catalogue.names.trash, Paths::within));
+  }
+
   private void respell(Restore.Builder restore) {
+    restore.setPath(
+        Spellings.inTrash(Paths.tidy(restore.getPath()), catalogue.names.trash, String::equals));
     String to = spelling(restore.getTo().isEmpty() ? restore.getPath() : restore.getTo());
     restore.setTo(to);
     if (restore.getToFolder()) {

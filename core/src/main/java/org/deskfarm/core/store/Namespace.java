@@ -48,7 +48,7 @@ final class Namespace {
   }
 
   Listing trashed(String path) {
-    return trash.list(path);
+    return trash.list(Spellings.inTrash(path, trash, Paths::within));
   }
 
   Selection selection() {
@@ -67,13 +67,20 @@ final class Namespace {
 
   /**
    * Whose a new thing at this path is. It stays with the owner of what it replaces, or of the
-   * folder that it goes into, even if an administrator makes it.
+   * folder that it goes into, even if an administrator makes it, and even if a job has yet to make
+   * that folder.
    */
   String ownerAt(String path, String maker) {
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
       Inode node = find(at);
       if (node != null && !node.owner.equals(Inode.SHARED)) {
         return node.owner;
+      }
+      if (node == null && rules.atLeast(2)) {
+        var claim = claims(at).findFirst();
+        if (claim.isPresent()) {
+          return claim.get().getOwner();
+        }
       }
     }
     return maker;
@@ -272,21 +279,26 @@ final class Namespace {
         throw foreign(Paths.parent(at));
       }
       if (parent == null && rules.atLeast(2)) {
-        checkUnclaimed(Paths.parent(at), parentOwner);
+        checkUnclaimed(Paths.parent(at), user, parentOwner);
       }
     }
   }
 
   /** A job's commit checks nothing again, so the folders that it will make are its owner's now. */
-  private void checkUnclaimed(String folder, String maker) {
-    for (Reservation job : reservations.below(folder).toList()) {
-      if (!job.getOwner().equals(maker) && !job.getOwner().equals(Inode.SHARED)) {
+  private void checkUnclaimed(String folder, Identity user, String parentOwner) {
+    for (Reservation job : claims(folder).toList()) {
+      boolean allowed = job.getOwner().equals(user.name()) || user.role() == Identity.Role.ADMIN;
+      if (!allowed || !job.getOwner().equals(parentOwner)) {
         throw new Refused(
             FORBIDDEN,
             "%s will belong to %s, whose job %d is about to write %s"
                 .formatted(folder, job.getOwner(), job.getJob(), job.getPath()));
       }
     }
+  }
+
+  private Stream<Reservation> claims(String folder) {
+    return reservations.below(folder).filter(job -> !job.getOwner().equals(Inode.SHARED));
   }
 
   private void checkFits(String path, Inode node, Identity user, String parentOwner) {

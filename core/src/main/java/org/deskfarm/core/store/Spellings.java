@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import java.text.Normalizer;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +50,29 @@ final class Spellings {
         .filter(other -> composed(other).equals(wanted))
         .findFirst()
         .orElse(name);
+  }
+
+  /**
+   * A tidy path as the trash spells it, since the tree may have it no longer. The spelling that was
+   * typed comes first, and then the latest.
+   *
+   * @param covers whether an item's path, the first, is one that the second stands for
+   */
+  static String inTrash(String path, Trash trash, BiPredicate<String, String> covers) {
+    if (isPlain(path)) {
+      return path;
+    }
+    var trashed = trash.within(Paths.ROOT).reversed().stream().map(Trash.Item::path).toList();
+    if (trashed.stream().anyMatch(other -> covers.test(other, path))) {
+      return path;
+    }
+    String wanted = composed(path);
+    return trashed.stream()
+        .filter(other -> covers.test(composed(other), wanted))
+        .findFirst()
+        .map(other -> Paths.names(other).subList(0, Paths.names(path).size()))
+        .map(names -> Paths.ROOT + String.join("/", names))
+        .orElse(path);
   }
 
   static String composed(String name) {

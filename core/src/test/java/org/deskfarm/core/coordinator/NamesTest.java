@@ -111,6 +111,36 @@ class NamesTest {
   }
 
   @Test
+  void whatAnAdministratorMakesBesideAJobsOutputIsItsOwners() {
+    var admin = new Identity(Identity.Role.ADMIN, "root");
+    seat.have(BOB, submit(job("/results/bob")));
+
+    seat.have(admin, submit(job("/results/other")));
+    put(seat, admin, "/results/readme");
+
+    assertThat(refusal(ANN, begin(BeginPut.newBuilder().setPath("/results/ann"))))
+        .contains("belongs to bob");
+    put(seat, BOB, "/results/notes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({JOINED + "," + APART, APART + "," + JOINED, MIXED + "," + JOINED})
+  void theTrashKnowsANameInEverySpelling(String stored, String typed) {
+    put(seat, ANN, "/" + stored + "/a");
+    put(seat, ANN, "/" + typed + "/b");
+    seat.have(ANN, remove("/" + stored + "/a"));
+    seat.have(ANN, remove("/" + stored + "/b"));
+    seat.have(ANN, remove("/" + stored));
+
+    var restore = Restore.newBuilder().setPath("/" + typed + "/b");
+    seat.have(ANN, store(StoreRequest.newBuilder().setRestore(restore)));
+    assertThat(list(seat, "/" + stored)).containsExactly("/" + stored + "/b");
+
+    seat.have(ANN, emptyTrash("/" + typed));
+    assertThat(refusal(ANN, emptyTrash("/" + stored))).contains("nothing of yours");
+  }
+
+  @Test
   void emptyingWhatTheTrashDoesNotHoldIsRefused() {
     put(seat, ANN, "/a/medical");
     seat.have(ANN, remove("/a"));

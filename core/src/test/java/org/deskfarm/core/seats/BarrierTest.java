@@ -1,12 +1,21 @@
 package org.deskfarm.core.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.deskfarm.core.env.FakeLoop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.Rules;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.StoreRecord;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -64,6 +73,83 @@ class BarrierTest {
     assertThat(applied)
         .containsExactly(
             record("first", 0), record("sequel", 1), record("plain", 2), record("other", 3));
+  }
+
+  @RepeatedTest(20)
+  void largeRecordsArriveWholeWhoeverLogsThem(RepetitionInfo seed) {
+    var loop = new FakeLoop(seed.getCurrentRepetition());
+    Barrier barrier = barrier(loop);
+    List<LogRecord> sent = new ArrayList<>();
+    Runnable send =
+        () -> {
+          LogRecord record = large(sent.size(), 1 + loop.random().nextInt(4));
+          sent.add(record);
+          Instalments.append(log(barrier), new Rules(), record, _ -> {});
+        };
+    for (int step = 0; step < 3; step++) {
+      send.run();
+      barrier.decide(
+          () -> {
+            send.run();
+            barrier.decide(send);
+            send.run();
+          });
+      loop.run(loop.random().nextInt(40));
+    }
+    loop.run(10_000);
+
+    var instalments = new Instalments(List.of());
+    assertThat(
+            applied.stream().map(instalments::take).filter(Objects::nonNull).map(Object::hashCode))
+        .containsExactlyInAnyOrderElementsOf(sent.stream().map(Object::hashCode).toList());
+  }
+
+  @Test
+  void aMixtureOfTwoRecordsPiecesIsRefused() {
+    var loop = new FakeLoop(1);
+    Replica.Log log = log(barrier(loop));
+    Instalments.append(log, new Rules(), large(1, 2), _ -> {});
+    Instalments.append(log, new Rules(), large(2, 2), _ -> {});
+    loop.run(1_000);
+    var instalments = new Instalments(List.of());
+
+    assertThat(instalments.take(applied.getFirst())).isNull();
+    assertThatThrownBy(() -> instalments.take(applied.getLast())).isInstanceOf(Refused.class);
+    assertThat(instalments.pieces()).isEmpty();
+  }
+
+  private static LogRecord large(int number, int pieces) {
+    var move = Move.newBuilder().setFrom(number + "x".repeat((pieces - 1) * Instalments.BYTES));
+    return LogRecord.newBuilder().setStore(StoreRecord.newBuilder().setMove(move)).build();
+  }
+
+  private static Replica.Log log(Barrier barrier) {
+    return new Replica.Log() {
+      @Override
+      public void append(LogRecord record, Consumer<Reply> applied) {
+        barrier.append(record, applied);
+      }
+
+      @Override
+      public void decide(Runnable decision) {
+        barrier.decide(decision);
+      }
+
+      @Override
+      public void read(Runnable read) {
+        read.run();
+      }
+
+      @Override
+      public Position position() {
+        return Position.getDefaultInstance();
+      }
+
+      @Override
+      public Seating seating() {
+        return Seating.getDefaultInstance();
+      }
+    };
   }
 
   private Barrier barrier(FakeLoop loop) {
