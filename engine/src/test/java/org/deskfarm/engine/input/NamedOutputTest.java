@@ -18,6 +18,8 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What a job writes under named columns reads back the same, however it is shared among parts. */
@@ -137,6 +139,30 @@ class NamedOutputTest {
     assertThat(OptionsInForce.unused(commas, List.of(output, plain).iterator())).contains("put");
     assertThat(OptionsInForce.unused(commas, List.of(output, output).iterator())).isNull();
     assertThat(OptionsInForce.unused(tabs, List.of(output, plain).iterator())).isNull();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "output_with_one_tabbed_row_read_as_csv",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A job's output in which only one row has its tab, and every row a comma, is split at the"
+              + " commas.",
+      failsWith = "Expecting code to raise a throwable")
+  void oneRowWithItsTabIsEnoughForADoubt() {
+    assertThatThrownBy(() -> read(2, "a,b\t5", "c,d")).hasMessageContaining("--delimiter");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "line_without_tab_leaves_tabs_on_others",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "If one line of a script's CSV output doesn't end in a tab and the others do, their last"
+              + " values keep it.",
+      failsWith = "to contain exactly")
+  void aLineWithoutATabLeavesNoneOnTheOthers() throws IOException {
+    assertThat(read(3, "a,b,c\t", "d,e,f")).containsExactly("a|b|c", "d|e|f");
   }
 
   private String field(boolean csv) {

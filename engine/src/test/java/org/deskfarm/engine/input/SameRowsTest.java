@@ -170,6 +170,23 @@ class SameRowsTest {
   }
 
   @Test
+  @KnownBug(
+      slug = "amounts_to_date_become_dates",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Under a `--date-format` of digits alone, amounts that fit it reach a script as dates if"
+              + " their column's name has the word date, as `paid_to_date` does.",
+      failsWith = "2000-05-12")
+  void anAmountToDateIsNoDate() throws IOException {
+    String file = "loss,paid_to_date\n" + "070524,0\n".repeat(70) + "070524,120500\n";
+
+    assertThat(
+            Records.plainRows(
+                options().setDateFormat("ddMMyy").build(), Records.fetched("/a", file)))
+        .endsWith("2024-05-07|120500");
+  }
+
+  @Test
   void theOptionThatARefusalNamesSettlesIt() throws IOException {
     assertSettled(
         "a,b\nx,1\nTotal,2\n",
