@@ -1,6 +1,6 @@
 # TMPDIR was too long for a socket
 
-**Found by** a model, as tester of this round's fixes. On confined PCs Python's `multiprocessing.Manager()` failed with
+**Found by** a model, as tester of the fixes to scripts. On confined PCs Python's `multiprocessing.Manager()` failed with
 "AF_UNIX path too long".
 
 **Cause.** Two of our fixes each put a folder on the way to `TMPDIR`: one for the user, of 41 characters, and one for the

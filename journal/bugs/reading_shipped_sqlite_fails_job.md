@@ -1,6 +1,6 @@
 # Reading a large shipped SQLite file failed the job
 
-**Found by** a model, as tester of this round's fixes. A mapper that selected from a 21 MB database in WAL mode failed
+**Found by** a model, as tester of the fixes to scripts. A mapper that selected from a 21 MB database in WAL mode failed
 with "Something was written in the folder of the shipped files".
 
 **Cause.** A large file is linked, not copied. SQLite follows the link, and even a reader makes `-shm` and `-wal` beside
