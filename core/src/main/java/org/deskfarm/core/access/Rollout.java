@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
@@ -18,9 +19,6 @@ import org.deskfarm.format.wire.PeerInfo;
  * of them could come to lead, and the newer release's PCs do from then on.
  */
 final class Rollout {
-  /** A seat or standby that has had no session for this long is not just napping. */
-  private static final long ABSENCE_MILLIS = 120_000;
-
   private final Loop loop;
   private final Replica.Log log;
   private final SessionManager sessions;
@@ -57,7 +55,7 @@ final class Rollout {
                 olderMembersSeenAt.compute(
                     member.name(),
                     (_, _) -> Releases.isOlder(member.info().getRelease()) ? loop.now() : null));
-    olderMembersSeenAt.values().removeIf(seenAt -> loop.now() - seenAt > ABSENCE_MILLIS);
+    olderMembersSeenAt.values().removeIf(seenAt -> loop.now() - seenAt > Timing.NAP_MILLIS);
     if (olderWorks == olderMembersSeenAt.isEmpty()) {
       olderWorks = !olderWorks;
       for (Session session : List.copyOf(sessions.present())) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.SubmitJob;
@@ -106,7 +107,7 @@ final class Bands {
         movesAt.remove(band);
         continue;
       }
-      long grace = Math.clamp(ranMillis, LEAST_GRACE_MILLIS, LostOutputs.NAP_MILLIS);
+      long grace = Math.clamp(ranMillis, LEAST_GRACE_MILLIS, Timing.NAP_MILLIS);
       if (now >= movesAt.computeIfAbsent(band, _ -> now + grace)) {
         return BandMove.newBuilder().setBand(band).setFloor(largest).build();
       }

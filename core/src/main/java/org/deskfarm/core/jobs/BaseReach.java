@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import java.util.stream.IntStream;
+import org.deskfarm.core.roster.Timing;
 
 /**
  * When to give up a job's kept base. Every old file has records in every range, so one run that is
@@ -40,6 +41,6 @@ final class BaseReach {
     }
     double mapping =
         job.history.inputBytes() / MAPPED_BYTES_PER_SLOT_MILLI / Math.max(1, context.slots());
-    return now - reachedAt > Math.clamp((long) mapping, LEAST_GRACE_MILLIS, LostOutputs.NAP_MILLIS);
+    return now - reachedAt > Math.clamp((long) mapping, LEAST_GRACE_MILLIS, Timing.NAP_MILLIS);
   }
 }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
@@ -59,6 +58,7 @@ final class JobExecution implements Winners.Listener {
   private final Runnable roomMade;
   private final Disputes disputes;
   private final BaseReach base;
+  private final OneRelease release;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
 
   /** The peers that have been sent the boundaries of the ranges. */
@@ -83,7 +83,6 @@ final class JobExecution implements Winners.Listener {
   private long appliedAsOf;
 
   private String taskStatus = "";
-  private @Nullable Boolean winnersByLevelTwo;
 
   /**
    * {@code changed} is called whenever one of the job's records has been applied, and {@code
@@ -99,6 +98,7 @@ final class JobExecution implements Winners.Listener {
     headway = new Headway(context.now());
     disputes = new Disputes(job, this::distrust);
     base = new BaseReach(job, context);
+    release = new OneRelease(job);
     hadBase = job.kept.hasBase();
     openFeeds();
     job.winners.watch(this);
@@ -327,37 +327,31 @@ final class JobExecution implements Winners.Listener {
 
   void tick() {
     long now = context.now();
-    if (job.winners.complete()) {
-      job.winners.parts().forEach(part -> losses.needed(part, 0, now));
-    }
+    commitIfDue();
     headway.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
     if (!context.sessionManager.settled()) {
       losses.restart(now);
     }
     losses.review(now);
     long slack = planner.slackMillis();
-    List<TaskName> due = losses.due(now, appliedAsOf, slack);
-    boolean lossAwaitsLog = losses.due(now, now, slack).size() > due.size();
+    List<TaskName> due = losses.due(appliedAsOf, slack);
+    boolean lossAwaitsLog = losses.due(now, slack).size() > due.size();
     // Holders may still be on their way to a leader that is new.
     List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
-    planner.review(attempts.values(), lost, losses.anyNeeded(now));
+    planner.review(attempts.values(), lost, losses.anyNeeded());
     if ((attempts.isEmpty() && !planner.stranded().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
     }
     tickedAt = now;
     reviewKeptRuns();
-    commitIfDue();
     if (awaitingLog) {
       return;
     }
     BandMove move = planner.dueMove();
     if (job.shuffle.legacy()) {
       awaitingLog = true;
-      // That release read its input by other rules, so not even a finished part may stand.
-      var all =
-          Ousting.newBuilder().addAllAttempts(job.winners.all().map(Winner::getAttempt).toList());
-      append(JobRecord.newBuilder().setRevoke(all), () -> {});
+      append(JobRecord.newBuilder().setRevoke(release.beforeRestart()), () -> {});
       append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
     } else if (move != null) {
       awaitingLog = true;
@@ -383,11 +377,12 @@ final class JobExecution implements Winners.Listener {
 
   /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
   private void commitIfDue() {
-    if (!awaitingLog
+    if (job.winners.complete()
+        && losses.partsInReach(context.now())
+        && !awaitingLog
         && job.history.state() == JobState.RUNNING
         && !job.shuffle.legacy()
-        && job.ready()
-        && job.winners.parts().stream().allMatch(losses::readable)) {
+        && job.ready()) {
       awaitingLog = true;
       append(JobRecord.newBuilder().setCommit(true), () -> awaitingLog = false);
     }
@@ -478,7 +473,10 @@ final class JobExecution implements Winners.Listener {
     }
     String peer = attempt.worker.name();
     AttemptDone.Builder logged = forLedger(done);
-    logged.getResultBuilder().getOutputBuilder().setByLevelTwo(knowsLevelTwo(attempt.worker));
+    logged
+        .getResultBuilder()
+        .getOutputBuilder()
+        .setByLevelTwo(OneRelease.knowsLevelTwo(attempt.worker));
     var won =
         TaskWon.newBuilder()
             .setAttempt(logged)
@@ -499,28 +497,11 @@ final class JobExecution implements Winners.Listener {
         });
   }
 
-  /** Two releases read some input differently, so a job's winners are all of one. */
   private void oustOtherRelease(WorkerState next) {
-    boolean byLevelTwo = knowsLevelTwo(next);
-    if (Boolean.valueOf(byLevelTwo).equals(winnersByLevelTwo)) {
-      return;
-    }
-    winnersByLevelTwo = byLevelTwo;
-    var ousting = Ousting.newBuilder();
-    job.winners
-        .all()
-        .filter(winner -> job.kept.byLevelTwo(winner) != byLevelTwo)
-        .forEach(winner -> ousting.addAttempts(winner.getAttempt()));
-    attempts.values().stream()
-        .filter(each -> each.reported)
-        .forEach(each -> ousting.addAttempts(each.id));
-    if (ousting.getAttemptsCount() > 0) {
+    Ousting ousting = release.before(next, attempts.values());
+    if (ousting != null) {
       append(JobRecord.newBuilder().setRevoke(ousting), roomMade);
     }
-  }
-
-  private static boolean knowsLevelTwo(WorkerState worker) {
-    return !Releases.isOlder(worker.session.info().getRelease());
   }
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {

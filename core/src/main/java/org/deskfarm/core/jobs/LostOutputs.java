@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.core.store.ObjectLocations;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
@@ -24,9 +25,6 @@ import org.deskfarm.format.wire.Winner;
 final class LostOutputs {
   static final long LEAST_GRACE_MILLIS = 1_000;
 
-  /** Most absences that end soon are over by then, so nothing waits longer in hope. */
-  static final long NAP_MILLIS = 120_000;
-
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
 
@@ -39,6 +37,9 @@ final class LostOutputs {
 
     /** A kept map's runs are being rebuilt from parity. */
     boolean restoring;
+
+    /** Those of its objects that were needed, and out of reach, at the last review. */
+    List<Long> missed = List.of();
 
     Loss(Winner winner, long since) {
       this.winner = winner;
@@ -96,13 +97,22 @@ final class LostOutputs {
         .forEach(range -> allNeeded(job.shuffle.bandOf(range).getNumber(), now));
   }
 
-  /**
-   * A reduce needs the map's run for this band, or the commit needs the part, which is of band 0.
-   */
-  void needed(Winner winner, int band, long now) {
-    if (!readable(winner)) {
+  /** A reduce needs the map's run for this band. Returns whether the output is in reach. */
+  boolean needed(Winner winner, int band, long now) {
+    boolean readable = readable(winner);
+    if (!readable) {
       lose(winner, now).neededUntil.put(band, now + NEED_LASTS_MILLIS);
     }
+    return readable;
+  }
+
+  /** The commit needs every part. A part counts as of band 0. */
+  boolean partsInReach(long now) {
+    boolean all = true;
+    for (Winner part : job.winners.parts()) {
+      all &= needed(part, 0, now);
+    }
+    return all;
   }
 
   boolean any() {
@@ -113,13 +123,13 @@ final class LostOutputs {
   List<String> awaitedHolders(long now) {
     return losses.values().stream()
         .filter(loss -> now - loss.since > NEED_LASTS_MILLIS)
-        .flatMap(loss -> awayHolders(missed(loss, now)))
+        .flatMap(loss -> awayHolders(loss.missed))
         .distinct()
         .toList();
   }
 
-  boolean anyNeeded(long now) {
-    return losses.values().stream().anyMatch(loss -> !missed(loss, now).isEmpty());
+  boolean anyNeeded() {
+    return losses.values().stream().anyMatch(loss -> !loss.missed.isEmpty());
   }
 
   void review(long now) {
@@ -135,9 +145,10 @@ final class LostOutputs {
     }
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
     for (Loss loss : losses.values()) {
+      loss.missed = missed(loss, now);
       loss.restoring =
           loss.winner.getKeptFrom() != 0
-              && now - loss.since < NAP_MILLIS
+              && now - loss.since < Timing.NAP_MILLIS
               && unreadable(loss.winner).allMatch(store::restore);
     }
   }
@@ -147,15 +158,10 @@ final class LostOutputs {
    *
    * @param slackMillis how long the job's other maps have yet to run
    */
-  List<TaskName> due(long now, long asOf, long slackMillis) {
+  List<TaskName> due(long asOf, long slackMillis) {
     return losses.values().stream()
-        .filter(loss -> !loss.restoring)
-        .filter(
-            loss -> {
-              List<Long> missed = missed(loss, now);
-              return !missed.isEmpty()
-                  && asOf - loss.since >= grace(loss.winner, missed, slackMillis);
-            })
+        .filter(loss -> !loss.restoring && !loss.missed.isEmpty())
+        .filter(loss -> asOf - loss.since >= grace(loss.winner, loss.missed, slackMillis))
         .map(loss -> loss.winner.getTask())
         .toList();
   }
@@ -173,14 +179,13 @@ final class LostOutputs {
     boolean napping =
         winner.getKeptFrom() == 0
             && missed.stream().allMatch(id -> !gone.containsAll(store.awayHolders(id)));
-    return napping || slackMillis > 2 * grace ? Math.max(grace, NAP_MILLIS) : grace;
+    return napping || slackMillis > 2 * grace ? Math.max(grace, Timing.NAP_MILLIS) : grace;
   }
 
   private Stream<String> awayHolders(List<Long> objects) {
     return objects.stream().flatMap(id -> store.awayHolders(id).stream());
   }
 
-  /** Those of its objects that are needed now, and out of reach. */
   private List<Long> missed(Loss loss, long now) {
     TaskOutput output = loss.winner.getOutput();
     Stream<Long> needed;
@@ -208,7 +213,7 @@ final class LostOutputs {
     return !winner.equals(job.winners.of(winner.getTask()));
   }
 
-  boolean readable(Winner winner) {
+  private boolean readable(Winner winner) {
     return unreadable(winner).findAny().isEmpty();
   }
 

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
@@ -228,7 +229,7 @@ final class ReducerAssignment {
     List<Integer> ranges = List.copyOf(at(worker));
     boolean hadAny = evict(worker);
     long cost = (long) (ranges.stream().mapToLong(sizes::bytes).sum() / GATHERED_BYTES_PER_MILLI);
-    long wait = Math.min(Math.min(cost, slackMillis - cost), LostOutputs.NAP_MILLIS);
+    long wait = Math.min(Math.min(cost, slackMillis - cost), Timing.NAP_MILLIS);
     if (hadAny && wait > 0) {
       ranges.forEach(homeless::remove);
       absences.put(worker.name(), new Absence(ranges, context.now() + wait));

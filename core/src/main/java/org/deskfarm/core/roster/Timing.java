@@ -12,6 +12,9 @@ public final class Timing {
   /** How late a beat may be before the other end counts as gone. */
   public static final long PATIENCE_MILLIS = 1_500;
 
+  /** Most absences that end soon are over by then, so nothing waits longer in hope. */
+  public static final long NAP_MILLIS = 120_000;
+
   private Timing() {}
 
   /** A leader hears about 1,000 beats a second at most, until they are as slow as idle ones. */

@@ -1,0 +1,44 @@
+package org.deskfarm.core.jobs;
+
+import java.util.Collection;
+import java.util.stream.Stream;
+import org.deskfarm.core.access.Releases;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/** Releases read some input differently, so a job's winners are all of one. Says which must go. */
+final class OneRelease {
+  private final Job job;
+  private @Nullable Boolean winnersByLevelTwo;
+
+  OneRelease(Job job) {
+    this.job = job;
+  }
+
+  static boolean knowsLevelTwo(WorkerState worker) {
+    return !Releases.isOlder(worker.session.info().getRelease());
+  }
+
+  /** What must go before this peer works on the job, with results on their way; null if nothing. */
+  @Nullable Ousting before(WorkerState next, Collection<Attempt> attempts) {
+    boolean byLevelTwo = knowsLevelTwo(next);
+    if (Boolean.valueOf(byLevelTwo).equals(winnersByLevelTwo)) {
+      return null;
+    }
+    winnersByLevelTwo = byLevelTwo;
+    Ousting.Builder ousting =
+        naming(job.winners.all().filter(winner -> job.kept.byLevelTwo(winner) != byLevelTwo));
+    attempts.stream().filter(each -> each.reported).forEach(each -> ousting.addAttempts(each.id));
+    return ousting.getAttemptsCount() == 0 ? null : ousting.build();
+  }
+
+  /** Of a job that the first release began, not even a finished part may stand. */
+  Ousting beforeRestart() {
+    return naming(job.winners.all()).build();
+  }
+
+  private static Ousting.Builder naming(Stream<Winner> winners) {
+    return Ousting.newBuilder().addAllAttempts(winners.map(Winner::getAttempt).toList());
+  }
+}
