@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.deskfarm.client.Secrets;
+import org.deskfarm.format.Digests;
 
 /** The least of an S3 client, for a running {@code deskfarm gateway --json}. */
 final class S3Reader {
@@ -93,7 +93,7 @@ final class S3Reader {
   }
 
   private static String hash(String text) {
-    return HexFormat.of().formatHex(Secrets.sha256().digest(text.getBytes(UTF_8)));
+    return HexFormat.of().formatHex(Digests.sha256().digest(text.getBytes(UTF_8)));
   }
 
   private static byte[] hmac(byte[] key, String text) throws GeneralSecurityException {

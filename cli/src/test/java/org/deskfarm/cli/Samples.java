@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.deskfarm.client.Secrets;
+import org.deskfarm.format.Digests;
 
 /** Local files for tests. */
 final class Samples {
@@ -36,7 +36,7 @@ final class Samples {
             root.relativize(path).toString(),
             Files.isDirectory(path)
                 ? "folder"
-                : HexFormat.of().formatHex(Secrets.sha256().digest(Files.readAllBytes(path))));
+                : HexFormat.of().formatHex(Digests.sha256().digest(Files.readAllBytes(path))));
       }
     }
     return contents;

@@ -17,6 +17,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.jobs.JobStates;
 import org.deskfarm.core.jobs.PendingOutputs;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobReply;
@@ -123,7 +124,7 @@ public final class Jobs {
     Path local = Path.of(file.getPath());
     // The source notes the file's state first, so a change during the digest is caught too.
     Source source = Source.of(local);
-    MessageDigest digest = Secrets.sha256();
+    MessageDigest digest = Digests.sha256();
     try (InputStream in = new DigestInputStream(Files.newInputStream(local), digest)) {
       in.transferTo(OutputStream.nullOutputStream());
     }

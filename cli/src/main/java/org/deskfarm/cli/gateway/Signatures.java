@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.deskfarm.client.Secrets;
+import org.deskfarm.format.Digests;
 
 /** Checks AWS Signature Version 4, in a header or in a presigned link, for any region. */
 record Signatures(String accessKey, String secretKey) {
@@ -129,7 +130,7 @@ record Signatures(String accessKey, String secretKey) {
   }
 
   private static String hash(String text) {
-    return HEX.formatHex(Secrets.sha256().digest(text.getBytes(UTF_8)));
+    return HEX.formatHex(Digests.sha256().digest(text.getBytes(UTF_8)));
   }
 
   private static byte[] hmac(byte[] key, String text) {

@@ -15,10 +15,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.deskfarm.client.Patience;
-import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.AbortPut;
@@ -104,7 +104,7 @@ final class Lease {
 
   /** A file can change without its times, and without its CRC. */
   static ByteString digest(Cut cut) {
-    MessageDigest sha256 = Secrets.sha256();
+    MessageDigest sha256 = Digests.sha256();
     cut.addTo(sha256);
     return ByteString.copyFrom(sha256.digest(), 0, DIGEST_BYTES);
   }

@@ -10,11 +10,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.util.List;
-import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.PutNames;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
@@ -111,7 +111,7 @@ public final class Source {
 
   /** Equal for two puts only if they would cut the same chunks. */
   ByteString fingerprint(int chunkSize) {
-    MessageDigest digest = Secrets.sha256();
+    MessageDigest digest = Digests.sha256();
     digest.update(Integer.toString(chunkSize).getBytes(UTF_8));
     for (SourceFile file : files) {
       digest.update(("\0" + file.name() + "\0" + file.stamp()).getBytes(UTF_8));

@@ -56,20 +56,20 @@ final class Attempt {
     startedAt = now;
     stageSince = now;
     advancedAt = now;
-    rate = new ProgressRate(0, now);
+    rate = new ProgressRate(now);
   }
 
   void update(AttemptProgress progress, long now) {
     if (progress.getStage() != stage) {
       stageSince = now;
-      rate = new ProgressRate(progress.getFraction(), now);
+      rate = new ProgressRate(now - progress.getStageMillis());
     }
     if (progress.getStage() != stage
         || progress.getFraction() != fraction
         || progress.getMovedBytes() != movedBytes) {
       advancedAt = now;
     }
-    rate.update(progress.getFraction(), now);
+    rate.update(progress.getFraction(), now - progress.getFractionMillis());
     stage = progress.getStage();
     fraction = progress.getFraction();
     movedBytes = progress.getMovedBytes();

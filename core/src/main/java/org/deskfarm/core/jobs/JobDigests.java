@@ -6,11 +6,10 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.OptionalLong;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
@@ -42,7 +41,7 @@ final class JobDigests {
 
   static ByteString sha256(Message... parts) {
     try {
-      var digest = MessageDigest.getInstance("SHA-256");
+      var digest = Digests.sha256();
       var out =
           CodedOutputStream.newInstance(
               new DigestOutputStream(OutputStream.nullOutputStream(), digest));
@@ -53,7 +52,7 @@ final class JobDigests {
       }
       out.flush();
       return ByteString.copyFrom(digest.digest());
-    } catch (IOException | NoSuchAlgorithmException e) {
+    } catch (IOException e) {
       throw new IllegalStateException(e);
     }
   }

@@ -73,6 +73,9 @@ final class PhaseForecast {
   /** Until an attempt has got this far, its progress is much swayed by how slowly it started. */
   private static final double TELLING_FRACTION = 0.25;
 
+  /** The share of the first attempts that a forecast can do without. */
+  private static final double MOST_WITHOUT_PACE = 0.1;
+
   /** An attempt that is overdue is taken to need this much longer. */
   private static final double OVERDUE = 0.15;
 
@@ -116,7 +119,16 @@ final class PhaseForecast {
     // Once the slots run short of tasks, the longest one sets the time.
     double paced = Math.max(pace.millis, Arrays.stream(busy).max().orElse(0));
     double millis = pace.trust * paced + (1 - pace.trust) * (dealt + state.storeMillis);
-    return new Estimate(millis, pendingCost, Math.min(1, done), known);
+    return new Estimate(millis, pendingCost, Math.min(1, done), known && !tooEarly(state));
+  }
+
+  /** The quickest attempts show their pace first, and say little about the others. */
+  private static boolean tooEarly(State state) {
+    long silent =
+        state.running.stream().filter(each -> each.millis > 0 && each.expectedMillis == 0).count();
+    return state.doneTasks == 0
+        && state.priorCost == 0
+        && silent > MOST_WITHOUT_PACE * state.running.size();
   }
 
   /** When the last of so many equal tasks ends, if each goes to the first slot that is free. */

@@ -3,45 +3,39 @@ package org.deskfarm.core.jobs;
 import org.deskfarm.core.jobs.PhaseForecast.Running;
 
 /**
- * How fast an attempt computes, by the steps of its progress that this leader has seen. It counts
- * from the first such step: a task is slow to start, a script's pipe takes some input at once, and
- * the attempt may have begun under another leader.
+ * How fast an attempt computes, by the steps of its progress, which its host dates. Once there are
+ * two, it counts from the first: a task is slow to start, and a script's pipe takes some input at
+ * once.
  */
 final class ProgressRate {
-  private final long beganAt;
-  private final boolean wasUnderWay;
-  private double firstFraction;
-  private long firstAt;
-  private double fraction;
-  private long steppedAt;
+  private record Step(double fraction, long at) {}
 
-  /** As the attempt is first seen to compute. */
-  ProgressRate(double fraction, long now) {
-    this.fraction = fraction;
-    beganAt = now;
-    wasUnderWay = fraction > 0;
+  private final Step start;
+  private Step origin;
+  private Step latest;
+
+  ProgressRate(long beganAt) {
+    start = new Step(0, beganAt);
+    origin = start;
+    latest = start;
   }
 
-  void update(double reached, long now) {
-    if (reached == fraction) {
-      return;
-    } else if (firstFraction == 0) {
-      firstFraction = reached;
-      firstAt = now;
+  void update(double fraction, long reachedAt) {
+    if (fraction != latest.fraction) {
+      origin = origin.equals(start) ? latest : origin;
+      latest = new Step(fraction, reachedAt);
     }
-    fraction = reached;
-    steppedAt = now;
   }
 
   /** Progress counts only while it keeps rising. */
   Running running(double share, long now) {
-    double rising = (double) (steppedAt - firstAt);
-    double still = (double) (now - steppedAt);
-    if (fraction <= firstFraction || fraction >= 1 || still >= 2 * rising) {
-      return new Running(share, (double) (now - beganAt), 0, false);
+    double millis = (double) (now - start.at);
+    double rising = (double) (latest.at - origin.at);
+    double still = (double) (now - latest.at);
+    if (latest.fraction <= origin.fraction || latest.fraction >= 1 || still >= 2 * rising) {
+      return new Running(share, millis, 0, false);
     }
-    double whole = rising / (fraction - firstFraction);
-    double spent = wasUnderWay ? fraction * whole : (double) (steppedAt - beganAt);
-    return new Running(share, spent + still, spent + (1 - fraction) * whole, false);
+    double whole = rising / (latest.fraction - origin.fraction);
+    return new Running(share, millis, millis - still + (1 - latest.fraction) * whole, false);
   }
 }

@@ -64,7 +64,7 @@ public final class SessionClient implements Network.Receiver {
     this.directory = directory;
     this.self = self;
     this.storage = storage;
-    taskSlots = new TaskSlots(self.getSlots(), work, this::flushSoon);
+    taskSlots = new TaskSlots(self.getSlots(), loop::now, work, this::flushSoon);
     boot = loop.random().nextLong();
   }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Boundary;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * outlive sessions, and a result is kept until some leader retires it.
  */
 public final class TaskSlots {
+  private final LongSupplier clock;
   private final Work work;
   private final Runnable news;
   private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
@@ -37,7 +39,8 @@ public final class TaskSlots {
   private int freeSlots;
 
   /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
-  TaskSlots(int slots, Work work, Runnable news) {
+  TaskSlots(int slots, LongSupplier clock, Work work, Runnable news) {
+    this.clock = clock;
     this.work = work;
     this.news = news;
     this.slots = slots;
@@ -82,7 +85,7 @@ public final class TaskSlots {
   void describeChanges(Report.Builder report) {
     for (Ticket ticket : unreported) {
       if (ticket.result == null) {
-        report.addProgress(ticket.progress.build());
+        report.addProgress(ticket.describe());
       } else {
         report.addDone(ticket.result);
       }
@@ -144,6 +147,8 @@ public final class TaskSlots {
     private final AttemptProgress.Builder progress;
     private Runnable compute = () -> {};
     private boolean hasSlot;
+    private long enteredAt = clock.getAsLong();
+    private long steppedAt = enteredAt;
     private @Nullable AttemptDone result;
 
     private Ticket(StartAttempt order) {
@@ -168,6 +173,9 @@ public final class TaskSlots {
     }
 
     public void progress(double fraction, String status) {
+      if ((float) fraction != progress.getFraction()) {
+        steppedAt = clock.getAsLong();
+      }
       progress.setFraction((float) fraction).setStatus(status);
       changed();
     }
@@ -198,7 +206,13 @@ public final class TaskSlots {
       news.run();
     }
 
+    private AttemptProgress describe() {
+      long now = clock.getAsLong();
+      return progress.setStageMillis(now - enteredAt).setFractionMillis(now - steppedAt).build();
+    }
+
     private void enter(Stage stage) {
+      enteredAt = clock.getAsLong();
       progress.setStage(stage);
       changed();
     }

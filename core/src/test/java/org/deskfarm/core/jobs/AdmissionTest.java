@@ -9,17 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Catalogue;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.AttemptDone;
-import org.deskfarm.format.wire.BeginPut;
-import org.deskfarm.format.wire.Cancellation;
-import org.deskfarm.format.wire.Chunk;
-import org.deskfarm.format.wire.CommitPut;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecord;
@@ -28,47 +21,20 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.NamedFile;
-import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.PutChunk;
-import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Refusal;
-import org.deskfarm.format.wire.Remove;
-import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
-import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.TimePassed;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Submits, from the leader's decision to what every seat makes of its record. */
-class AdmissionTest {
-  private static final Identity ANN = new Identity(Identity.Role.USER, "ann");
-  private static final Identity BOB = new Identity(Identity.Role.USER, "bob");
-  private static final Identity ADMIN = new Identity(Identity.Role.ADMIN, "it");
-  private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
-  private static final int CHUNK_BYTES = 1_000_000;
-
-  private Catalogue catalogue = new Catalogue();
-  private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
-
-  @BeforeEach
-  void joinThreePeers() {
-    for (int peer = 1; peer <= 3; peer++) {
-      var info =
-          PeerInfo.newBuilder().setDisk(peer).setContact(Contact.newBuilder().setName("" + peer));
-      store(ADMIN, StoreRecord.newBuilder().setJoined(info));
-    }
-  }
-
+class AdmissionTest extends OnAJobLog {
   @Test
   void aJobAddsAFewBytesForEachFileToASnapshotAndNoneForChunks() {
     IntStream.range(0, 50).forEach(day -> put(ANN, "/claims/" + day, 200));
@@ -353,137 +319,5 @@ class AdmissionTest {
                     + "+"
                     + each.getChunksCount())
         .containsExactly("0:0+3", "0:1+3", "2:0+1", "2:1+1", "3:0+1", "3:1+1");
-  }
-
-  private static SubmitJob.Builder job(String input, String output) {
-    return SubmitJob.newBuilder().addInputs(input).setOutput(output).setKey(KEY);
-  }
-
-  private static SubmitJob.Builder incremental() {
-    SubmitJob.Builder job = job("/in", "/out").setReplace(true).setReducers(1).setPureMap(true);
-    job.getIncrementalBuilder().setState("/state").setKey(KEY);
-    return job;
-  }
-
-  /** Each split is a map that emits nothing. */
-  private void runIncremental(SubmitJob.Builder spec, Map<String, Long> counters) {
-    long job = submit(ANN, spec);
-    var layout = ShuffleLayout.newBuilder().addBandRanges(1).addFloors("");
-    jobs.apply(JobRecord.newBuilder().setJob(job).setLayout(layout).build(), ANN, 1);
-    int splits = input(job).count();
-    var limits = new Counters();
-    for (int split = 0; split < splits; split++) {
-      AttemptDone.Builder map = attempt(job, split);
-      map.getTaskBuilder().addSplits(split);
-      var output = map.getResultBuilder().getOutputBuilder();
-      output.addSplitHashes(0).putAllCounters(counters).addRunsBuilder().setObject(stored(map));
-      win(job, limits.admit(map.build(), jobs.history(job).counterNames()).toBuilder());
-    }
-    AttemptDone.Builder reduce = attempt(job, splits);
-    reduce.getTaskBuilder().setRange(0);
-    win(job, reduce);
-    assertThat(jobs.history(job).state()).isEqualTo(JobState.COMMITTED);
-  }
-
-  private AttemptDone.Builder attempt(long job, int number) {
-    int lease = requireNonNull(jobs.running(job)).leaseOf(0);
-    return AttemptDone.newBuilder().setAttempt(ObjectIds.first(lease) + number);
-  }
-
-  private static ObjectRef stored(AttemptDone.Builder attempt) {
-    var stored = attempt.addStoredBuilder();
-    IntStream.rangeClosed(1, 3)
-        .forEach(pc -> stored.addCopiesBuilder().setPeer("" + pc).setDisk(pc));
-    return stored.getObjectBuilder().setId(attempt.getAttempt()).setSize(1).build();
-  }
-
-  private void win(long job, AttemptDone.Builder attempt) {
-    var won = TaskWon.newBuilder().setAttempt(attempt).setPeer("1");
-    jobs.apply(JobRecord.newBuilder().setJob(job).setWon(won).build(), ANN, 1);
-    jobs.apply(JobRecord.newBuilder().setJob(job).setCommit(true).build(), ANN, 1);
-  }
-
-  private long submit(Identity user, SubmitJob.Builder job) {
-    return apply(user, new Admission(jobs).decide(job.build(), user, 4));
-  }
-
-  private long apply(Identity user, Submission.Builder submission) {
-    var record = JobRecord.newBuilder().setSubmit(submission).build();
-    return jobs.apply(record, user, 1).getJob().getStatus().getJob();
-  }
-
-  private void cancel(long job) {
-    var record = JobRecord.newBuilder().setJob(job).setCancel(Cancellation.getDefaultInstance());
-    jobs.apply(record.build(), ADMIN, 1);
-  }
-
-  private JobInput input(long job) {
-    return requireNonNull(jobs.running(job)).splits;
-  }
-
-  private List<Split> splits(long job) {
-    return IntStream.range(0, input(job).count()).mapToObj(input(job)::describe).toList();
-  }
-
-  private CoordinatorImage image() {
-    var image = CoordinatorImage.newBuilder();
-    jobs.save(image);
-    return image.build();
-  }
-
-  private long snapshotBytes() {
-    return image().getSerializedSize()
-        + catalogue.snapshot().stream().mapToLong(ByteString::size).sum();
-  }
-
-  private void restart() {
-    List<ByteString> snapshot = catalogue.snapshot();
-    CoordinatorImage image = image();
-    catalogue = Catalogue.restore(snapshot);
-    jobs = new JobTable(catalogue, image);
-    assertThat(catalogue.snapshot()).isEqualTo(snapshot);
-  }
-
-  private void remove(String path) {
-    var remove = Remove.newBuilder().setPath(path).setRecursive(true).setPurge(true);
-    store(ANN, StoreRecord.newBuilder().setRemove(remove));
-  }
-
-  private void put(Identity user, String path, int chunks) {
-    var add = AddChunks.newBuilder().setLease(begin(user, path));
-    IntStream.range(0, chunks).forEach(index -> addChunk(add, index));
-    commit(user, add);
-  }
-
-  private int begin(Identity user, String path) {
-    var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
-    return store(user, StoreRecord.newBuilder().setBeginPut(begin))
-        .getStore()
-        .getPutBegun()
-        .getLease();
-  }
-
-  private static Chunk.Builder addChunk(AddChunks.Builder add, int index) {
-    PutChunk.Builder chunk = add.addChunksBuilder();
-    for (int peer = 1; peer <= 3; peer++) {
-      chunk.addCopiesBuilder().setPeer("" + peer).setDisk(peer);
-    }
-    var object = ObjectRef.newBuilder().setId(ObjectIds.first(add.getLease()) + index).setSize(100);
-    return chunk
-        .getChunkBuilder()
-        .setObject(object)
-        .setOffset((long) index * CHUNK_BYTES)
-        .setLength(CHUNK_BYTES);
-  }
-
-  private void commit(Identity user, AddChunks.Builder add) {
-    store(user, StoreRecord.newBuilder().setAddChunks(add));
-    var file = PutFile.newBuilder().setSize((long) add.getChunksCount() * CHUNK_BYTES);
-    var commit = CommitPut.newBuilder().setLease(add.getLease()).addFiles(file);
-    store(user, StoreRecord.newBuilder().setCommitPut(commit));
-  }
-
-  private Reply.Builder store(Identity user, StoreRecord.Builder record) {
-    return catalogue.apply(record.setOwned(true).build(), user, 1);
   }
 }

@@ -75,8 +75,10 @@ public final class JobInspector {
         JobLoader loader = code.newLoader()) {
       requireClass(jar, className);
       Reach reach = code.reachFrom(className);
-      if (!ownProcess || reach.exceeds(Reach.CLASSES)) {
+      if (reach.exceeds(Reach.CLASSES)) {
         return new Inspection(SetUpProcess.shape(jar, className, parameters, files), reach);
+      } else if (!ownProcess) {
+        return new Inspection(SetUpProcess.recentShape(jar, className, parameters), reach);
       }
       // This code can't tell which process it is in, and a new JVM would take a third of a second.
       synchronized (JobInspector.class) {

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.job;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -13,6 +14,8 @@ import org.deskfarm.engine.isolation.JobCode;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.format.Digests;
+import org.jspecify.annotations.Nullable;
 
 /** Sets a job up at submit in a JVM of its own, which is started as a task's is. */
 public final class SetUpProcess {
@@ -22,7 +25,31 @@ public final class SetUpProcess {
   private record Question(String className, Map<String, String> parameters)
       implements Serializable {}
 
+  private record Answer(ByteString jarDigest, Question question, long nanos, JobShape shape) {}
+
+  /** A set-up may read the clock, so its answer is good for little longer than it takes. */
+  private static final long FRESH_NANOS = 1_000_000_000;
+
+  private static volatile @Nullable Answer last;
+
   private SetUpProcess() {}
+
+  /** For code that can't look at files: a burst of equal submits starts one JVM. */
+  static JobShape recentShape(Path jar, String className, Map<String, String> parameters)
+      throws IOException, InvalidJobException {
+    var digest = ByteString.copyFrom(Digests.sha256().digest(Files.readAllBytes(jar)));
+    var question = new Question(className, Map.copyOf(parameters));
+    Answer answer = last;
+    if (answer == null
+        || !answer.jarDigest.equals(digest)
+        || !answer.question.equals(question)
+        || System.nanoTime() - answer.nanos > FRESH_NANOS) {
+      JobShape shape = shape(jar, className, parameters, JobInspector.Provider.NOTHING);
+      answer = new Answer(digest, question, System.nanoTime(), shape);
+      last = answer;
+    }
+    return answer.shape;
+  }
 
   static JobShape shape(
       Path jar, String className, Map<String, String> parameters, JobInspector.Provider files)

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.text.ChunkCutter;
@@ -41,7 +42,7 @@ public final class Shipment {
     try (ChunkCutter cutter = new ChunkCutter(chunkSize, cut -> manifest.addChunks(store(cut)))) {
       cutter.write(content, 0, content.length);
     }
-    String digest = HexFormat.of().formatHex(UnpackedCode.sha256().digest(content));
+    String digest = HexFormat.of().formatHex(Digests.sha256().digest(content));
     files.add(file.setDigest(digest).setManifest(manifest).build());
     return this;
   }

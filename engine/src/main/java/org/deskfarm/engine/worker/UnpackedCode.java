@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shipped.ShippedFiles;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
@@ -169,7 +169,7 @@ final class UnpackedCode {
   private static void unseal(
       ShippedFile file, List<Extent> extents, Path to, Inventory inventory, TaskContext context)
       throws IOException {
-    MessageDigest digest = sha256();
+    MessageDigest digest = Digests.sha256();
     var checksum = new CRC32C();
     long size = 0;
     byte[] key = file.getManifest().getKey().toByteArray();
@@ -196,13 +196,5 @@ final class UnpackedCode {
         .filter(extent -> extent.getObject() == chunk.getObject().getId())
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("A shipped file's chunk was not supplied"));
-  }
-
-  static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK has SHA-256", e);
-    }
   }
 }

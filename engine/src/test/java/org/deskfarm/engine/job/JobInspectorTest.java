@@ -146,6 +146,14 @@ class JobInspectorTest {
   }
 
   @Test
+  void aGuestsAnswerIsNotUsedForOtherParameters() throws Exception {
+    JobInspector.inspectApart(jar, "acme.Jobs$Needy", Map.of("name", "x"));
+
+    assertThatThrownBy(() -> JobInspector.inspectApart(jar, "acme.Jobs$Needy", Map.of()))
+        .hasMessageContaining("needs the parameter 'name'");
+  }
+
+  @Test
   void refusesWhatIsNotAJar() {
     assertThatThrownBy(() -> inspect(folder.resolve("none.jar"), "A", Map.of()))
         .hasMessageContaining("There is no jar at");

@@ -1,0 +1,48 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.deskfarm.format.wire.JobStatus;
+
+/** What a leader forecasts 5 s after it has taken over five tasks that report in quarters. */
+class ForecastFailoverTest {
+  private record Outcome(JobStatus midway, long millisLeft) {
+    void requireClose() {
+      assertThat(midway.getMillisLeft()).isCloseTo(millisLeft, withinPercentage(25));
+    }
+  }
+
+  @EverySeed
+  void aNewLeadersForecastKnowsThatTasksBeganBeforeItCame(long seed) {
+    failOver(seed, 60_000, 25_000).requireClose();
+  }
+
+  @EverySeed
+  void aNewLeaderNeedNotWatchLongTasksStepTwice(long seed) {
+    failOver(seed, 120_000, 50_000).requireClose();
+  }
+
+  @EverySeed
+  void theQuickestTasksAloneMakeNoForecast(long seed) {
+    JobStatus midway = failOver(seed, 120_000, 25_000).midway();
+
+    assertThat(midway.getProgress()).isPositive();
+    assertThat(midway.hasMillisLeft()).isFalse();
+  }
+
+  private static Outcome failOver(long seed, long taskMillis, long afterMillis) {
+    var scene = new Scene(seed, 6);
+    long job = scene.submit(scene.generator(taskMillis, 5));
+    scene.office.runFor(afterMillis);
+    Pc leader = scene.office.leader();
+    Runnable wake = leader.sleep(false);
+    scene.office.await("another leads", 30_000, () -> !scene.office.leader().equals(leader));
+    wake.run();
+    scene.office.runFor(5_000);
+    JobStatus midway = scene.status(job);
+
+    scene.awaitCommit(job);
+    return new Outcome(midway, scene.status(job).getElapsedMillis() - midway.getElapsedMillis());
+  }
+}
