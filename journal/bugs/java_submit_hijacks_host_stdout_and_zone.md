@@ -10,4 +10,5 @@
 
 **Test.** `EmbeddedClientIT.aSubmitLeavesTheProgramsZoneAlone`.
 
-**Cost.** A submit from Java starts a JVM.
+**Cost.** A submit from Java starts a JVM, about 0.3 s. That made a tester's script of 590 submits time out, so equal submits of simple code within one second now share an answer.
+Keeping the answer for good was the first idea, and is wrong: `setUp` may read the clock, and name its columns after the day.

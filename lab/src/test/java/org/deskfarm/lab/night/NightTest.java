@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.lab.local.Trace;
@@ -47,6 +48,22 @@ class NightTest {
   }
 
   @Test
+  void departuresInMidJobCostLessThanThreeRooflines() {
+    long data = 300_000_000_000L;
+    var hardware =
+        new Hardware(
+            100, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, 500_000_000);
+    var job = new Scenario.Job(data, 9, Scenario.Start.COLD, 0, 10);
+    Evening evening = evening(100, 10_000, 1_000, leaver -> leaver);
+
+    NightReport night = Night.play(scenario(hardware, job, 100), evening, null, 1, _ -> {});
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.job().getFigures().getDepartedAttempts()).isPositive();
+    assertThat(night.seconds() / night.rooflineSeconds()).isBetween(1.0, 3.0);
+  }
+
+  @Test
   void theNextNightReadsItsBaseWhereItLiesAndIsFarShorter() {
     NightReport night =
         Night.play(scenario(3, 0, true), evening(PEERS, -60_000, 0), null, 0, _ -> {});
@@ -68,7 +85,7 @@ class NightTest {
     var job = new Scenario.Job(data, 7.2, Scenario.Start.COLD, 0, 0);
 
     NightReport night =
-        Night.play(scenario(hardware, job), evening(64, -60_000, 0), null, 0, _ -> {});
+        Night.play(scenario(hardware, job, PEERS), evening(64, -60_000, 0), null, 0, _ -> {});
 
     assertThat(night.seconds()).isBetween(0.75 * 110, 1.25 * 110);
   }
@@ -83,19 +100,27 @@ class NightTest {
     var hardware =
         new Hardware(PEERS, processor, 100_000_000_000L, 100_000_000, 1_000_000_000, 960_000_000);
     var job = new Scenario.Job(data, 9, Scenario.Start.COLD, 0, reducers, incremental);
-    return scenario(hardware, job);
+    return scenario(hardware, job, PEERS);
   }
 
-  private static Scenario scenario(Hardware hardware, Scenario.Job job) {
+  private static Scenario scenario(Hardware hardware, Scenario.Job job, int chunks) {
     long data = job.readBytes();
     var trace = new Trace(List.of());
     return new Scenario(
-        hardware, Scenario.Routine.CALM, trace, Scenario.Policy.DESKFARM, data, PEERS, job, 1, 1);
+        hardware, Scenario.Routine.CALM, trace, Scenario.Policy.DESKFARM, data, chunks, job, 1, 1);
   }
 
   /** Each floor has two copies of a chunk, and 30% of the PCs leave, timed from the job's start. */
   private static Evening evening(int peers, long firstLeaves, long gapMillis) {
-    int leavers = Math.round(0.3f * peers);
+    return evening(peers, firstLeaves, gapMillis, leaver -> leaver * peers / leavers(peers));
+  }
+
+  private static int leavers(int peers) {
+    return Math.round(0.3f * peers);
+  }
+
+  private static Evening evening(
+      int peers, long firstLeaves, long gapMillis, IntUnaryOperator pcOfLeaver) {
     var random = new Random(1);
     List<IntList> holders = new ArrayList<>();
     for (int chunk = 0; chunk < 1_000; chunk++) {
@@ -104,10 +129,10 @@ class NightTest {
     }
     List<Evening.Change> changes = new ArrayList<>();
     IntStream.range(0, peers).forEach(pc -> changes.add(new Evening.Change(0, pc, true)));
-    for (int pc = 0; pc < leavers; pc++) {
+    for (int pc = 0; pc < leavers(peers); pc++) {
       changes.add(
           new Evening.Change(
-              Evening.JOB_START + firstLeaves + pc * gapMillis, pc * peers / leavers, false));
+              Evening.JOB_START + firstLeaves + pc * gapMillis, pcOfLeaver.applyAsInt(pc), false));
     }
     return new Evening(0, holders, changes);
   }
