@@ -33,4 +33,3 @@ unreadable disks; `DiskFaultsTest` has those.
 
 - Absent holders' copies count unread, beside at least one that was read, when full disks give something up.
 - A reading may be served from the page cache.
-- A disk that hangs without an error keeps its copies on the books.

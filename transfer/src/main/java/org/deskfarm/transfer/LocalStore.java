@@ -17,6 +17,9 @@ public interface LocalStore {
   /** The file of an object that is held here. It may be deleted at any time. */
   @Nullable Path find(long id);
 
+  /** To be kept open while a copy's file is read, so that a disk that hangs is found out. */
+  Use use(long id);
+
   List<Long> objects();
 
   /** Sets room aside for an object, or fails if there is none. */
@@ -46,6 +49,12 @@ public interface LocalStore {
     public boolean failed() {
       return this == DAMAGED || this == UNREADABLE;
     }
+  }
+
+  /** A reading of a copy's file, by somebody other than the store. */
+  interface Use extends AutoCloseable {
+    @Override
+    void close();
   }
 
   /** An object on its way to the disk. Closing it before the commit leaves no trace. */

@@ -48,7 +48,8 @@ final class PieceSender {
       return false;
     }
     boolean begun = false;
-    try (FileChannel file = FileChannel.open(path)) {
+    try (var _ = store.use(id);
+ FileChannel file = FileChannel.open(path)) {
       ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
       if (!ranges.stream().allMatch(range -> exists(range, index))) {
         return false;

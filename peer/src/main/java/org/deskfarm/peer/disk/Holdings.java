@@ -15,7 +15,8 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StoreEvent;
 
 /**
- * Which objects count as held, and how much room is left. It never waits for the disk. Events are
+ * Which objects count as held, and how much room is left. The disk is never asked under its
+ * lock, so only a call that may throw can wait for one that hangs. Events are
  * sent under its lock, so the coordinator hears of changes in the order in which they happened.
  */
 final class Holdings {
@@ -52,6 +53,10 @@ final class Holdings {
 
   synchronized boolean contains(long id) {
     return sizes.containsKey(id);
+  }
+
+  synchronized long sizeOf(long id) {
+    return sizes.getOrDefault(id, 0L);
   }
 
   synchronized List<Long> ids() {
@@ -117,13 +122,9 @@ final class Holdings {
     events.accept(StoreEvent.newBuilder().setInventory(inventory).build());
   }
 
+  /** The free space is as it was last measured. */
   synchronized DiskState state() {
-    long free;
-    try {
-      free = Math.min(allowance - used - promised, aboveReserve());
-    } catch (IOException e) {
-      free = 0;
-    }
+    long free = Math.min(allowance - used - promised, aboveReserve());
     return DiskState.newBuilder()
         .setInventoryDigest(digest)
         .setUsedBytes(used)
@@ -131,28 +132,50 @@ final class Holdings {
         .build();
   }
 
-  /** Sets room aside for an object, {@code toWrite} of whose bytes aren't on the disk yet. */
-  synchronized void promise(long size, long toWrite) throws IOException {
-    if (size < 0 || size > allowance - used - promised) {
-      throw new IOException("its disk allowance of " + allowance + " bytes is used up");
+  /** Asks the file system how much is free. One that fails has no room. */
+  void measure() throws IOException {
+    long free = 0;
+    try {
+      free = volume.freeBytes();
+    } finally {
+      measured(free);
     }
-    requireRoom(toWrite);
-    promised += size;
-    unwritten += toWrite;
   }
 
-  synchronized void requireRoom(long bytes) throws IOException {
-    if (bytes > freeBytes(bytes) - ownersReserve - unwritten) {
-      throw full();
+  /** Sets room aside for an object, {@code toWrite} of whose bytes aren't on the disk yet. */
+  void promise(long size, long toWrite) throws IOException {
+    measureIfInDoubt(toWrite);
+    synchronized (this) {
+      if (size < 0 || size > allowance - used - promised) {
+        throw new IOException("its disk allowance of " + allowance + " bytes is used up");
+      } else if (toWrite > aboveReserve()) {
+        throw full();
+      }
+      promised += size;
+      unwritten += toWrite;
+    }
+  }
+
+  void requireRoom(long bytes) throws IOException {
+    measureIfInDoubt(bytes);
+    synchronized (this) {
+      if (bytes > aboveReserve()) {
+        throw full();
+      }
+      estimatedFree -= bytes;
     }
   }
 
   /** Called before each write, since the owner may have filled the disk in the meantime. */
-  synchronized void willWrite(long bytes) throws IOException {
-    if (freeBytes(bytes) - bytes < ownersReserve) {
-      throw full();
+  void willWrite(long bytes) throws IOException {
+    measureIfInDoubt(bytes);
+    synchronized (this) {
+      if (estimatedFree - bytes < ownersReserve) {
+        throw full();
+      }
+      estimatedFree -= bytes;
+      unwritten -= bytes;
     }
-    unwritten -= bytes;
   }
 
   synchronized void release(long size, long neverWritten) {
@@ -160,23 +183,28 @@ final class Holdings {
     unwritten -= neverWritten;
   }
 
-  private long aboveReserve() throws IOException {
-    return volume.freeBytes() - ownersReserve - unwritten;
+  private long aboveReserve() {
+    return estimatedFree - ownersReserve - unwritten;
   }
 
   /**
-   * The free space before {@code taking} more bytes are written. The system is asked each time only
-   * when the reserve is near, since that costs as much as writing a small piece.
+   * The system is asked before each write only when the reserve is near, since that costs as much as
+   * writing a small piece.
    */
-  private long freeBytes(long taking) throws IOException {
-    long now = System.nanoTime();
-    if (now - measuredAt > FRESH_NANOS
-        || estimatedFree - taking - unwritten - ownersReserve < SAFE_MARGIN_BYTES) {
-      estimatedFree = volume.freeBytes();
-      measuredAt = now;
+  private void measureIfInDoubt(long taking) throws IOException {
+    if (inDoubt(taking)) {
+      measure();
     }
-    estimatedFree -= taking;
-    return estimatedFree + taking;
+  }
+
+  private synchronized boolean inDoubt(long taking) {
+    return System.nanoTime() - measuredAt > FRESH_NANOS
+        || aboveReserve() - taking < SAFE_MARGIN_BYTES;
+  }
+
+  private synchronized void measured(long free) {
+    estimatedFree = free;
+    measuredAt = System.nanoTime();
   }
 
   private IOException full() {

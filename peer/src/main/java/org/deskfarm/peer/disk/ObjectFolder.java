@@ -96,9 +96,10 @@ final class ObjectFolder implements Closeable {
   }
 
   /** Whether the file system is still there. It reads nothing, so it wakes no resting disk. */
-  boolean opens() {
+  boolean opens(Readings readings) throws InterruptedException {
+    Path file = root.resolve("disk");
     try {
-      volume.openToRead(root.resolve("disk")).close();
+      readings.await(file, _ -> volume.openToRead(file).close());
       return true;
     } catch (IOException e) {
       return false;

@@ -39,6 +39,8 @@ final class ObjectStore implements LocalStore {
   private final ObjectLocks locks = new ObjectLocks();
   private final AtomicLong uses = new AtomicLong();
   final SetAside aside = new SetAside();
+  final Uses transfers = new Uses();
+  final Readings readings;
 
   /** A second sync of a file succeeds without writing what the first could not. */
   private volatile boolean adoptedSyncFailed;
@@ -49,6 +51,7 @@ final class ObjectStore implements LocalStore {
     this.folder = folder;
     this.volume = volume;
     this.holdings = holdings;
+    readings = new Readings(volume);
     folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id)));
     for (long id : folder.list()) {
       try {
@@ -71,7 +74,7 @@ final class ObjectStore implements LocalStore {
 
   /** 0 if it isn't held. */
   long sizeOf(long id) {
-    return folder.fileOf(id).toFile().length();
+    return holdings.sizeOf(id);
   }
 
   @Override
@@ -83,6 +86,11 @@ final class ObjectStore implements LocalStore {
   public @Nullable Path find(long id) {
     uses.incrementAndGet();
     return holdings.contains(id) ? folder.fileOf(id) : null;
+  }
+
+  @Override
+  public Use use(long id) {
+    return transfers.begin(id);
   }
 
   @Override
@@ -123,7 +131,7 @@ final class ObjectStore implements LocalStore {
     try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
       holdings.promise(object.getSize(), 0);
       try {
-        verify(object.getId(), temporary);
+        checked(object.getId(), temporary).writeTo(_ -> {});
         syncAdopted(channel);
         var _ = install(object, temporary, () -> true);
       } finally {
@@ -250,6 +258,7 @@ final class ObjectStore implements LocalStore {
       boolean added = false;
       try {
         folder.install(synced, id);
+        readings.forget(folder.fileOf(id));
         added = holdings.add(id, object.getSize(), wanted);
       } finally {
         // If the rename failed, what is there is a copy that was set aside.
@@ -276,7 +285,10 @@ final class ObjectStore implements LocalStore {
     if (fault == null) {
       return Condition.SOUND;
     }
+    // First, so that no report has the copy neither held nor set aside.
+    aside.add(id, file);
     if (!holdings.removeAsDamaged(id)) {
+      aside.remove(id);
       return Condition.ABSENT;
     }
     Condition found = conditionFor(fault);
@@ -285,7 +297,9 @@ final class ObjectStore implements LocalStore {
         ObjectIds.name(id),
         found == Condition.DAMAGED ? "is damaged" : "can't be read",
         fault.getMessage());
-    aside.add(id, found == Condition.DAMAGED ? folder.quarantine(id) : file);
+    if (found == Condition.DAMAGED) {
+      aside.add(id, folder.quarantine(id));
+    }
     return found;
   }
 
@@ -295,18 +309,15 @@ final class ObjectStore implements LocalStore {
 
   private @Nullable IOException faultOf(long id, Path file) throws InterruptedException {
     try {
-      verify(id, file);
+      readings.await(file, gotBytes -> checked(id, file).writeTo(_ -> gotBytes.run()));
       return null;
     } catch (IOException e) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
       return e;
     }
   }
 
-  private void verify(long id, Path file) throws IOException {
-    read(file).checkedBy(ObjectVerifier.ofObject(id)).writeTo(_ -> {});
+  private Bytes checked(long id, Path file) {
+    return read(file).checkedBy(ObjectVerifier.ofObject(id));
   }
 
   private Bytes read(Path file) {

@@ -30,6 +30,7 @@ import org.deskfarm.transfer.Transfers;
  */
 public final class PeerStorage implements Storage, Closeable {
   private static final Duration SHORTEST_SCRUB_REST = Duration.ofSeconds(30);
+  private static final Duration MEASURING_REST = Duration.ofMillis(200);
 
   private final ObjectFolder folder;
   private final Holdings holdings;
@@ -53,11 +54,13 @@ public final class PeerStorage implements Storage, Closeable {
     var holdings =
         new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
     var storage = new PeerStorage(root, volume, holdings, config.contact(), streams);
+    storage.measure();
     storage.holders.complainTo(
         peer -> events.accept(StoreEvent.newBuilder().setFailedPeer(peer).build()));
     streams.serveWith(storage.server());
     storage.startScrubbing(SHORTEST_SCRUB_REST);
     storage.background.execute(storage.rechecker);
+    storage.background.execute(storage::keepMeasuring);
     return storage;
   }
 
@@ -69,6 +72,26 @@ public final class PeerStorage implements Storage, Closeable {
     holders = new Holders(streams, self.getFloor(), store);
     orders = new OrderExecutor(store, holdings, holders, background);
     rechecker = new Rechecker(store, folder, holdings);
+  }
+
+  /** Finds out how much of the disk is free, for {@link #state}. This blocks. */
+  void measure() {
+    try {
+      holdings.measure();
+    } catch (IOException _) {
+      // It counts as full.
+    }
+  }
+
+  private void keepMeasuring() {
+    try {
+      while (true) {
+        Thread.sleep(MEASURING_REST);
+        measure();
+      }
+    } catch (InterruptedException _) {
+      // The peer is stopping.
+    }
   }
 
   Streams.Handler server() {
@@ -91,7 +114,8 @@ public final class PeerStorage implements Storage, Closeable {
 
   @Override
   public DiskState state() {
-    return holdings.state().toBuilder().setSetAside(store.aside.count()).build();
+    DiskState.Builder state = holdings.state().toBuilder().setSetAside(store.aside.count());
+    return (store.readings.diskIsHung() ? state.clearFreeBytes() : state).build();
   }
 
   @Override

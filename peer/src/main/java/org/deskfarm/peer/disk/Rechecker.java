@@ -1,5 +1,6 @@
 package org.deskfarm.peer.disk;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -7,7 +8,7 @@ import org.deskfarm.transfer.LocalStore.Condition;
 
 /**
  * Tells a fault that passes from one that lasts. Copies that were set aside are read again and come
- * back if they are sound, and a disk that has died gives up all its copies without being asked.
+ * back if they are sound, and a disk that has died or hung gives up all its copies without being asked.
  */
 final class Rechecker implements Runnable {
   private static final Duration ROUND = Duration.ofSeconds(1);
@@ -15,10 +16,14 @@ final class Rechecker implements Runnable {
   /** For each copy that stays unreadable, so that the search spreads as far as the fault does. */
   private static final int OTHERS_CHECKED = 8;
 
+  /** A transfer that lasts is nearly always waiting for the network, so few are followed up. */
+  static final int ROUNDS_PER_LOOK_AT_TRANSFERS = 5;
+
   private final ObjectStore store;
   private final ObjectFolder folder;
   private final Holdings holdings;
   private int roundsUnopened;
+  private long rounds;
 
   Rechecker(ObjectStore store, ObjectFolder folder, Holdings holdings) {
     this.store = store;
@@ -40,17 +45,23 @@ final class Rechecker implements Runnable {
   }
 
   void round() throws InterruptedException {
+    if (++rounds % ROUNDS_PER_LOOK_AT_TRANSFERS == 0) {
+      OptionalLong lasting = store.transfers.takeLasting();
+      if (lasting.isPresent()) {
+        store.check(lasting.getAsLong());
+      }
+    }
     long others = 0;
     for (SetAside.Due due : store.aside.nextRound()) {
       Condition found = store.checkAgain(due.id());
       if (found == Condition.UNREADABLE && due.rested() == 1) {
         others += OTHERS_CHECKED;
-      } else if (found.failed() && due.rested() == SetAside.LONGEST_REST) {
+      } else if (found.failed() && due.rested() == SetAside.LONGEST_REST && !store.readings.diskIsHung()) {
         holdings.offerToDelete(due.id());
       }
     }
-    roundsUnopened = folder.opens() ? 0 : roundsUnopened + 1;
-    if (roundsUnopened == 2) {
+    roundsUnopened = folder.opens(store.readings) ? 0 : roundsUnopened + 1;
+    if (roundsUnopened == 2 || store.readings.diskIsHung()) {
       checkSome(Long.MAX_VALUE);
     } else if (others > 0) {
       checkSome(others);

@@ -1,5 +1,6 @@
 package org.deskfarm.peer.disk;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -21,4 +22,9 @@ interface Volume {
   void syncFolder(Path folder) throws IOException;
 
   long freeBytes() throws IOException;
+
+  /** A reading that gets no byte for this long has stalled. */
+  default Duration patience() {
+    return Duration.ofSeconds(15);
+  }
 }

@@ -1,5 +1,7 @@
 package org.deskfarm.peer.disk;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
@@ -32,10 +34,21 @@ final class FaultyVolume extends SystemVolume {
   volatile boolean syncFails;
   volatile CountDownLatch maySync = new CountDownLatch(0);
   volatile CountDownLatch mayDelete = new CountDownLatch(0);
+
+  /** Opening a file under any of these waits until it is taken out. */
+  final Set<Path> hung = ConcurrentHashMap.newKeySet();
+
+  /** How many calls are waiting for that. */
+  final AtomicInteger hanging = new AtomicInteger();
+
+  volatile Duration patience = Duration.ofMinutes(1);
   final List<String> steps = new CopyOnWriteArrayList<>();
+
+  private final Path folder;
 
   FaultyVolume(Path folder) throws IOException {
     super(folder);
+    this.folder = folder;
   }
 
   @Override
@@ -47,6 +60,7 @@ final class FaultyVolume extends SystemVolume {
 
   @Override
   public FileChannel openToRead(Path file) throws IOException {
+    hangIfHung(file);
     failIfUnreadable(file);
     if (failingReads.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
       throw new IOException("input/output error");
@@ -58,6 +72,21 @@ final class FaultyVolume extends SystemVolume {
   public long size(Path file) throws IOException {
     failIfUnreadable(file);
     return super.size(file);
+  }
+
+  @Override
+  public Duration patience() {
+    return patience;
+  }
+
+  private void hangIfHung(Path file) {
+    if (hung.stream().anyMatch(file::startsWith)) {
+      hanging.incrementAndGet();
+      while (hung.stream().anyMatch(file::startsWith)) {
+        LockSupport.parkNanos(5_000_000);
+      }
+      hanging.decrementAndGet();
+    }
   }
 
   private void failIfUnreadable(Path file) throws FileSystemException {
@@ -101,6 +130,7 @@ final class FaultyVolume extends SystemVolume {
 
   @Override
   public long freeBytes() {
+    hangIfHung(folder);
     return free.addAndGet(-ownerWrites);
   }
 

@@ -17,6 +17,7 @@ class RestartTest extends OfficeTest {
     Sample second = Sample.of(2000);
     office.put(first);
     office.put(second);
+    peer(0).storage.measure();
     DiskState before = peer(0).storage.state();
     peer(0).close();
     Files.write(peer(0).root.resolve("incoming/1"), new byte[9]);
@@ -25,6 +26,7 @@ class RestartTest extends OfficeTest {
     TestPeer again = office.start(0, "a", Long.MAX_VALUE);
 
     assertThat(again.storage.diskId()).isEqualTo(peer(0).storage.diskId());
+    again.storage.measure();
     assertThat(again.storage.state()).isEqualTo(before);
     assertThat(before.getInventoryDigest())
         .isEqualTo(ObjectIds.hash(first.id()) + ObjectIds.hash(second.id()));

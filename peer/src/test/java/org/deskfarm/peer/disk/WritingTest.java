@@ -167,6 +167,7 @@ class WritingTest extends OfficeTest {
     assertThat(peer(1).root.resolve("incoming")).isEmptyDirectory();
     peer(1).volume.ownerWrites = 0;
     peer(1).volume.free.set(TestPeer.RESERVE + 77);
+    peer(1).storage.measure();
     assertThat(peer(1).storage.state().getFreeBytes()).isEqualTo(77);
   }
 
