@@ -366,7 +366,8 @@ public final class Catalogue implements JobStorage {
       holdings.lose(known);
     }
     boolean tooFew = peers.members() < Layout.FEWEST_PEERS_FOR_PARITY;
-    peers.join(info);
+    // The record may have been logged before a drain was applied.
+    peers.join(known != null && rules.atLeast(2) ? info.toBuilder().setDraining(!known.stays()).build() : info);
     if (tooFew && peers.members() == Layout.FEWEST_PEERS_FOR_PARITY) {
       holdings.groups.groupLoneChunks();
     }

@@ -65,18 +65,25 @@ final class Handovers {
   Reliance ofDraining(String name) {
     Peer peer = catalogue.peers.named(name);
     Handover handover = handover(true, List.of(name));
-    long wanting = peer == null ? 0 : mayHaveUnlisted(peer, handover, COPIES);
-    for (long id : peer == null ? new long[0] : table.objectsOf(peer)) {
+    if (peer == null) {
+      return Reliance.getDefaultInstance();
+    }
+    long wanting = 0;
+    for (long id : table.objectsOf(peer)) {
       if (table.kind(id) == Kind.PARITY) {
         wanting += servesARebuild(id) ? 1 : 0;
       } else if (table.holds(id) > 0) {
         Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
-        List<Peer> staying = table.holders(id).stream().filter(Peer::stays).toList();
+        List<Peer> staying =
+            table.holders(id).stream().filter(other -> other.stays() && !other.equals(peer)).toList();
         if (!read(id, readers, staying, COPIES)) {
           readers.failed.clear();
         }
         wanting += readers.sound.size() < COPIES ? 1 : 0;
       }
+    }
+    if (wanting == 0 && mayHaveUnlisted(peer)) {
+      wanting = withFewerCopies(COPIES, handover);
     }
     return Reliance.newBuilder().setShortOfCopies(wanting).build();
   }
@@ -101,22 +108,20 @@ final class Handovers {
         }
       }
     }
-    long only =
-        leaving.stream().mapToLong(peer -> mayHaveUnlisted(peer, handover, 1)).max().orElse(0);
+    long only = leaving.stream().anyMatch(this::mayHaveUnlisted) ? withFewerCopies(1, handover) : 0;
     return Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
   }
 
   /**
-   * The catalogue forgets a lost peer's copies, and learns of them again only from its inventory.
-   * Nor does it list those that a peer has set aside. Such a peer may have any object that has
-   * fewer than this many copies.
+   * The catalogue lists neither a lost peer's copies nor those that a peer has set aside, and only a
+   * peer that is present can say that it has none. Any other may have whatever is short of copies.
    */
-  private long mayHaveUnlisted(Peer peer, Handover handover, int copies) {
-    Member present = members.named(peer.name());
-    boolean setAside = present != null && present.session.disk().getSetAside() > 0;
-    if (!setAside && (members.counts(peer) || table.count(peer) > 0)) {
-      return 0;
-    }
+  private boolean mayHaveUnlisted(Peer peer) {
+    Member present = members.reconciled(peer);
+    return present == null || present.session.disk().getSetAside() > 0;
+  }
+
+  private long withFewerCopies(int copies, Handover handover) {
     if (loop.now() >= handover.recountAt || handover.lacking == 0) {
       handover.recountAt = loop.now() + RECOUNT_MILLIS;
       handover.lacking =

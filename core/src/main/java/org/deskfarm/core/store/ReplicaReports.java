@@ -127,6 +127,11 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
         || (peer != null && !peer.away && !peer.lost && peer.info.equals(session.info()))) {
       return;
     }
+    if (peer != null && peer.info.getDraining() != session.info().getDraining()) {
+      // It was screened before its drain was applied.
+      recorder.loop().execute(() -> screenAgain(session));
+      return;
+    }
     recorder.append(
         StoreRecord.newBuilder().setJoined(session.info()),
         () -> {
@@ -136,6 +141,12 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
             logIfChanged(name);
           }
         });
+  }
+
+  private void screenAgain(Session session) {
+    if (session.equals(sessionManager.session(session.name()))) {
+      sessionManager.evict(session, "an administrator drained or revoked it");
+    }
   }
 
   private void admitIfKnown(Session session) {

@@ -128,6 +128,44 @@ class DeparturesTest {
     assertThat(stillNeeded(office, ill)).isOne();
   }
 
+  @Test
+  void anAbsentPeerIsNeededWhileWhatItHasSetAsideMayBeTheLastCopy() {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.putProtected("/rates", 1);
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.holders(id).forEach(peer -> peer.damage(id));
+    office.run(5_000);
+    FakePeer ill = office.peer("0");
+    ill.leave();
+    office.run(5_000);
+    var revocation = AccessRequest.newBuilder().addToRevoke(ill.name);
+    assertThat(office.awaitHandover(revocation, 0).getShortOfCopies()).isOne();
+    drain(office, ill);
+    assertThat(stillNeeded(office, ill)).isOne();
+    office.purge("/claims");
+    assertThat(stillNeeded(office, ill)).isZero();
+  }
+
+  @Test
+  void aPeerThatJoinsAsItsDrainBeginsStaysDraining() {
+    var office = new FakeOffice(5, 1);
+    long id = office.put("/claims", 1).getFirst();
+    FakePeer leaving = office.holders(id).getFirst();
+    leaving.leave();
+    office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
+    office.commitMillis = 100;
+    leaving.join();
+    office.run(10);
+    drain(office, leaving);
+    office.run(5_000);
+    assertThat(office.catalogue.departures().isDraining(leaving.name)).isTrue();
+    assertThat(office.term.sessionManager.session(leaving.name))
+        .matches(session -> session.info().getDraining());
+    assertThat(stillNeeded(office, leaving)).isZero();
+    assertThat(office.holders(id)).filteredOn(peer -> !peer.equals(leaving)).hasSizeGreaterThan(2);
+  }
+
   private static void drain(FakeOffice office, FakePeer peer) {
     office.catalogue.departures().drain(peer.name);
     peer.info = peer.info.toBuilder().setDraining(true).build();
