@@ -1,5 +1,7 @@
 package org.deskfarm.transfer;
 
+import java.util.Collection;
+import org.deskfarm.format.object.DamagedObjectException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -11,6 +13,13 @@ import org.deskfarm.format.wire.ObjectRef;
 
 /** Gives each piece a buffer of its own. */
 final class MemoryDestination implements Destination<ByteBuffer> {
+  private final Collection<ByteBuffer> rejected;
+
+  /** A piece that has any of the {@code rejected} contents counts as damaged. */
+  MemoryDestination(Collection<ByteBuffer> rejected) {
+    this.rejected = rejected;
+  }
+
   @Override
   public Map<Piece, ByteBuffer> local(long id, List<Piece> pieces) {
     return Map.of();
@@ -18,7 +27,7 @@ final class MemoryDestination implements Destination<ByteBuffer> {
 
   @Override
   public ByteBuffer receive(Piece piece, long length, Bytes bytes) throws IOException {
-    return collect(length, bytes);
+    return unlessRejected(piece, collect(length, bytes));
   }
 
   @Override
@@ -29,9 +38,17 @@ final class MemoryDestination implements Destination<ByteBuffer> {
     Map<Piece, ByteBuffer> slices = new HashMap<>();
     for (Piece piece : pieces) {
       int length = (int) index.length(piece.first(), piece.count());
-      slices.put(piece, whole.slice((int) index.position(piece.first()), length));
+      ByteBuffer slice = whole.slice((int) index.position(piece.first()), length);
+      slices.put(piece, unlessRejected(piece, slice));
     }
     return slices;
+  }
+
+  private ByteBuffer unlessRejected(Piece piece, ByteBuffer bytes) throws DamagedObjectException {
+    if (rejected.contains(bytes)) {
+      throw new DamagedObjectException(piece.object(), "it doesn't open with its file's key");
+    }
+    return bytes;
   }
 
   private static ByteBuffer collect(long length, Bytes bytes) throws IOException {

@@ -1,5 +1,6 @@
 package org.deskfarm.transfer;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -94,7 +95,17 @@ public final class Transfers {
   public Fetched<ByteBuffer> fetchToMemory(
       Collection<Piece> pieces, Locations known, LongConsumer progress)
       throws IOException, InterruptedException {
-    return fetch(pieces, known, new MemoryDestination(), progress);
+    return fetch(pieces, known, new MemoryDestination(List.of()), progress);
+  }
+
+  /**
+   * For a piece that passed its checksums and then failed its seal, which only a reader with the key
+   * can tell. Null if no holder, nor parity, gives other bytes than the {@code rejected} ones.
+   */
+  public @Nullable ByteBuffer fetchAnother(Piece piece, Collection<ByteBuffer> rejected)
+      throws IOException, InterruptedException {
+    var memory = new MemoryDestination(rejected);
+    return fetch(List.of(piece), Locations.getDefaultInstance(), memory, _ -> {}).found().get(piece);
   }
 
   /**

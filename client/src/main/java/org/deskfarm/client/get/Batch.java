@@ -99,7 +99,7 @@ final class Batch {
           transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
       missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();
       if (missing.isEmpty()) {
-        return new SealedChunks(fetched);
+        return new SealedChunks(fetched, transfers::fetchAnother);
       }
       if (!patience.pause()) {
         Part first = missing.getFirst();

@@ -1,5 +1,9 @@
 package org.deskfarm.client.get;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -17,7 +21,13 @@ import org.deskfarm.transfer.Piece;
 
 /** A batch's chunks as they were fetched: still compressed and encrypted. */
 final class SealedChunks {
+  /** Where else a chunk can be had. */
+  interface OtherCopies {
+    @Nullable ByteBuffer fetch(Piece piece, List<ByteBuffer> rejected) throws IOException, InterruptedException;
+  }
+
   private final Map<Piece, ByteBuffer> bodies;
+  private final OtherCopies others;
   private byte[] frame = new byte[0];
 
   /** The object whose first frame is in {@link #frame}, if any. Small files share one. */
@@ -25,14 +35,15 @@ final class SealedChunks {
 
   private int decodedLength;
 
-  SealedChunks(Map<Piece, ByteBuffer> bodies) {
-    this.bodies = bodies;
+  SealedChunks(Map<Piece, ByteBuffer> bodies, OtherCopies others) {
+    this.bodies = new HashMap<>(bodies);
+    this.others = others;
   }
 
   /**
    * Writes the file's own bytes, a frame at a time, and fails if they aren't those that were put.
    */
-  void unseal(Batch.Part part, OutputStream out) throws IOException {
+  void unseal(Batch.Part part, OutputStream out) throws IOException, InterruptedException {
     // This stream takes its checksum after each write, so it vouches for what was written.
     Chunk chunk = part.chunk();
     var checked =
@@ -47,7 +58,8 @@ final class SealedChunks {
     }
   }
 
-  private void decode(Batch.Part part, OutputStream out) throws IOException {
+  /** After a frame that fails its seal, it goes on from the same byte of another copy. */
+  private void decode(Batch.Part part, OutputStream out) throws IOException, InterruptedException {
     int start = part.chunk().getBodyStart();
     long end = (long) start + part.chunk().getLength();
     if (part.id() == decodedObject && end <= decodedLength) {
@@ -55,24 +67,41 @@ final class SealedChunks {
       return;
     }
     byte[] key = part.file().getManifest().getKey().toByteArray();
-    ByteBuffer body = Objects.requireNonNull(bodies.get(part.piece()));
-    try {
-      SectionReader reader = SectionReader.ofSections(part.id(), key, Cut.BODY_SECTION, body);
-      for (long at = 0; at < end; ) {
-        int length = reader.nextLength();
-        if (length < 0) {
-          throw new DamagedObjectException(part.id(), "it is shorter than its chunk");
+    List<ByteBuffer> rejected = new ArrayList<>();
+    for (long written = start; ; ) {
+      ByteBuffer body = Objects.requireNonNull(bodies.get(part.piece()));
+      try {
+        SectionReader reader = SectionReader.ofSections(part.id(), key, Cut.BODY_SECTION, body);
+        for (long at = 0; at < end; ) {
+          int length = readFrame(reader, part.id(), at == 0);
+          int from = Math.clamp(written - at, 0, length);
+          int count = Math.clamp(end - at, 0, length) - from;
+          out.write(frame, from, count);
+          written += count;
+          at += length;
         }
-        frame = frame.length < length ? new byte[length] : frame;
-        reader.read(frame, 0);
-        decodedObject = part.id();
-        decodedLength = at == 0 ? length : 0;
-        int from = Math.clamp(start - at, 0, length);
-        out.write(frame, from, Math.clamp(end - at, 0, length) - from);
-        at += length;
+        return;
+      } catch (DamagedObjectException e) {
+        rejected.add(body);
+        ByteBuffer other = others.fetch(part.piece(), rejected);
+        if (other == null) {
+          throw new ChunkLost(part.file().getPath() + " is damaged: " + e.getMessage());
+        }
+        bodies.put(part.piece(), other);
       }
-    } catch (DamagedObjectException e) {
-      throw new ChunkLost(part.file().getPath() + " is damaged: " + e.getMessage());
     }
+  }
+
+  private int readFrame(SectionReader reader, long object, boolean first) throws IOException {
+    decodedLength = 0;
+    int length = reader.nextLength();
+    if (length < 0) {
+      throw new DamagedObjectException(object, "it is shorter than its chunk");
+    }
+    frame = frame.length < length ? new byte[length] : frame;
+    reader.read(frame, 0);
+    decodedObject = object;
+    decodedLength = first ? length : 0;
+    return length;
   }
 }

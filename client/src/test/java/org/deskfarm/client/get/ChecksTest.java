@@ -1,5 +1,7 @@
 package org.deskfarm.client.get;
 
+import java.util.Random;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,7 +39,7 @@ class ChecksTest {
   }
 
   @Test
-  void aChunkIsReadWithItsChecksumOrWithNone() throws IOException {
+  void aChunkIsReadWithItsChecksumOrWithNone() throws Exception {
     assertThat(get()).isEqualTo("a,b\n");
     manifest.getChunksBuilder(0).clearChecksum();
     assertThat(get()).isEqualTo("a,b\n");
@@ -57,16 +59,49 @@ class ChecksTest {
     assertThatThrownBy(this::get).hasMessageContaining("the manifest of /f is damaged");
   }
 
-  private String get() throws IOException {
-    var file = NamedFile.newBuilder().setPath("/f").setManifest(manifest).build();
-    Batch.Part part = Batch.of(List.of(file)).getFirst().parts().getFirst();
+  @Test
+  void aCopyThatFailsHalfWayIsFinishedFromAnother() throws Exception {
+    byte[] noise = new byte[2_000_000];
+    new Random(1).nextBytes(noise);
+    String text = Base64.getEncoder().encodeToString(noise);
+    var large = new ObjectBuffer(0);
+    manifest.clearChunks().setSize(text.length());
+    try (var cutter =
+        new ChunkCutter(text.length(), cut -> manifest.addChunks(cut.seal(1, KEY, large)))) {
+      cutter.write(text.getBytes(UTF_8));
+    }
+    ByteBuffer sound = body(large);
+    ByteBuffer late = altered(sound, sound.limit() - 100);
+    ByteBuffer early = altered(sound, 100);
+
+    assertThat(get(List.of(late, early, sound)).equals(text)).isTrue();
+    assertThatThrownBy(() -> get(List.of(late, early))).isInstanceOf(ChunkLost.class);
+  }
+
+  private static ByteBuffer altered(ByteBuffer body, int at) {
+    ByteBuffer copy = ByteBuffer.allocate(body.limit()).put(body.duplicate()).flip();
+    return copy.put(at, (byte) ~copy.get(at));
+  }
+
+  private static ByteBuffer body(ObjectBuffer object) throws IOException {
     ByteBuffer whole = object.bytes();
     var index = ObjectIndex.read(1, ByteSource.of(whole), whole.remaining());
-    ByteBuffer body =
-        whole.slice(
-            (int) index.position(Cut.BODY_SECTION), (int) index.length(Cut.BODY_SECTION, 1));
+    return whole.slice(
+        (int) index.position(Cut.BODY_SECTION), (int) index.length(Cut.BODY_SECTION, 1));
+  }
+
+  private String get() throws IOException, InterruptedException {
+    return get(List.of(body(object)));
+  }
+
+  private String get(List<ByteBuffer> copies) throws IOException, InterruptedException {
+    var file = NamedFile.newBuilder().setPath("/f").setManifest(manifest).build();
+    Batch.Part part = Batch.of(List.of(file)).getFirst().parts().getFirst();
     var out = new ByteArrayOutputStream();
-    new SealedChunks(Map.of(part.piece(), body)).unseal(part, out);
+    new SealedChunks(
+            Map.of(part.piece(), copies.getFirst()),
+            (_, rejected) -> copies.stream().filter(copy -> !rejected.contains(copy)).findFirst().orElse(null))
+        .unseal(part, out);
     return out.toString(UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.peer.disk;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -141,6 +142,22 @@ class DiskFaultsTest extends OfficeTest {
     Sample other = Sample.of(held.id(), new Random(0), 1000);
     assertThatThrownBy(() -> office.put(other)).hasMessageContaining("another object of the id");
     assertThat(peer(0).fileOf(held.id())).hasBinaryContent(held.array());
+  }
+
+  @Test
+  void aReaderGetsPastCopiesThatOnlyItCanTellAreWrong() throws Exception {
+    Sample held = samples.getFirst();
+    Piece piece = held.piece(0);
+    byte[] other = Sample.of(held.id(), new Random(0), 1000).array();
+    ByteBuffer sound = requireNonNull(office.get(piece).found().get(piece));
+    for (TestPeer peer : office.peers) {
+      Files.write(peer.fileOf(held.id()), other);
+    }
+    ByteBuffer wrong = requireNonNull(office.get(piece).found().get(piece));
+    assertThat(office.client.fetchAnother(piece, List.of(wrong))).isNull();
+
+    Files.write(peer(1).fileOf(held.id()), held.array());
+    assertThat(office.client.fetchAnother(piece, List.of(wrong))).isEqualTo(sound);
   }
 
   @Test
