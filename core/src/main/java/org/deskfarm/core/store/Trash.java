@@ -36,6 +36,7 @@ final class Trash {
 
   private long footprint;
   private long changes;
+  private long rewrites;
 
   Trash(Rules rules, StoreClock clock, Holdings holdings, FrozenInputs inputs) {
     this.rules = rules;
@@ -79,6 +80,11 @@ final class Trash {
     return changes;
   }
 
+  /** Rises whenever the kept states here may have given up runs. It is not saved. */
+  long rewrites() {
+    return rewrites;
+  }
+
   long footprint() {
     return footprint;
   }
@@ -116,6 +122,7 @@ final class Trash {
   }
 
   void rewriteStates(Consumer<Inode> change) {
+    rewrites++;
     for (Item item : items) {
       footprint -= item.node.footprint();
       item.node.rewriteStates(change);

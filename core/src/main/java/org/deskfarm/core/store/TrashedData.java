@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * items of the trash a bounded number of chunks at a time.
  */
 final class TrashedData {
-  private static final int CHUNKS_PER_TICK = 20_000;
+  static final int CHUNKS_PER_TICK = 20_000;
 
   /** One item's holds, by group key or lone object, as far as its files have been read. */
   private static final class Tally {
@@ -21,6 +21,9 @@ final class TrashedData {
     @Nullable Iterator<Inode> files;
     @Nullable PackedManifest file;
     int chunk;
+
+    /** A kept state can lose runs while it is in the trash, and is then read again. */
+    boolean hasState;
   }
 
   private final Trash trash;
@@ -29,6 +32,7 @@ final class TrashedData {
   private final SequencedMap<Trash.Item, Tally> unread = new LinkedHashMap<>();
   private final Long2IntOpenHashMap holds = new Long2IntOpenHashMap();
   private long changesSeen = -1;
+  private long rewritesSeen;
 
   TrashedData(Trash trash, ObjectTable table) {
     this.trash = trash;
@@ -46,9 +50,10 @@ final class TrashedData {
   }
 
   void tick() {
-    if (changesSeen != trash.changes()) {
+    if (changesSeen != trash.changes() || rewritesSeen != trash.rewrites()) {
+      follow(rewritesSeen != trash.rewrites());
       changesSeen = trash.changes();
-      follow();
+      rewritesSeen = trash.rewrites();
     }
     for (int steps = 0; steps < CHUNKS_PER_TICK && !unread.isEmpty(); steps++) {
       var first = unread.firstEntry();
@@ -58,10 +63,10 @@ final class TrashedData {
     }
   }
 
-  private void follow() {
+  private void follow(boolean rewritten) {
     for (var known = tallies.entrySet().iterator(); known.hasNext(); ) {
       var entry = known.next();
-      if (!trash.items().contains(entry.getKey())) {
+      if (!trash.items().contains(entry.getKey()) || (rewritten && entry.getValue().hasState)) {
         entry.getValue().holds.long2IntEntrySet().forEach(this::subtract);
         unread.remove(entry.getKey());
         known.remove();
@@ -93,10 +98,11 @@ final class TrashedData {
       return true;
     }
     Iterator<Inode> files = tally.files == null ? item.node().files().iterator() : tally.files;
-    boolean more = files.hasNext();
-    tally.files = more ? files : null;
-    tally.file = more ? files.next().packed() : null;
+    Inode next = files.hasNext() ? files.next() : null;
+    tally.files = next == null ? null : files;
+    tally.file = next == null ? null : next.packed();
+    tally.hasState |= next != null && next.isKeptState();
     tally.chunk = 0;
-    return more;
+    return next != null;
   }
 }

@@ -1,5 +1,11 @@
 package org.deskfarm.core.store;
 
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.deskfarm.format.wire.Winner;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.ObjectIds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.store.FakeOffice.ANN;
@@ -46,5 +52,34 @@ class KeptStatesTest {
     KeptState rest = requireNonNull(states.find("/state"));
     assertThat(rest.getMapsList()).containsExactly(state.getMaps(FILES));
     assertThat(rest.getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void aStateMayLoseItsRunsWhileTheLeaderIsReadingItInTheTrash() {
+    office.put("/in", 1);
+    var state = KeptState.newBuilder();
+    long content = office.catalogue.select(List.of("/in")).files().manifest(0).start();
+    state.addFilesBuilder().setContent(content).setSplits(1);
+    Winner.Builder map = state.addMapsBuilder();
+    map.getTaskBuilder().addSplits(0);
+    List<Long> runs = new ArrayList<>();
+    long first = ObjectIds.first(office.catalogue.openLease());
+    while (runs.size() < TrashedData.CHUNKS_PER_TICK + 10) {
+      runs.add(first + runs.size());
+      StoredObject run = office.write(runs.getLast(), office.peers);
+      office.catalogue.add(run, Purpose.MAP_OUTPUT);
+      map.getOutputBuilder().addRunsBuilder().setObject(run.getObject());
+    }
+    office.catalogue.states().reserve("/state", 1, ANN.name());
+    office.catalogue.states().publish("/state", state.build());
+    runs.forEach(office.catalogue::release);
+    var trashed = new TrashedData(office.catalogue.names.trash, office.catalogue.objects);
+
+    office.catalogue.names.remove(Remove.newBuilder().setPath("/state").build(), ANN);
+    trashed.tick();
+    assertThat(trashed.contains(first)).isTrue();
+    office.catalogue.names.remove(Remove.newBuilder().setPath("/in").setPurge(true).build(), ANN);
+    trashed.tick();
+    assertThat(trashed.contains(first)).isFalse();
   }
 }
