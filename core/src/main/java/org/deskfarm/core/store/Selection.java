@@ -134,9 +134,13 @@ public final class Selection {
       return List.of(part);
     }
     if (!NamePattern.isPattern(part)) {
-      return Stream.of(composed(part), Normalizer.normalize(part, Normalizer.Form.NFD))
-          .filter(folder::containsKey)
-          .limit(1)
+      String wanted = composed(part);
+      Stream<String> usual = Stream.of(wanted, Normalizer.normalize(part, Normalizer.Form.NFD));
+      Stream<String> mixed = Spellings.isPlain(part) ? Stream.of() : folder.keySet().stream();
+      return Stream.concat(usual.filter(folder::containsKey), mixed)
+          .filter(name -> composed(name).equals(wanted))
+          .findFirst()
+          .stream()
           .toList();
     }
     var pattern = new NamePattern(composed(part));

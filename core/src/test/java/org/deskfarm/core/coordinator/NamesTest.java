@@ -67,6 +67,14 @@ class NamesTest {
     assertThat(list(seat, "/in")).containsExactly("/in/" + stored);
   }
 
+  @ParameterizedTest
+  @CsvSource({MIXED + "," + JOINED, MIXED + "," + APART, APART + "," + MIXED})
+  void aNameIsRemovedInEverySpelling(String stored, String typed) {
+    put(seat, ANN, "/" + stored + "/" + stored);
+    seat.have(ANN, remove("/" + typed + "/" + typed));
+    assertThat(list(seat, "/" + typed)).isEmpty();
+  }
+
   @Test
   void ofTwoSpellingsThatArePutAtOnceOneIsStored() {
     var first = commit(begun(seat, ANN, "/" + JOINED + "/a", List.of("")));
