@@ -1,13 +1,13 @@
 package org.deskfarm.transfer;
 
-import java.util.Collection;
-import org.deskfarm.format.object.DamagedObjectException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.ObjectRef;
 

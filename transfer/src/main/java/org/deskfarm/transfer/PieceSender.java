@@ -49,7 +49,7 @@ final class PieceSender {
     }
     boolean begun = false;
     try (var _ = store.use(id);
- FileChannel file = FileChannel.open(path)) {
+        FileChannel file = FileChannel.open(path)) {
       ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
       if (!ranges.stream().allMatch(range -> exists(range, index))) {
         return false;

@@ -1,6 +1,5 @@
 package org.deskfarm.transfer;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.net.Streams;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores and fetches objects, for a client or a peer. One serves a whole process: any number of
@@ -99,13 +99,15 @@ public final class Transfers {
   }
 
   /**
-   * For a piece that passed its checksums and then failed its seal, which only a reader with the key
-   * can tell. Null if no holder, nor parity, gives other bytes than the {@code rejected} ones.
+   * For a piece that passed its checksums and then failed its seal, which only a reader with the
+   * key can tell. Null if no holder, nor parity, gives other bytes than the {@code rejected} ones.
    */
   public @Nullable ByteBuffer fetchAnother(Piece piece, Collection<ByteBuffer> rejected)
       throws IOException, InterruptedException {
     var memory = new MemoryDestination(rejected);
-    return fetch(List.of(piece), Locations.getDefaultInstance(), memory, _ -> {}).found().get(piece);
+    return fetch(List.of(piece), Locations.getDefaultInstance(), memory, _ -> {})
+        .found()
+        .get(piece);
   }
 
   /**

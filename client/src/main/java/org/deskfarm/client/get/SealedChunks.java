@@ -1,12 +1,11 @@
 package org.deskfarm.client.get;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -18,12 +17,14 @@ import org.deskfarm.format.scan.LineDigest;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.transfer.Piece;
+import org.jspecify.annotations.Nullable;
 
 /** A batch's chunks as they were fetched: still compressed and encrypted. */
 final class SealedChunks {
   /** Where else a chunk can be had. */
   interface OtherCopies {
-    @Nullable ByteBuffer fetch(Piece piece, List<ByteBuffer> rejected) throws IOException, InterruptedException;
+    @Nullable ByteBuffer fetch(Piece piece, List<ByteBuffer> rejected)
+        throws IOException, InterruptedException;
   }
 
   private final Map<Piece, ByteBuffer> bodies;

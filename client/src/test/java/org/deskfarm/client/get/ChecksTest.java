@@ -1,7 +1,5 @@
 package org.deskfarm.client.get;
 
-import java.util.Random;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,8 +8,10 @@ import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
@@ -100,7 +100,8 @@ class ChecksTest {
     var out = new ByteArrayOutputStream();
     new SealedChunks(
             Map.of(part.piece(), copies.getFirst()),
-            (_, rejected) -> copies.stream().filter(copy -> !rejected.contains(copy)).findFirst().orElse(null))
+            (_, rejected) ->
+                copies.stream().filter(copy -> !rejected.contains(copy)).findFirst().orElse(null))
         .unseal(part, out);
     return out.toString(UTF_8);
   }

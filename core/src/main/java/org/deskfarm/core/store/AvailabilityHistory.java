@@ -56,14 +56,14 @@ final class AvailabilityHistory {
     return peer.presentByDay > 0.5;
   }
 
-  /** Whether much of the work is done in the hour so far ahead. True while no job has ever run. */
-  boolean busyHour(int ahead) {
-    return workByHour[hour(ahead)] >= DUE_SHARE * Arrays.stream(workByHour).sum();
+  /** Whether much of the work is done in this hour. True while no job has ever run. */
+  boolean busyHour(int hour) {
+    return workByHour[hour % workByHour.length] >= DUE_SHARE * Arrays.stream(workByHour).sum();
   }
 
   /** The work of this hour of the day so far, with older days counting for less. */
-  double workThisHour() {
-    return workByHour[hour(0)];
+  double work(int hour) {
+    return workByHour[hour];
   }
 
   /** What one day adds to an hour's work, if the days before it left this much. */
@@ -94,7 +94,7 @@ final class AvailabilityHistory {
     }
     double work = (double) millis * bytesBeingRead;
     if (work > 0) {
-      workByHour[hour(0)] += work;
+      workByHour[hourAt(clock.date)] += work;
       workToday += work;
       peers.all().forEach(peer -> peer.missedToday += peer.away ? work : 0);
     }
@@ -120,7 +120,7 @@ final class AvailabilityHistory {
     reads.addAll(fact.getReadList());
   }
 
-  int hour(int ahead) {
-    return Math.floorMod(clock.date / HOUR_MILLIS + ahead, workByHour.length);
+  int hourAt(long date) {
+    return Math.floorMod(date / HOUR_MILLIS, workByHour.length);
   }
 }

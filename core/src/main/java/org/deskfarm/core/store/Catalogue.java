@@ -367,7 +367,10 @@ public final class Catalogue implements JobStorage {
     }
     boolean tooFew = peers.members() < Layout.FEWEST_PEERS_FOR_PARITY;
     // The record may have been logged before a drain was applied.
-    peers.join(known != null && rules.atLeast(2) ? info.toBuilder().setDraining(!known.stays()).build() : info);
+    peers.join(
+        known != null && rules.atLeast(2)
+            ? info.toBuilder().setDraining(!known.stays()).build()
+            : info);
     if (tooFew && peers.members() == Layout.FEWEST_PEERS_FOR_PARITY) {
       holdings.groups.groupLoneChunks();
     }

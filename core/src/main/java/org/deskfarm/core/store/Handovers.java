@@ -75,7 +75,9 @@ final class Handovers {
       } else if (table.holds(id) > 0) {
         Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
         List<Peer> staying =
-            table.holders(id).stream().filter(other -> other.stays() && !other.equals(peer)).toList();
+            table.holders(id).stream()
+                .filter(other -> other.stays() && !other.equals(peer))
+                .toList();
         if (!read(id, readers, staying, COPIES)) {
           readers.failed.clear();
         }
@@ -113,8 +115,9 @@ final class Handovers {
   }
 
   /**
-   * The catalogue lists neither a lost peer's copies nor those that a peer has set aside, and only a
-   * peer that is present can say that it has none. Any other may have whatever is short of copies.
+   * The catalogue lists neither a lost peer's copies nor those that a peer has set aside, and only
+   * a peer that is present can say that it has none. Any other may have whatever is short of
+   * copies.
    */
   private boolean mayHaveUnlisted(Peer peer) {
     Member present = members.reconciled(peer);

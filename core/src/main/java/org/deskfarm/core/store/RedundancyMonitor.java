@@ -76,9 +76,9 @@ final class RedundancyMonitor {
     table.objectsOf(peer, Kind.MAP_OUTPUT).sorted().forEach(suspects::addAndMoveToFirst);
   }
 
-  void tick(long now, boolean shuffling) {
+  void tick(long now, long date, boolean shuffling) {
     int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
-    jobsDue = jobsDue();
+    jobsDue = jobsDue(date);
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
@@ -129,15 +129,16 @@ final class RedundancyMonitor {
   }
 
   /** From the hour before a busy one, until half of that hour's usual work has been done. */
-  private boolean jobsDue() {
+  private boolean jobsDue(long date) {
     AvailabilityHistory habits = catalogue.habits;
-    double work = habits.workThisHour();
-    if (hour != habits.hour(0) || work < workBeforeThisHour) {
-      hour = habits.hour(0);
+    double work = habits.work(habits.hourAt(date));
+    if (hour != habits.hourAt(date) || work < workBeforeThisHour) {
+      hour = habits.hourAt(date);
       workBeforeThisHour = work;
     }
     double usual = AvailabilityHistory.oneDayOf(workBeforeThisHour);
-    return habits.busyHour(1) || (habits.busyHour(0) && work - workBeforeThisHour <= usual / 2);
+    return habits.busyHour(hour + 1)
+        || (habits.busyHour(hour) && work - workBeforeThisHour <= usual / 2);
   }
 
   void inspect(long id) {

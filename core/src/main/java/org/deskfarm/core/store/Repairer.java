@@ -150,7 +150,7 @@ final class Repairer {
     anySpareRoom =
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
     demands.tick(now);
-    inspector.tick(now, shuffling);
+    inspector.tick(now, loop.wallClock(), shuffling);
     earlyPasses = 0;
     pass();
   }

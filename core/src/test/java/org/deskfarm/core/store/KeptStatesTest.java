@@ -1,20 +1,20 @@
 package org.deskfarm.core.store;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import org.deskfarm.format.wire.Winner;
-import org.deskfarm.format.wire.StoredObject;
-import org.deskfarm.format.wire.Purpose;
-import org.deskfarm.format.ObjectIds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.store.FakeOffice.ANN;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.KeptState;
+import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

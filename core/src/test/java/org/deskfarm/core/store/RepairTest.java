@@ -67,7 +67,7 @@ class RepairTest {
     ids.forEach(large.catalogue::unpin);
     large.leader().shuffling(false);
     large.loop.wallClockError = -Duration.ofHours(1).toMillis();
-    large.run(20_000);
+    large.run(10_000);
     assertThat(large.leader().presentHolders(ids.getFirst())).hasSize(2);
   }
 

@@ -15,9 +15,9 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StoreEvent;
 
 /**
- * Which objects count as held, and how much room is left. The disk is never asked under its
- * lock, so only a call that may throw can wait for one that hangs. Events are
- * sent under its lock, so the coordinator hears of changes in the order in which they happened.
+ * Which objects count as held, and how much room is left. The disk is never asked under its lock,
+ * so only a call that may throw can wait for one that hangs. Events are sent under its lock, so the
+ * coordinator hears of changes in the order in which they happened.
  */
 final class Holdings {
   // No disk fills the margin while a measure of its free space is fresh.
@@ -188,8 +188,8 @@ final class Holdings {
   }
 
   /**
-   * The system is asked before each write only when the reserve is near, since that costs as much as
-   * writing a small piece.
+   * The system is asked before each write only when the reserve is near, since that costs as much
+   * as writing a small piece.
    */
   private void measureIfInDoubt(long taking) throws IOException {
     if (inDoubt(taking)) {

@@ -15,9 +15,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads on other threads, so that a disk that hangs gives an error as a dead one does. A reading may
- * take any time while bytes keep coming. One that has stalled can't be stopped, so what it waits for
- * is not asked again until it returns, or until it has been silent for as long again.
+ * Reads on other threads, so that a disk that hangs gives an error as a dead one does. A reading
+ * may take any time while bytes keep coming. One that has stalled can't be stopped, so what it
+ * waits for is not asked again until it returns, or until it has been silent for as long again.
  */
 final class Readings {
   /** One reading of a file. */
@@ -26,7 +26,9 @@ final class Readings {
     void read(Runnable gotBytes) throws IOException;
   }
 
-  /** The disk as a whole is hung after this many stalls, one after another, with no byte between. */
+  /**
+   * The disk as a whole is hung after this many stalls, one after another, with no byte between.
+   */
   static final int STALLS_OF_A_HUNG_DISK = 4;
 
   /** Patience is counted in these, so that a PC that was asleep doesn't blame its disk. */

@@ -1,14 +1,15 @@
 package org.deskfarm.peer.disk;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import org.deskfarm.transfer.LocalStore.Condition;
 
 /**
  * Tells a fault that passes from one that lasts. Copies that were set aside are read again and come
- * back if they are sound, and a disk that has died or hung gives up all its copies without being asked.
+ * back if they are sound, and a disk that has died or hung gives up all its copies without being
+ * asked.
  */
 final class Rechecker implements Runnable {
   private static final Duration ROUND = Duration.ofSeconds(1);
@@ -56,7 +57,9 @@ final class Rechecker implements Runnable {
       Condition found = store.checkAgain(due.id());
       if (found == Condition.UNREADABLE && due.rested() == 1) {
         others += OTHERS_CHECKED;
-      } else if (found.failed() && due.rested() == SetAside.LONGEST_REST && !store.readings.diskIsHung()) {
+      } else if (found.failed()
+          && due.rested() == SetAside.LONGEST_REST
+          && !store.readings.diskIsHung()) {
         holdings.offerToDelete(due.id());
       }
     }

@@ -1,9 +1,9 @@
 package org.deskfarm.peer.disk;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** The file operations that differ between operating systems, or that a test must make fail. */
 interface Volume {
