@@ -2,9 +2,9 @@
 
 Jobs write bytes, so nothing knew an output's delimiter, and each part's first rows were used to guess it. The answer then depended on the number of reducers.
 
-**Chosen.** `Misfits` follows each task's lines under six ways of splitting them: five delimiters with CSV's quotes, and tabs with none. For Streaming it also tries each without a last tab. A way is dropped at its first misfit, so after one line there are as a rule one or two. The task reports one number, the commit takes the union, and every part gets the same options. Rows of numbers that go into tables unspelled have one shape, so only the first of each batch is scanned. That is the risk job's path. The scan was not timed.
+**Chosen.** `Misfits` follows each task's lines under six ways of splitting them: five delimiters with CSV's quotes, and tabs with none. For Streaming a last tab belongs to no value, unless tabs are the delimiter and the row needs it. A way is dropped at its first misfit, so after one line there are as a rule one or two. The task reports one number, the commit takes the union, and every part gets the same options. Rows of numbers that go into tables unspelled have one shape, so only the first of each batch is scanned. That is the risk job's path. The scan was not timed.
 
-Tasks are asked for it only from feature level 2, so old records replay as they did. Older outputs are still read by their first rows, under the stricter rules for `--columns`.
+Tasks are asked for it only from feature level 2, so old records replay as they did. Older outputs are read by each part's first rows, and [the parts must agree](bugs/older_output_guessed_part_by_part.md).
 
 | Considered | Why not |
 |---|---|
@@ -16,6 +16,7 @@ Tasks are asked for it only from feature level 2, so old records replay as they 
 **What bytes can't tell.** These are read in one way, with no refusal:
 
 - Every line is `a,b<TAB>`. That is CSV through Streaming, and also a name with a comma and an empty field. It is read as CSV unless `--delimiter tab` is given.
+- A script's CSV line whose last value ends with a tab and has no quotes. Streaming takes that tab for its separator, so it is dropped.
 - One column whose quotes are just those that CSV needs, as in `"a,b"`. It is read as CSV unless `--quotes none` is given.
 
 `NamedOutputTest` writes 4,000 random outputs in random parts. Each reads back the same, or is refused and then reads back the same with the options.

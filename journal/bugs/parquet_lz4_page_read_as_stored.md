@@ -6,10 +6,10 @@
 
 **Cause.** The library takes a block whose two lengths are equal for one that is not compressed. That framing has no such blocks.
 
-**Fix.** See [what the Parquet library is shown](../parquet-guards.md). A column with such a block is refused.
+**Fix.** `ParquetCodecs` undoes Hadoop's framing, and has lz4-java unpack each piece. The library's context has no public way to take a codec, so it is set by reflection, in one place. Every Parquet test fails if a new version moves that field.
 
-**Test.** `AwkwardParquetTest.anLz4BlockAsLongAsItsContentIsUnpacked`
+**Test.** `AwkwardParquetTest.anLz4BlockAsLongAsItsContentIsUnpacked`, and `ParquetCodecsTest`, with 2,000 random framings.
 
-**Cost.** Three of the tester's four wide random files had such a column, so LZ4 files from Spark will often be refused.
+**Cost.** These pages are unpacked in plain Java. It was not timed.
 
-**On the way.** Refusing the codec outright would have turned away files that are read rightly. The library has no way to supply another decoder.
+**On the way.** The first fix refused a column with such a block, and so three of the tester's four sound files. Showing the library the unpacked block in place of the packed one would have failed its check of the page's CRC.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix for amounts like `(300)` and `1 250` rewrote whatever could be read as a number. 984e075f rewrote only values with a comma or a point.
 
-**Fix.** Digits in brackets that start with 0, and a plus with four or more spaced groups, stay as written. So does `2024-`, if its column's first rows have a range like 2019-2023. Otherwise it is still read as -2024, since it is spelled like the amount `1500-`; that is the known bug `open_range_becomes_negative`.
+**Fix.** Digits in brackets that start with 0, and a plus with four or more spaced groups, stay as written. `2024-` has [its own rule](open_range_becomes_negative.md).
 
 **Test.** `SameRowsTest.aTelephoneNumberIsNoAmount`.
 

@@ -47,6 +47,10 @@ patch(levels, b"\x04\x00\x00\x00\x40\x00\x40\x01", bytes(4) + b"\xff" * 4)
 # The page's header says that it has 62 bytes, where its column has room for 30.
 patch(write("overlong-page", {"claim": [1, 2, 3]}, **PLAIN), b"\x15\x3c\x15\x3c", b"\x15\x3c\x15\x7c")
 
+# As DuckDB writes 'infinity' and '-infinity'.
+write("infinite", {"day": pa.array([2**31 - 1, 1 - 2**31], pa.date32()),
+                   "at": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("us"))})
+
 write("accents", {"broker": ["Zoë"]})
 write("one-column", {"paid": [10, None, 30]})
 # From 32,767 categories on, fastparquet gives each row's category in 32 bits.

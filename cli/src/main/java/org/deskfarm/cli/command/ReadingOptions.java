@@ -87,6 +87,12 @@ public final class ReadingOptions {
   private @Nullable String dateColumns;
 
   @Option(
+      names = "--number-columns",
+      paramLabel = "A,B",
+      description = "Rewrite numbers for a script only in these columns.")
+  private @Nullable String numberColumns;
+
+  @Option(
       names = "--allow",
       paramLabel = "WHAT",
       split = ",",
@@ -119,17 +125,21 @@ public final class ReadingOptions {
             .setSkipRows(skipRows)
             .setDelimiter(delimiter)
             .setQuoting(quoting())
-            .addAllColumns(columns == null ? List.of() : ColumnNames.listed("--columns", columns))
+            .addAllColumns(listed("--columns", columns))
             .setHasHeader(hasHeader)
             .setShortRows(shortRows)
             .addAllSkipPrefixes(skipPrefixes)
             .setDateFormat(dateFormat)
-            .addAllDateColumns(
-                dateColumns == null ? List.of() : ColumnNames.listed("--date-columns", dateColumns))
+            .addAllDateColumns(listed("--date-columns", dateColumns))
+            .addAllNumberColumns(listed("--number-columns", numberColumns))
             .addAllAllowed(allowed)
             .setFirstYear(firstYear)
             .setDecimalMark(decimalMark)
             .build());
+  }
+
+  private static List<String> listed(String option, @Nullable String names) {
+    return names == null ? List.of() : ColumnNames.listed(option, names);
   }
 
   private Quoting quoting() {

@@ -12,6 +12,7 @@ import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.KeptStates;
 import org.deskfarm.core.store.StateRuns;
 import org.deskfarm.format.text.InputAgreement;
+import org.deskfarm.format.wire.InputTraits;
 import org.deskfarm.format.wire.KeptBase;
 import org.deskfarm.format.wire.KeptFile;
 import org.deskfarm.format.wire.KeptState;
@@ -43,8 +44,7 @@ final class StateWriter {
     return state;
   }
 
-  private static KeptState write(
-      Job job, KeptWorkImage work, KeptStates states, boolean namesOnce) {
+  private static KeptState write(Job job, KeptWorkImage work, KeptStates states, boolean levelTwo) {
     ReusePlan plan = work.getPlan();
     ShuffleImage.Builder shuffle = job.shuffle.image();
     var state =
@@ -61,7 +61,7 @@ final class StateWriter {
                     .addAllBandRanges(shuffle.getBandRangesList())
                     .addAllFloors(shuffle.getFloorsList()))
             .addAllSplitHashes(work.getSplitHashesList());
-    if (namesOnce) {
+    if (levelTwo) {
       state.addAllCounterNames(new TreeSet<>(job.history.counterNames()));
     }
     List<Winner> inBase = new ArrayList<>();
@@ -70,11 +70,12 @@ final class StateWriter {
           || (plan.getFold() && job.kept.cohort(map.getTask().getSplits(0)) == 0)) {
         inBase.add(map);
       } else {
-        state.addMaps(kept(job, map, namesOnce));
+        state.addMaps(kept(job, map, levelTwo));
       }
     }
     if (!inBase.isEmpty()) {
-      state.setBase(plan.getFold() ? folded(job, work.getBase(), inBase) : work.getBase());
+      state.setBase(
+          plan.getFold() ? folded(job, work.getBase(), inBase, levelTwo) : work.getBase());
     }
     var baseSplits = new BitSet();
     inBase.forEach(map -> map.getTask().getSplitsList().forEach(baseSplits::set));
@@ -106,7 +107,7 @@ final class StateWriter {
     return map.getKeptFrom() == 0 ? kept.setKeptFrom(job.id()) : kept;
   }
 
-  private static KeptBase folded(Job job, KeptBase old, List<Winner> maps) {
+  private static KeptBase folded(Job job, KeptBase old, List<Winner> maps, boolean levelTwo) {
     var base = KeptBase.newBuilder();
     Set<String> peers = new TreeSet<>(old.getPeersList());
     for (Winner reduce : job.winners.reduces()) {
@@ -117,7 +118,9 @@ final class StateWriter {
     Map<String, Long> counters = new TreeMap<>();
     long records = 0;
     for (Winner map : maps) {
-      var _ = agreement.add(map.getOutput().getInputTraits());
+      // Below feature level 2, some seats drop the traits that they don't know.
+      InputTraits traits = map.getOutput().getInputTraits();
+      var _ = agreement.add(levelTwo ? traits : InputAgreement.judged(traits, false));
       if (map.getAttempt() != KeptWork.BASE) {
         peers.add(map.getPeer());
       }

@@ -39,13 +39,7 @@ final class Dates {
    */
   private static final int[] MONTH_STARTS = new int[MONTH_CODES * YEARS + 1];
 
-  /** What a time of day and its zone are made of. */
-  private static final boolean[] TIME_BYTES = new boolean[128];
-
   static {
-    for (char next = ' '; next < TIME_BYTES.length; next++) {
-      TIME_BYTES[next] = Character.isLetterOrDigit(next) || " :.,+-".indexOf(next) >= 0;
-    }
     MONTH_STARTS[0] = (int) LocalDate.of(FIRST_YEAR, 1, 1).toEpochDay();
     for (int i = 0; i < MONTH_CODES * YEARS; i++) {
       int month = i % MONTH_CODES;
@@ -103,7 +97,9 @@ final class Dates {
   /** The given pattern has only a day, a month and a year, before any time that has colons. */
   private final boolean dayMonthAndYear;
 
-  /** The given pattern has a time that {@link #lengthWithoutTime} can't find, or counts days. */
+  /**
+   * The given pattern has a time that {@link TimesOfDay#lengthBefore} can't find, or counts days.
+   */
   private final boolean readWhole;
 
   private final DateCache known = new DateCache();
@@ -180,7 +176,7 @@ final class Dates {
   }
 
   long parse(Column column, Text text) {
-    int length = lengthWithoutTime(text);
+    int length = TimesOfDay.lengthBefore(text);
     long date = lookUp(known, column, text, length, true);
     if (date != NOT_PLAIN) {
       return date;
@@ -223,10 +219,6 @@ final class Dates {
     return dayMonthAndYear;
   }
 
-  boolean isGiven(String written) {
-    return given != null && given.read(written) != null;
-  }
-
   /** A date in the given format as YYYY-MM-DD, with any time after it as it was; or else null. */
   @Nullable Text respell(Column column, Text text) {
     if (text.length() < SHORTEST - (readWhole ? 1 : 0) || text.length() > LONGEST) {
@@ -236,7 +228,7 @@ final class Dates {
     if (whole != null || text.length() < SHORTEST || !startsAsGiven(text)) {
       return whole;
     }
-    int length = lengthWithoutTime(text);
+    int length = TimesOfDay.lengthBefore(text);
     long date =
         mayBeGiven(text, length) ? lookUp(knownAsGiven, column, text, length, false) : NOT_PLAIN;
     if (date == NOT_PLAIN) {
@@ -260,36 +252,6 @@ final class Dates {
     return reading == null || date == NOT_PLAIN
         ? null
         : Text.of(LocalDate.ofEpochDay(epochDay(date)) + reading.time());
-  }
-
-  /** The length of what comes before a time of day. A zone after that doesn't move the date. */
-  static int lengthWithoutTime(Text text) {
-    byte[] bytes = text.bytes();
-    int start = text.offset();
-    int end = start + text.length();
-    int colon = start + SHORTEST;
-    while (colon < end && bytes[colon] != ':') {
-      colon++;
-    }
-    if (colon >= end - 1 || !isDigit(bytes[colon + 1]) || !isDigit(bytes[colon - 1])) {
-      return text.length();
-    }
-    for (int at = colon; at < end; at++) {
-      if (bytes[at] < ' ' || !TIME_BYTES[bytes[at]]) {
-        return text.length();
-      }
-    }
-    int before = isDigit(bytes[colon - 2]) ? colon - 3 : colon - 2;
-    if (bytes[before] == 'T' && isDigit(bytes[before - 1])) {
-      return before - start;
-    } else if (bytes[before] != ' ') {
-      // SAS joins the time on with a colon.
-      return colon - start;
-    }
-    while (before > start && (bytes[before - 1] == ' ' || bytes[before - 1] == ',')) {
-      before--;
-    }
-    return before - start;
   }
 
   /** Most values that are no dates lack the separator that follows the first number. */

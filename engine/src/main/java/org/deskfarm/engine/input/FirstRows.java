@@ -30,10 +30,18 @@ record FirstRows(
   /** The last is Hive's. */
   private static final String DELIMITERS = RecordScanner.DELIMITERS + "\u0001";
 
-  static FirstRows find(byte[] head, TextOptions options) {
-    if (options.hasOutput()) {
-      return ofOutput(options);
-    }
+  /**
+   * @param oldPart a job wrote the file, and noted only its columns. Any of its lines may end with
+   *     a tab, whatever the first ones do
+   */
+  static FirstRows find(byte[] head, TextOptions options, boolean oldPart) {
+    FirstRows first = options.hasOutput() ? ofOutput(options) : ofHead(head, options);
+    return oldPart && first.dialect.delimiter() != '\t'
+        ? new FirstRows(first.start, first.line, first.dialect, true, first.doubt)
+        : first;
+  }
+
+  private static FirstRows ofHead(byte[] head, TextOptions options) {
     var scanner = new RecordScanner();
     boolean unquoted = options.getQuoting() == Quoting.UNQUOTED;
     boolean declared = options.getColumnsCount() > 0;

@@ -167,11 +167,16 @@ final class ParquetColumn {
             var digits = new BigInteger(bytes, offsets[at], offsets[at + 1] - offsets[at]);
             return new BigDecimal(digits, scale).toPlainString();
           };
-      case LogicalType.DateType _ -> at -> LocalDate.ofEpochDay(number(at)).toString();
+      case LogicalType.DateType _ ->
+          orInfinity(Integer.MAX_VALUE, at -> LocalDate.ofEpochDay(number(at)).toString());
       case LogicalType.TimeType time -> at -> timeOfDay(number(at) * nanosIn(time.unit()));
       case LogicalType.TimestampType time -> {
         ZoneId zone = time.isAdjustedToUTC() ? file.zone(schema) : null;
-        yield at -> timestamp(number(at), time.unit(), zone);
+        IntFunction<String> finite = at -> timestamp(number(at), time.unit(), zone);
+        // In nanoseconds the largest is in 2262, and pandas writes it as a date.
+        yield time.unit() == LogicalType.TimeUnit.NANOS
+            ? finite
+            : orInfinity(Long.MAX_VALUE, finite);
       }
       case LogicalType.UuidType _ ->
           at -> new UUID(binary(at).getLong(), binary(at).getLong(offsets[at] + 8)).toString();
@@ -200,6 +205,14 @@ final class ParquetColumn {
             return timestamp(value.getInt() - JULIAN_DAY_OF_1970, nanos);
           };
     };
+  }
+
+  /** DuckDB writes its infinite dates and timestamps as the largest number, and its negative. */
+  private IntFunction<String> orInfinity(long largest, IntFunction<String> finite) {
+    return at ->
+        number(at) == largest
+            ? "infinity"
+            : number(at) <= -largest ? "-infinity" : finite.apply(at);
   }
 
   private ByteBuffer binary(int at) {

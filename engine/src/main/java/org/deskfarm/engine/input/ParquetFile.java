@@ -40,6 +40,7 @@ final class ParquetFile implements Closeable {
   private final String path;
   private final FileBytes bytes;
   private final HardwoodContext context = HardwoodContext.create(1);
+  private final ParquetCodecs codecs = ParquetCodecs.installIn(context);
   private final ParquetFileReader reader;
   private final FrameTypes frameTypes;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
@@ -142,7 +143,9 @@ final class ParquetFile implements Closeable {
     for (RowGroup group : groups) {
       ColumnChunk chunk = group.columns().get(column.columnIndex());
       String obstacle =
-          call(new ParquetPages(new Input(), chunk, column.maxDefinitionLevel() > 0)::obstacle);
+          call(
+              new ParquetPages(new Input(), codecs, chunk, column.maxDefinitionLevel() > 0)
+                  ::obstacle);
       if (obstacle != null) {
         throw refusal(column, obstacle + "; save the file again with pyarrow or DuckDB");
       }

@@ -1,14 +1,12 @@
 package org.deskfarm.engine.input;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import java.io.EOFException;
 import java.io.IOException;
@@ -21,13 +19,15 @@ final class ParquetPages {
   private static final int USUAL_HEADER_BYTES = 256;
 
   private final InputFile file;
+  private final ParquetCodecs codecs;
   private final ColumnChunk chunk;
   private final boolean optional;
   private final long end;
   private long position;
 
-  ParquetPages(InputFile file, ColumnChunk chunk, boolean optional) {
+  ParquetPages(InputFile file, ParquetCodecs codecs, ColumnChunk chunk, boolean optional) {
     this.file = file;
+    this.codecs = codecs;
     this.chunk = chunk;
     this.optional = optional;
     position = chunk.chunkStartOffset();
@@ -51,8 +51,6 @@ final class ParquetPages {
       DataPageHeaderV2 second = page.dataPageHeaderV2();
       if (first != null && optional && first.definitionLevelEncoding() != Encoding.RLE) {
         return "marks its nulls in the old BIT_PACKED encoding";
-      } else if (chunk.metaData().codec() == CompressionCodec.LZ4 && hasIncompressibleBlock(page)) {
-        return "has a page in Hadoop's old LZ4 codec that can't be read reliably";
       }
       Encoding encoding =
           first != null ? first.encoding() : second != null ? second.encoding() : null;
@@ -89,29 +87,13 @@ final class ParquetPages {
     }
   }
 
-  /** The library takes a block that is as long as its content for one that isn't compressed. */
-  private boolean hasIncompressibleBlock(PageHeader page) throws IOException {
-    ByteBuffer blocks = values(page).order(ByteOrder.BIG_ENDIAN);
-    while (isCompressed(page) && blocks.remaining() >= 2 * Integer.BYTES) {
-      int plain = blocks.getInt();
-      int packed = blocks.getInt();
-      if (packed < 0 || packed > blocks.remaining()) {
-        return false; // It has no such blocks.
-      } else if (plain == packed && plain > 0) {
-        return true;
-      }
-      blocks.position(blocks.position() + packed);
-    }
-    return false;
-  }
-
   private int indexBits(PageHeader page) throws IOException {
     ByteBuffer values = values(page);
     int size = page.uncompressedPageSize() - levelBytes(page);
     if (size == 0) {
       return 0;
     } else if (isCompressed(page)) {
-      var decompressor = new DecompressorFactory(null).getDecompressor(chunk.metaData().codec());
+      var decompressor = codecs.getDecompressor(chunk.metaData().codec());
       values = ByteBuffer.wrap(decompressor.decompress(values, size), 0, size);
     }
     if (optional && page.dataPageHeader() != null) {

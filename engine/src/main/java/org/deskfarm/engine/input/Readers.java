@@ -11,6 +11,7 @@ import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.GuessedDelimiter;
 import org.deskfarm.format.wire.InputTraits;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -87,6 +88,12 @@ public final class Readers {
   /** Shared among files, for the dates that it remembers. */
   Dates dates(TextOptions options) {
     return dates.computeIfAbsent(options, Dates::new);
+  }
+
+  /** Notes the delimiter that was guessed for a part of an output, which the others must share. */
+  void reportGuess(String path, byte delimiter) {
+    var guess = GuessedDelimiter.newBuilder().setFile(path).setDelimiter("" + (char) delimiter);
+    report(InputTraits.newBuilder().addGuessed(guess).build());
   }
 
   /** Notes what kinds of text a file gave. */

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a source's CSV rows, leaving out the header, the rows above it, and those with no data. */
 public final class RowReader extends RecordReader implements RowInput {
+  private static final Pattern PART = Pattern.compile("(?s).*/part-\\d{5}[^/]*");
+
   final Header header;
   final RowSplitter splitter;
   final Numbers numbers;
@@ -41,12 +44,16 @@ public final class RowReader extends RecordReader implements RowInput {
 
   RowReader(Source source, Readers readers) throws IOException {
     Opened opened = Opened.of(source, RecordKind.CSV_ROWS, readers);
-    FirstRows first = FirstRows.find(opened.content().head(), opened.options());
+    boolean oldPart = isOldPart(source);
+    FirstRows first = FirstRows.find(opened.content().head(), opened.options(), oldPart);
     super(first.trailingTabs() ? opened.withoutTrailingTabs() : opened, first.dialect().marker());
     try {
       window.line = first.line();
       header = Header.read(opened.content().head(), first, options);
       window.skipLinesBefore(header.bodyLine());
+      if (oldPart && !header.sample().isEmpty()) {
+        readers.reportGuess(source.path(), first.dialect().delimiter());
+      }
     } catch (IOException | RuntimeException e) {
       close();
       if (e instanceof BadRecordException bad) {
@@ -66,6 +73,16 @@ public final class RowReader extends RecordReader implements RowInput {
     numbers = new Numbers(options.getDecimalMark(), first.dialect().delimiter());
     dates = readers.dates(options);
     tableRows = new TableRows(this);
+  }
+
+  /** Whether it is a part of an output that has named columns, but no delimiter noted. */
+  private static boolean isOldPart(Source source) {
+    TextOptions own = source.reading;
+    return own != null
+        && own.getColumnsCount() > 0
+        && own.getDelimiter().isEmpty()
+        && !own.hasOutput()
+        && PART.matcher(source.path()).matches();
   }
 
   /**

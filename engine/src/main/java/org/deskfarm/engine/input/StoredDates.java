@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.column.Sums;
 import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.TableColumn;
 import org.jspecify.annotations.Nullable;
@@ -49,16 +50,27 @@ final class StoredDates {
   }
 
   /** Null unless the column is stored so. {@code row} is one that is asked for as a date. */
-  static @Nullable StoredDates of(RowReader reader, TableColumn stored, int row) {
+  static @Nullable StoredDates of(RowReader reader, TableColumn stored, int row, int rows) {
     String layout = stored.layout();
     if (layout == null) {
       return null;
     }
     Text sample =
         field(reader, stored, stored.isBlank(row) ? stored.firstFilled() : row, new Text());
-    int end = sample.offset() + Dates.lengthWithoutTime(sample);
-    int parts = stored.partsIn(sample.bytes(), sample.offset(), end);
-    return parts > 0 && parts <= KEY_PARTS ? new StoredDates(reader, stored, layout, parts) : null;
+    int length = TimesOfDay.lengthBefore(sample);
+    int parts = stored.partsIn(sample.bytes(), sample.offset(), sample.offset() + length);
+    return parts > 0 && parts <= KEY_PARTS && arePossibleTimes(stored, rows, sample, length, parts)
+        ? new StoredDates(reader, stored, layout, parts)
+        : null;
+  }
+
+  /** A date that is known isn't read again, so its time would go unseen. */
+  private static boolean arePossibleTimes(
+      TableColumn stored, int rows, Text sample, int length, int dateParts) {
+    int units = TimesOfDay.unitsAfter(sample, length);
+    return IntStream.range(0, units)
+        .allMatch(
+            unit -> TimesOfDay.isOnClock(unit, Sums.largest(stored.part(dateParts + unit), rows)));
   }
 
   /** {@code NOT_PLAIN} if the row must be read as text. */
@@ -86,7 +98,7 @@ final class StoredDates {
 
   private long learn(Column column, int row) {
     field(reader, stored, row, text);
-    long date = reader.dates.parseStart(column, text, Dates.lengthWithoutTime(text));
+    long date = reader.dates.parseStart(column, text, TimesOfDay.lengthBefore(text));
     if (date == NOT_PLAIN) {
       return date;
     }

@@ -325,7 +325,7 @@ public final class TableRows implements Row {
   private long findDate(Column column, int place) {
     if (isFirstTry(place, DATES)) {
       dateColumns[place] = table.column(place).dates();
-      spelledDates[place] = StoredDates.of(reader, table.column(place), row);
+      spelledDates[place] = StoredDates.of(reader, table.column(place), row, rows);
       return date(column);
     }
     Text text = peekText(column);

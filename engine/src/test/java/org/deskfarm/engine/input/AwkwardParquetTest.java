@@ -118,7 +118,16 @@ class AwkwardParquetTest {
 
   @Test
   void anLz4BlockAsLongAsItsContentIsUnpacked() throws IOException {
-    assertReadOrRefused(() -> texts(file("lz4-framed"), "digit"), "[7, 7, 8, 9, 5]", "in.parquet");
+    assertThat(texts(file("lz4-framed"), "digit")).containsExactly("7", "7", "8", "9", "5");
+  }
+
+  @Test
+  void anInfiniteDateIsInNoYear() throws IOException {
+    for (String column : List.of("day", "at")) {
+      assertThat(texts(file("infinite"), column)).containsExactly("infinity", "-infinity");
+      assertThatThrownBy(() -> values(file("infinite"), row -> row.getYear(Column.named(column))))
+          .hasMessageContaining("infinity");
+    }
   }
 
   @Test

@@ -139,7 +139,7 @@ class HeadersTest {
                 fetched("/b", "day,paid,note\n2024-05-09,1.250,\n")))
         .containsExactly(
             "2024-05-07|1250|v1.2", "2024-05-08 13:05|-0.50|a, b", "2024-05-09|1.250|");
-    var digits = TextOptions.newBuilder().setDateFormat("ddMMyyyy").build();
+    var digits = TextOptions.newBuilder().setDateFormat("ddMMyyyy").addDateColumns("day").build();
     assertThat(plainRows(digits, fetched("/a", "id,day\n10101999,07052024\n5,\n")))
         .containsExactly("10101999|2024-05-07", "5|");
   }

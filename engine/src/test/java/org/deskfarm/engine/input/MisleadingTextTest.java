@@ -111,7 +111,7 @@ class MisleadingTextTest {
     assertReadOrRefused(
         () -> List.of(rows(file, options().setDateFormat("ddMMyy")).getLast().split("\\|", -1)[1]),
         List.of("120500"),
-        "recovered");
+        "--date-columns");
   }
 
   @Test

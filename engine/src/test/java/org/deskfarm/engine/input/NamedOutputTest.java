@@ -18,8 +18,6 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What a job writes under named columns reads back the same, however it is shared among parts. */
@@ -53,7 +51,8 @@ class NamedOutputTest {
       try {
         assertThat(Records.plainRows(DEFAULTS, parts)).as("%s", lines).isEqualTo(expected);
       } catch (TaskException refusal) {
-        refused++;
+        // CSV with tabs in its values has two readings by right.
+        refused += csv && String.join("", lines).contains("\t") ? 0 : 1;
         assertThat(refusal).hasMessageFindingMatch("--delimiter|--quotes|--allow");
         var told =
             TextOptions.newBuilder()
@@ -63,7 +62,7 @@ class NamedOutputTest {
         assertThat(Records.plainRows(told.build(), parts)).as("%s", lines).isEqualTo(expected);
       }
     }
-    assertThat(refused).isBetween(1, 400);
+    assertThat(refused).isBetween(1, 250);
   }
 
   @Test
@@ -142,27 +141,31 @@ class NamedOutputTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "output_with_one_tabbed_row_read_as_csv",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job's output in which only one row has its tab, and every row a comma, is split at the"
-              + " commas.",
-      failsWith = "Expecting code to raise a throwable")
   void oneRowWithItsTabIsEnoughForADoubt() {
     assertThatThrownBy(() -> read(2, "a,b\t5", "c,d")).hasMessageContaining("--delimiter");
   }
 
   @Test
-  @KnownBug(
-      slug = "line_without_tab_leaves_tabs_on_others",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "If one line of a script's CSV output doesn't end in a tab and the others do, their last"
-              + " values keep it.",
-      failsWith = "to contain exactly")
   void aLineWithoutATabLeavesNoneOnTheOthers() throws IOException {
     assertThat(read(3, "a,b,c\t", "d,e,f")).containsExactly("a|b|c", "d|e|f");
+  }
+
+  @Test
+  void lastTabsAloneDoNotOutweighSemicolons() {
+    assertThatThrownBy(() -> read(2, "a;1\t", "b;2\t")).hasMessageContaining("--delimiter ';'");
+  }
+
+  @Test
+  void thePartsOfAnOlderOutputAreReadAlikeOrRefused() throws IOException {
+    var named = TextOptions.newBuilder().addColumns("a").addColumns("b").build();
+    Source tabs = Records.fetched("/o/part-00000", "Ames, Ann\t5\n", named);
+    Source tooShort = Records.fetched("/o/part-00001", "Bell, Bo\n", named);
+    Source other = Records.fetched("/p/part-00000", "a,1\t\nb,2\n", named);
+
+    assertThatThrownBy(() -> Records.plainRows(DEFAULTS, tabs, tooShort))
+        .hasMessageContaining("different delimiters");
+    assertThat(Records.plainRows(DEFAULTS, tabs, other))
+        .containsExactly("Ames, Ann|5", "a|1", "b|2");
   }
 
   private String field(boolean csv) {

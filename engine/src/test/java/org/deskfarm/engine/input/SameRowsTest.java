@@ -18,8 +18,6 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,44 +144,50 @@ class SameRowsTest {
         .containsExactly("(030)|-30", "+44 207 946 095|1250");
   }
 
-  @Test
-  void anOpenRangeOfYearsIsNoAmount() throws IOException {
-    Source file = Records.fetched("/a", "years,paid\n2015-2019,1\n2019-2023,2\n2024-,3\n");
-
-    assertThat(Records.plainRows(options().setDecimalMark(".").build(), file)).endsWith("2024-|3");
+  @ParameterizedTest
+  @ValueSource(strings = {"2024-", "65-", "10,000-"})
+  void anOpenRangeIsNoAmount(String range) throws IOException {
+    assertSettled(
+        "band,paid\n\"" + range + "\",30-\n",
+        options().setDecimalMark("."),
+        "--number-columns",
+        options().addNumberColumns("paid"),
+        range + "|-30");
   }
 
-  @Test
-  @KnownBug(
-      slug = "open_range_becomes_negative",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Under `--decimal-mark`, the open range `2024-` reaches a script as -2024 if no closed"
-              + " range is in its column's first rows.",
-      failsWith = "-2024")
-  void anOpenRangeIsNoAmountThoughTheClosedOnesComeLate() throws IOException {
-    String file = "years,paid\n" + "2024-,1\n".repeat(100) + "2019-2023,2\n";
-
-    assertThat(
-            Records.plainRows(options().setDecimalMark(".").build(), Records.fetched("/a", file)))
-        .startsWith("2024-|1");
+  @ParameterizedTest
+  @ValueSource(strings = {"ddMMyy", "ddMMyy HH:mm"})
+  void anAmountToDateIsNoDate(String format) throws IOException {
+    assertSettled(
+        "loss,paid_to_date\n070524,120500\n",
+        options().setDateFormat(format),
+        "--date-columns",
+        options().addDateColumns("loss"),
+        "2024-05-07|120500");
   }
 
-  @Test
-  @KnownBug(
-      slug = "amounts_to_date_become_dates",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Under a `--date-format` of digits alone, amounts that fit it reach a script as dates if"
-              + " their column's name has the word date, as `paid_to_date` does.",
-      failsWith = "2000-05-12")
-  void anAmountToDateIsNoDate() throws IOException {
-    String file = "loss,paid_to_date\n" + "070524,0\n".repeat(70) + "070524,120500\n";
-
-    assertThat(
-            Records.plainRows(
-                options().setDateFormat("ddMMyy").build(), Records.fetched("/a", file)))
-        .endsWith("2024-05-07|120500");
+  @ParameterizedTest
+  @ValueSource(strings = {"99:99:00", "25:00:00", "10:60:00", "10:00:61"})
+  void anImpossibleTimeIsRefusedInATableToo(String time) throws IOException {
+    var random = new Random(1);
+    var file = new StringBuilder("id,at\n");
+    for (int row = 0; row < 60_000; row++) {
+      String possible = "10:%02d:%02d".formatted(random.nextInt(60), random.nextInt(60));
+      file.append(row + ",2024-01-0" + (1 + row % 2) + " " + (row == 50_000 ? time : possible));
+      file.append('\n');
+    }
+    StoredFile stored = StoredFile.put(folder, file.toString().getBytes(UTF_8), 22_000_000);
+    try (var reader = new RowReader(stored.sources(CSV_ROWS, 1).getFirst(), Records.DEFAULTS)) {
+      assertThatThrownBy(
+              () -> {
+                for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
+                  while (table != null && table.next()) {
+                    var _ = table.getYear(Column.named("at"));
+                  }
+                }
+              })
+          .hasMessageContaining(time);
+    }
   }
 
   @Test
@@ -242,15 +246,20 @@ class SameRowsTest {
       })
   void everyDateFormatThatIsAcceptedIsRewritten(String format, String written, String plain)
       throws IOException {
-    assertThat(rows("id,at\nA," + written + "\n", options().setDateFormat(format)))
+    assertThat(
+            rows(
+                "id,at\nA," + written + "\n", options().setDateFormat(format).addDateColumns("at")))
         .containsExactly("A|" + plain);
   }
 
   @Test
-  void aColumnThatStartsEmptyIsRefusedOnlyIfItMayBeMisread() throws IOException {
+  void aColumnOfDatesMayStartEmpty() throws IOException {
     String empty = "recovered,closed_date,paid_date\n" + "0,,\n".repeat(80);
 
-    assertThat(rows(empty + "5000,20240507,2024-05-08\n", options().setDateFormat("yyyyMMdd")))
+    assertThat(
+            rows(
+                empty + "5000,20240507,2024-05-08\n",
+                options().setDateFormat("yyyyMMdd").addDateColumns("closed_date")))
         .endsWith("5000|2024-05-07|2024-05-08");
   }
 
@@ -258,7 +267,7 @@ class SameRowsTest {
   void everyAmountIsMadePlainAndNothingElse() throws IOException {
     String file = "a;b\n1;12-\n2;(12)\n3;12 €\n4;1 234\n5; -   \n6; 007\n7;2024-05-07\n8;-   \n";
 
-    assertThat(rows(file, options().setDecimalMark(",")))
+    assertThat(rows(file, options().setDecimalMark(",").addNumberColumns("b")))
         .containsExactly(
             "1|-12", "2|-12", "3|12", "4|1234", "5|0", "6| 007", "7|2024-05-07", "8|-   ");
   }

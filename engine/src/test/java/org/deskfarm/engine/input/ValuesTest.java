@@ -157,6 +157,12 @@ class ValuesTest {
         "Thu Feb 01 13:45:00 UTC 2024",
         "2024-02-01 23:59:59.123456+01",
         "2024-02-01 00:00:00",
+        "2024-02-01 24:00",
+        "2024-02-01 1:05 p.m. EST",
+        "2024-02-01 13:45:00 -0500 EST",
+        "2024-02-01T13:45:00,5-05:00",
+        "2024-02-01 00:00:00+00:53:28",
+        "Feb  1 2024 12:00:00:000AM",
         "2024-02-01T00:00:00.000Z"
       })
   void datesWithOneReading(String written) throws IOException {
@@ -177,6 +183,21 @@ class ValuesTest {
   void impossibleDatesAreRefused(String written) {
     assertThatThrownBy(() -> read(written, DEFAULTS, row -> row.getYear(VALUE)))
         .hasMessageContaining("not a date in the calendar");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2024-01-01 99:99",
+        "2024-01-01 10:305",
+        "2024-01-01 00:00 - 2024-03-01 00:00",
+        "2024-01-01T00:00-2024-03-01T00:00",
+        "2024-01-01 00:00,2024-03-01",
+        "2024-01-01 00:00 to 1 March"
+      })
+  void onlyATimeAndItsZoneAreDropped(String written) {
+    assertThatThrownBy(() -> read(written, DEFAULTS, row -> row.getYear(VALUE)))
+        .hasMessageContaining("is not a date");
   }
 
   @Test

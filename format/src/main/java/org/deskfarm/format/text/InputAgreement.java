@@ -2,9 +2,12 @@ package org.deskfarm.format.text;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.GuessedDelimiter;
 import org.deskfarm.format.wire.InputTraits;
 import org.deskfarm.format.wire.RecordKind;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ public final class InputAgreement {
   private final InputTraits.Builder known = InputTraits.newBuilder();
   private final Set<Long> utf8Lines = new TreeSet<>();
   private final Set<Long> undecodedLines = new TreeSet<>();
+  private final Map<String, GuessedDelimiter> guessedByFolder = new TreeMap<>();
 
   public InputAgreement(RecordKind records) {
     this.records = records;
@@ -29,6 +33,15 @@ public final class InputAgreement {
   public @Nullable String add(InputTraits found) {
     utf8Lines.addAll(found.getUtf8LinesList());
     undecodedLines.addAll(found.getUndecodedLinesList());
+    for (GuessedDelimiter guess : found.getGuessedList()) {
+      String folder = guess.getFile().substring(0, guess.getFile().lastIndexOf('/') + 1);
+      GuessedDelimiter first = guessedByFolder.computeIfAbsent(folder, _ -> guess);
+      if (!first.getDelimiter().equals(guess.getDelimiter())) {
+        return ("%s and %s are parts of one output, but seem to have different delimiters. Get the"
+                + " folder, and put it again with --columns and --delimiter")
+            .formatted(first.getFile(), guess.getFile());
+      }
+    }
     if (known.getHeaderFile().isEmpty()) {
       known.setHeaderFile(found.getHeaderFile()).addAllHeader(found.getHeaderList());
     } else if (!found.getHeaderFile().isEmpty() && !isKnownHeader(found.getHeaderList())) {
@@ -70,7 +83,7 @@ public final class InputAgreement {
    */
   public static InputTraits judged(InputTraits found, boolean atEnd) {
     if (!atEnd) {
-      return found.toBuilder().clearUtf8Lines().clearUndecodedLines().build();
+      return found.toBuilder().clearUtf8Lines().clearUndecodedLines().clearGuessed().build();
     }
     return found.getUtf8LinesCount() + found.getUndecodedLinesCount() == 0
         ? found
@@ -109,7 +122,12 @@ public final class InputAgreement {
 
   /** All that has been found so far. */
   public InputTraits traits() {
-    return known.clone().addAllUtf8Lines(utf8Lines).addAllUndecodedLines(undecodedLines).build();
+    return known
+        .clone()
+        .addAllUtf8Lines(utf8Lines)
+        .addAllUndecodedLines(undecodedLines)
+        .addAllGuessed(guessedByFolder.values())
+        .build();
   }
 
   private boolean isKnownHeader(List<String> header) {

@@ -2,6 +2,8 @@ package org.deskfarm.format.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
@@ -23,54 +25,37 @@ public final class Misfits {
   /** Tabs again, with quotes as ordinary characters. */
   private static final int BARE = DELIMITERS.length();
 
-  /** The same ways follow again, without the tab that Streaming adds to a line that has none. */
+  /**
+   * The same ways follow again, without a tab that ends a line. Streaming gives a reducer a key
+   * that has no value with such a tab, and the reducer may pass it on.
+   */
   private static final int WAYS = BARE + 1;
 
-  private static final int SOME_LINE_LACKS_TAB = 1 << (2 * WAYS);
+  private static final int FROM_SCRIPT = 1 << (2 * WAYS);
 
   /** A space follows a comma that would be a delimiter. */
-  private static final int SPACED = SOME_LINE_LACKS_TAB << 1;
+  private static final int SPACED = FROM_SCRIPT << 1;
 
-  private static final int SOME_LINE_ENDS_OTHERWISE = SPACED << 1;
-
-  /**
-   * From this bit on, by way of punctuation: a row has tabs enough, outside quotes, to split it.
-   */
-  private static final int TABBED = 2 * WAYS + 3;
-
-  /** Each of those bits has a twin so much higher, which says that a second row has too. */
-  private static final int AGAIN = 3;
-
-  private static final int TABBED_ONCE = (PUNCTUATION | PUNCTUATION << WAYS) << TABBED;
+  /** From this bit on, by way: a row has tabs enough, outside quotes, to be split by them. */
+  private static final int TABBED = 2 * WAYS + 2;
 
   private final int columns;
   private final List<Way> fitting = new ArrayList<>();
   private int bits;
   private byte previous = '\n';
-  private boolean lineHasTab;
 
-  /**
-   * @param mayGainTabs the lines may have passed through Streaming, as keys with no value
-   */
-  public Misfits(int columns, boolean mayGainTabs) {
+  public Misfits(int columns, boolean fromScript) {
     this.columns = columns;
-    bits = mayGainTabs ? 0 : SOME_LINE_LACKS_TAB;
-    for (int way = 0; way < (mayGainTabs ? 2 * WAYS : WAYS); way++) {
-      fitting.add(new Way(way));
+    bits = fromScript ? FROM_SCRIPT : 0;
+    for (int way = 0; way < (fromScript ? 2 * WAYS : WAYS); way++) {
+      if (!fromScript || way == 0 || way >= BARE) {
+        fitting.add(new Way(way));
+      }
     }
   }
 
   /** Text may come in pieces of any size. */
   public void feed(byte[] bytes, int from, int to) {
-    for (int at = from; at < to && (bits & SOME_LINE_LACKS_TAB) == 0; at++) {
-      if (bytes[at] == '\n') {
-        bits |= lineHasTab ? 0 : SOME_LINE_LACKS_TAB;
-        bits |= previous == '\t' ? 0 : SOME_LINE_ENDS_OTHERWISE;
-        lineHasTab = false;
-      }
-      lineHasTab |= bytes[at] == '\t';
-      previous = bytes[at];
-    }
     previous = from < to ? bytes[to - 1] : previous;
     fitting.removeIf(way -> !way.fits(bytes, from, to));
   }
@@ -94,50 +79,48 @@ public final class Misfits {
   public static TextOptions reading(List<String> columns, List<TaskOutput> parts) {
     return parts.stream().allMatch(TaskOutput::hasMisfits)
         ? reading(
-            columns, parts.stream().mapToInt(TaskOutput::getMisfits).reduce(0, Misfits::union))
+            columns, parts.stream().mapToInt(TaskOutput::getMisfits).reduce(0, (a, b) -> a | b))
         : TextOptions.newBuilder().addAllColumns(columns).build();
   }
 
   private static TextOptions reading(List<String> columns, int bits) {
-    boolean tabEnded = (bits & SOME_LINE_LACKS_TAB) == 0;
-    int fit = ~bits >> (tabEnded ? WAYS : 0);
+    boolean fromScript = (bits & FROM_SCRIPT) != 0;
+    int fit = ~bits >> (fromScript ? WAYS : 0);
     var options = TextOptions.newBuilder().addAllColumns(columns);
     if (columns.size() == 1) {
-      options.getOutputBuilder().setTabEnded(tabEnded ? Delimiters.NONE : "");
+      options.getOutputBuilder().setTabEnded(fromScript ? Delimiters.NONE : "");
       return options
           .setDelimiter(Delimiters.NONE)
           .setQuoting(has(fit, COMMAS) ? Quoting.UNDECLARED : Quoting.UNQUOTED)
           .build();
     }
-    // The tab at each line's end may come before a last field that is always empty.
-    boolean allEnd = tabEnded && (bits & SOME_LINE_ENDS_OTHERWISE) == 0;
-    boolean emptyLast = allEnd && (has(~bits, 0) || has(~bits, BARE));
-    boolean lastTabDelimits = emptyLast || !allEnd;
+    // Between tabs, a last one comes before an empty field, if the rows need that field.
+    boolean lastTabDelimits = has(~bits, 0) || has(~bits, BARE);
     int tabs = lastTabDelimits ? ~bits : fit;
     boolean tabsFit = has(tabs, 0) || has(tabs, BARE);
-    var delimiters = new StringBuilder(tabsFit ? "\t" : "");
-    for (int way = 1; way < BARE; way++) {
-      delimiters.append(has(fit, way) ? DELIMITERS.substring(way, way + 1) : "");
-    }
-    // One odd line must not hand rows of tabs to a comma, semicolon or bar within their values.
+    String others =
+        IntStream.range(1, BARE)
+            .filter(way -> has(fit, way))
+            .mapToObj(way -> DELIMITERS.substring(way, way + 1))
+            .collect(Collectors.joining());
+    boolean tabbed = (fit & bits >> TABBED & PUNCTUATION) != 0;
+    String candidates = (tabsFit || tabbed ? "\t" : "") + others;
     boolean spaced = (bits & SPACED) != 0;
-    int tabbed = bits >> (TABBED + (tabEnded ? WAYS : 0) + (spaced ? 0 : AGAIN));
-    boolean tabsMayBeMeant = !tabsFit && (fit & tabbed & PUNCTUATION) != 0;
-    String likely =
-        emptyLast && has(fit, COMMAS) && !spaced ? delimiters.substring(1) : "" + delimiters;
-    likely = Delimiters.likeliest(likely, spaced);
+    String likely = candidates;
+    if (tabsFit && !tabbed && !has(fit, 0) && !has(fit, BARE)) {
+      // Tabs fit only by those at the lines' ends, as they do in CSV that a reducer passed on.
+      likely = !others.equals(",") ? candidates : spaced ? "\t" : ",";
+    } else if (tabsFit || !tabbed) {
+      likely = Delimiters.likeliest(candidates, spaced);
+    }
     options
         .getOutputBuilder()
-        .setDelimiters((tabsMayBeMeant ? "\t" : "") + delimiters)
-        .setTabEnded(tabEnded ? DELIMITERS.substring(lastTabDelimits ? 1 : 0) : "");
+        .setDelimiters(candidates)
+        .setTabEnded(fromScript ? DELIMITERS.substring(tabsFit && !lastTabDelimits ? 0 : 1) : "");
     if (has(tabs, 0) != has(tabs, BARE)) {
       options.setQuoting(has(tabs, BARE) ? Quoting.UNQUOTED : Quoting.DOUBLED);
     }
-    return options.setDelimiter(likely.length() == 1 && !tabsMayBeMeant ? likely : "").build();
-  }
-
-  private static int union(int some, int others) {
-    return some | others | (some & others & TABBED_ONCE) << AGAIN;
+    return options.setDelimiter(likely.length() == 1 ? likely : "").build();
   }
 
   private static boolean has(int bits, int way) {
@@ -184,7 +167,7 @@ public final class Misfits {
           return false;
         }
       }
-      return !tabEnded || (bits & SOME_LINE_LACKS_TAB) == 0;
+      return true;
     }
 
     private boolean takes(byte next) {
@@ -196,7 +179,7 @@ public final class Misfits {
         place = Place.FIELD_START;
       } else if (next == '\n' || next == '\r') {
         fits = fields == columns || (fields == 1 && place == Place.FIELD_START);
-        bits = union(bits, tabs >= columns - 1 ? TABBED_ONCE & 1 << (TABBED + number) : 0);
+        bits |= tabs >= columns - 1 ? 1 << (TABBED + number % WAYS) : 0;
         tabs = 0;
         fields = 1;
         place = Place.FIELD_START;

@@ -30,6 +30,9 @@ public final class OptionsInForce {
     if (own.getDateColumnsCount() == 0) {
       options.addAllDateColumns(reader.getDateColumnsList());
     }
+    if (own.getNumberColumnsCount() == 0) {
+      options.addAllNumberColumns(reader.getNumberColumnsList());
+    }
     if (own.getFirstYear() == 0) {
       options.setFirstYear(reader.getFirstYear());
     }
@@ -91,9 +94,15 @@ public final class OptionsInForce {
       return null;
     }
     String name = unused.keySet().iterator().next();
-    return name.equals("--date-columns") && reader.getDateFormat().isEmpty()
-        ? "--date-columns would apply to no file: it needs a --date-format, and a file with no"
-            + " --date-columns of its own"
+    String needs =
+        switch (name) {
+          case "--date-columns" -> reader.getDateFormat().isEmpty() ? "--date-format" : null;
+          case "--number-columns" -> reader.getDecimalMark().isEmpty() ? "--decimal-mark" : null;
+          default -> null;
+        };
+    return needs != null
+        ? "%s would apply to no file: it needs a %s, and a file with no %1$s of its own"
+            .formatted(name, needs)
         : name
             + " would apply to no file: each was stored with its own way of reading it. Leave the"
             + " option off, or give it to put";
@@ -135,6 +144,12 @@ public final class OptionsInForce {
             asked.getDateColumnsCount() == 0
                 || (!file.getDateFormat().isEmpty()
                     && asked.getDateColumnsList().equals(file.getDateColumnsList())));
+    holds.put(
+        "--number-columns",
+        file ->
+            asked.getNumberColumnsCount() == 0
+                || (!file.getDecimalMark().isEmpty()
+                    && asked.getNumberColumnsList().equals(file.getNumberColumnsList())));
     return holds;
   }
 
