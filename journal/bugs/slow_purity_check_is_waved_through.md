@@ -12,4 +12,4 @@
 
 **Cost.** An incremental job takes at least as long as mapping its slowest drawn split.
 
-**On the way.** The first test gave the job slow maps, and passed without the fix: the simulator runs checks ten times as fast as maps. It now slows the checks themselves. If none of the old input can be read, the job still commits unchecked, since not needing that input is what kept state is for.
+**On the way.** The first test gave the job slow maps, and passed without the fix: the simulator runs checks ten times as fast as maps. It now slows the checks themselves. A job that could compare nothing still committed; [that was mended later](unchecked_kept_runs_count_as_checked.md).

@@ -53,14 +53,6 @@ final class OrdinaryScriptsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "impure_map_missed_by_sample",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Under `--incremental`, a map that reads an outside table commits stale lines if the"
-              + " change touches only input that isn't sampled.",
-      failsWith = "old",
-      seconds = 120)
   void aChangeOutsideThatTouchesOneSplitIsNotMissed() throws Exception {
     write("rate", "old\n");
     write(

@@ -12,8 +12,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Jobs with nothing wrong in them, which must commit and be reported truly. */
@@ -99,14 +97,6 @@ final class SoundJobsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "many_damaged_kept_runs_fail_the_job",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "An incremental job fails, instead of mapping its input again, if a few dozen of its kept"
-              + " runs are damaged.",
-      failsWith = "output can't be read",
-      seconds = 180)
   void manyDamagedRunsAreAllMappedAgain() throws Exception {
     var random = new Random(1);
     write(

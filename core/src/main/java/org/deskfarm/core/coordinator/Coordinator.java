@@ -203,6 +203,9 @@ public final class Coordinator implements Replica {
 
   private Reply.Builder changeJob(JobRecord logged, Identity user) {
     JobRecord record = catalogue.rules().atLeast(2) ? quarantine.screen(logged) : logged;
+    if (record.hasCommit() && catalogue.rules().atLeast(2)) {
+      quarantine.reuses(record.getJob(), jobs.makersOfKeptRuns(record.getJob()));
+    }
     Reply.Builder reply = jobs.apply(record, user, time);
     quarantine.follow(record, reply.getJob().getStatus());
     return reply;

@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobResumption;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.LeaseRenewal;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PathVersion;
@@ -170,6 +171,17 @@ final class Job {
     leaseHolder = leader;
   }
 
+  /** What any other attempt wrote, and any winner that is put out later, becomes garbage. */
+  void renewLease(LeaseRenewal renewal) {
+    leases.removeIf(lease -> !storage.narrowLease(lease, renewal.getAttemptsList()));
+    openLease(renewal.getLeader());
+  }
+
+  /** Whether the job's leases leave this attempt a chance. */
+  boolean mayWin(long attempt) {
+    return leases.contains(ObjectIds.lease(attempt)) && storage.leaseAdmits(attempt);
+  }
+
   /** Names the attempt its task's winner, unless it is late, stale or short of copies. */
   void win(TaskWon won, long time) {
     AttemptDone done = won.getAttempt();
@@ -234,11 +246,16 @@ final class Job {
     revoke(winner -> kept.isWorkOf(winner, peer));
   }
 
+  /** Whether every seat knows the records of that feature level. */
+  boolean atLevelTwo() {
+    return storage.rules().atLeast(2);
+  }
+
   void fail(TaskFailed setback, long time) {
     TaskFailure failure = setback.getResult().getFailure();
 
     history.failed(setback, input(setback.getTask()));
-    if (retryBudget.add(setback)) {
+    if (!setback.getExcused() && retryBudget.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
       String why = failure.getMessage() + " (" + where + ")";
       if (setback.getKeepMillis() > 0) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
@@ -22,6 +23,7 @@ import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.LeaseRenewal;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapOutputs;
@@ -34,9 +36,9 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskFailed;
-import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ final class JobExecution implements Winners.Listener {
   private final Disputes disputes;
   private final BaseReach base;
   private final OneRelease release;
+  private final VoidWork voidWork;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
 
   /** The peers that have been sent the boundaries of the ranges. */
@@ -71,6 +74,7 @@ final class JobExecution implements Winners.Listener {
   private final Tally.Builder tally = Tally.newBuilder();
   private long nextAttempt;
   private boolean awaitingLog;
+  private boolean renewing;
   private boolean layingOut;
   private boolean judging;
   private boolean hadBase;
@@ -99,6 +103,7 @@ final class JobExecution implements Winners.Listener {
     disputes = new Disputes(job, this::distrust);
     base = new BaseReach(job, context);
     release = new OneRelease(job);
+    voidWork = new VoidWork(context, job.leaseOf(context.mark) == 0);
     hadBase = job.kept.hasBase();
     openFeeds();
     job.winners.watch(this);
@@ -118,6 +123,7 @@ final class JobExecution implements Winners.Listener {
   public void ousted(Winner winner) {
     planner.changed(winner.getTask());
     feeds.forEach(feed -> feed.ousted(winner));
+    voidWork.arose();
   }
 
   /** Answers a gathering peer, now or when there is news. */
@@ -187,6 +193,7 @@ final class JobExecution implements Winners.Listener {
   boolean leased() {
     int lease = job.leaseOf(context.mark);
     return lease != 0
+        && !renewing
         && ObjectIds.lease(nextAttempt) == lease
         && ObjectIds.lease(nextAttempt + ObjectIds.PER_ATTEMPT) == lease
         && !job.shuffle.legacy();
@@ -271,8 +278,11 @@ final class JobExecution implements Winners.Listener {
     }
     AttemptDone done = counters.admit(report, job.history.counterNames());
     if (attempt.task.getCheck()) {
-      planner.purity.reported(done, worker.name());
       attempt.reported = true;
+      planner.purity.reported(done, worker.name());
+      if (done.getResult().hasFailure() && !PurityCheck.blamesMap(done.getResult())) {
+        fail(attempt, done.getResult());
+      }
       remove(attempt);
       reviewKeptRuns();
     } else if (attempt.task.getSample()) {
@@ -283,20 +293,7 @@ final class JobExecution implements Winners.Listener {
         && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
       propose(attempt, done);
     } else if (done.getResult().hasFailure()) {
-      attempt.setback = Span.Outcome.FAILED;
-      planner.failed(attempt, done.getResult().getFailure().getBlame());
-      waste(attempt);
-      remove(attempt);
-      var setback =
-          TaskFailed.newBuilder()
-              .setTask(attempt.task)
-              .setPeer(worker.name())
-              .setAlone(context.hasOneWorker())
-              .setNeedsSecondOpinion(true)
-              .setKeepMillis(Retries.KEEP_MILLIS)
-              .setResult(done.getResult());
-      append(JobRecord.newBuilder().setFailed(setback), () -> {});
-      oustIfWrittenWrong(done.getResult().getFailure());
+      fail(attempt, done.getResult());
     } else {
       planner.gaveUp(attempt);
       discard(attempt);
@@ -320,6 +317,7 @@ final class JobExecution implements Winners.Listener {
       if (attempt.job == job.id() && !attempt.reported) {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
         attempt.setback = Span.Outcome.DEPARTED;
+        voidWork.departed(attempt);
         discard(attempt);
       }
     }
@@ -362,17 +360,31 @@ final class JobExecution implements Winners.Listener {
             planner.homes.moved();
           });
     } else if (!leased()) {
-      awaitingLog = true;
-      append(
-          JobRecord.newBuilder().setOpenLease(context.mark),
-          () -> {
-            awaitingLog = false;
-            nextAttempt = ObjectIds.start(job.leaseOf(context.mark), context.mark);
-          });
+      takeLease(JobRecord.newBuilder().setOpenLease(context.mark));
     } else if (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
       awaitingLog = true;
       append(JobRecord.newBuilder(), () -> awaitingLog = false);
+    } else if (job.atLevelTwo()) {
+      LeaseRenewal renewal = voidWork.dueRenewal(attempts.values());
+      if (renewal != null) {
+        takeLease(JobRecord.newBuilder().setRenewLease(renewal));
+      }
     }
+  }
+
+  private void takeLease(JobRecord.Builder record) {
+    awaitingLog = true;
+    renewing = true;
+    append(
+        record,
+        () -> {
+          awaitingLog = false;
+          renewing = false;
+          nextAttempt = ObjectIds.start(job.leaseOf(context.mark), context.mark);
+          // Those that were adopted while the record was on its way.
+          discardAll(each -> !job.mayWin(each.id));
+          roomMade.run();
+        });
   }
 
   /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
@@ -401,10 +413,7 @@ final class JobExecution implements Winners.Listener {
     if (hadBase && !job.kept.hasBase()) {
       // They would wait for all the maps, and then read a base that no longer counts.
       hadBase = false;
-      attempts.values().stream()
-          .filter(each -> each.task.hasRange() && !each.reported)
-          .toList()
-          .forEach(this::discard);
+      discardAll(each -> each.task.hasRange());
     }
     if (judging) {
       return;
@@ -443,7 +452,8 @@ final class JobExecution implements Winners.Listener {
       attempt.worker = worker;
       return attempt.reported ? null : attempt;
     }
-    if (joining && !job.shuffle.legacy() && job.winners.open(task)) {
+    if (joining && !job.shuffle.legacy() && job.winners.open(task) && job.mayWin(id)) {
+      voidWork.adopted(id);
       return enter(id, task, worker, 0);
     }
     worker.retire(id);
@@ -490,6 +500,10 @@ final class JobExecution implements Winners.Listener {
         JobRecord.newBuilder().setWon(won),
         moreToCome,
         () -> {
+          Winner winner = job.winners.of(attempt.task);
+          if (winner == null || winner.getAttempt() != attempt.id) {
+            voidWork.arose();
+          }
           settleDispute(done, peer);
           remove(attempt);
           feeds.forEach(MapOutputFeed::publishIfDue);
@@ -506,10 +520,7 @@ final class JobExecution implements Winners.Listener {
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
     if (planner.contested(attempt.task)) {
-      attempts.values().stream()
-          .filter(other -> !other.reported && rivals.test(other.task, attempt.task))
-          .toList()
-          .forEach(this::discard);
+      discardAll(other -> rivals.test(other.task, attempt.task));
     }
   }
 
@@ -532,27 +543,21 @@ final class JobExecution implements Winners.Listener {
     return logged;
   }
 
-  /** A run that fails its own check was sealed so, and all its copies are alike. */
-  private void oustIfWrittenWrong(TaskFailure failure) {
-    if (failure.getBlame() == TaskFailure.Blame.CORRUPTION && failure.getDamagedObject() != 0) {
-      job.winners.maps().stream()
-          .filter(map -> job.kept.objectsOf(map).anyMatch(id -> id == failure.getDamagedObject()))
-          .findAny()
-          .ifPresent(
-              map ->
-                  append(
-                      JobRecord.newBuilder()
-                          .setRevoke(Ousting.newBuilder().addAttempts(map.getAttempt())),
-                      () -> {}));
+  private void fail(Attempt attempt, TaskResult result) {
+    attempt.setback = Span.Outcome.FAILED;
+    TaskFailed.Builder setback = planner.failed(attempt, result);
+    waste(attempt);
+    remove(attempt);
+    append(JobRecord.newBuilder().setFailed(setback), () -> {});
+    Ousting ousting = planner.setbacks.writtenWrong(result.getFailure());
+    if (ousting != null) {
+      append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
     }
   }
 
   private void distrust(String peer) {
     planner.distrust(peer);
-    attempts.values().stream()
-        .filter(each -> !each.reported && each.worker.name().equals(peer))
-        .toList()
-        .forEach(this::discard);
+    discardAll(each -> each.worker.name().equals(peer));
   }
 
   private void settleDispute(AttemptDone done, String peer) {
@@ -563,18 +568,21 @@ final class JobExecution implements Winners.Listener {
     if (ousting != null) {
       append(
           JobRecord.newBuilder().setRevoke(ousting),
-          () ->
-              attempts.values().stream()
-                  .filter(
-                      each -> job.shuffle.mapsOnce() && !each.reported && each.task.getBands() != 0)
-                  .toList()
-                  .forEach(this::discard));
+          () -> discardAll(each -> job.shuffle.mapsOnce() && each.task.getBands() != 0));
     }
   }
 
   /** Its slot goes to another job. That is nobody's failure. */
   void preempt(Attempt attempt) {
     discard(attempt);
+  }
+
+  /** Those that have reported are the log's to judge. */
+  private void discardAll(Predicate<Attempt> doomed) {
+    attempts.values().stream()
+        .filter(each -> !each.reported && doomed.test(each))
+        .toList()
+        .forEach(this::discard);
   }
 
   private void discard(Attempt attempt) {
@@ -586,6 +594,7 @@ final class JobExecution implements Winners.Listener {
   }
 
   private void waste(Attempt attempt) {
+    voidWork.arose();
     if (attempt.setback != Span.Outcome.DROPPED) {
       headway.lostAttempt();
     }

@@ -135,6 +135,12 @@ public final class JobTable {
     storage.states().dropWorkOf(peer);
   }
 
+  /** The PCs whose work for earlier jobs a running job reuses. */
+  public List<String> makersOfKeptRuns(long id) {
+    Job job = running.get(id);
+    return job == null ? List.of() : job.kept.makers().distinct().toList();
+  }
+
   /** The cluster has had no leader for so long. */
   public void outage(long millis) {
     running.values().forEach(job -> job.history.outage(millis));
@@ -203,6 +209,7 @@ public final class JobTable {
         }
         job.openLease(record.getOpenLease());
       }
+      case RENEW_LEASE -> job.renewLease(record.getRenewLease());
       case WON -> job.win(record.getWon(), time);
       case FAILED -> job.fail(record.getFailed(), time);
       case LAYOUT -> job.layOut(record.getLayout());

@@ -307,6 +307,15 @@ final class KeptWork {
         : plan().getName().getRelease().equals(Releases.own().getVersion());
   }
 
+  /** The PCs that made the kept runs which the job still uses. */
+  Stream<String> makers() {
+    return Stream.concat(
+        image.getBase().getPeersList().stream(),
+        job.winners.maps().stream()
+            .filter(map -> map.getKeptFrom() != 0 && map.getAttempt() != BASE)
+            .map(Winner::getPeer));
+  }
+
   boolean isWorkOf(Winner winner, String peer) {
     return winner.getAttempt() == BASE
         ? image.getBase().getPeersList().contains(peer)

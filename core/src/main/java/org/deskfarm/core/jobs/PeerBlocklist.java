@@ -18,7 +18,17 @@ final class PeerBlocklist {
   private final Set<String> bannedForGood = new HashSet<>();
   private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
 
+  /** Those that have run a task of the job, whether or not they are still present. */
+  private final Set<String> able = new HashSet<>();
+
+  private final Map<Integer, Integer> failuresOfAble = new HashMap<>();
+
+  /** Those whose last failure was excused. Trying them again at once could go on for ever. */
+  private final Set<String> unsuited = new HashSet<>();
+
   void succeeded(String peer) {
+    able.add(peer);
+    unsuited.remove(peer);
     failuresInARow.remove(peer);
   }
 
@@ -28,9 +38,33 @@ final class PeerBlocklist {
 
   void failed(int task, String peer, Blame blame, long now) {
     gaveUp(task, peer);
+    if (able.contains(peer) && failuresOfAble.merge(task, 1, Integer::sum) >= FAILURES_IN_A_ROW) {
+      // The fault seems to be the task's, which takes a second opinion.
+      unsuited.clear();
+    }
     if (failuresInARow.merge(peer, 1, Integer::sum) >= FAILURES_IN_A_ROW || blame == Blame.HOST) {
       bannedAt.put(peer, now);
     }
+  }
+
+  /**
+   * Whether a peer's failure to host a task may well be its own lack, such as of an interpreter.
+   */
+  boolean othersMayDoBetter(int task, String peer, boolean contested) {
+    return !able.contains(peer)
+        && (contested || !able.isEmpty())
+        && failuresOfAble.getOrDefault(task, 0) < FAILURES_IN_A_ROW;
+  }
+
+  void bar(int task, String peer, long now) {
+    gaveUp(task, peer);
+    bannedAt.put(peer, now);
+    unsuited.add(peer);
+  }
+
+  /** Whether it gets no task of the job, not even one that no other peer can have. */
+  boolean barred(String peer, long now) {
+    return unsuited.contains(peer) && banned(peer, now);
   }
 
   void banForGood(String peer) {
@@ -44,6 +78,9 @@ final class PeerBlocklist {
 
   /** 0 for a peer that nothing is held against; higher the worse it is for this task. */
   int doubt(int task, String peer, long now) {
+    if (barred(peer, now)) {
+      return Short.MAX_VALUE;
+    }
     return 2 * failedAt.getOrDefault(task, Map.of()).getOrDefault(peer, 0)
         + (banned(peer, now) ? 1 : 0);
   }

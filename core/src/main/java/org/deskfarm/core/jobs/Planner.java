@@ -13,9 +13,11 @@ import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Stage;
-import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of one job's tasks a peer should run next. */
@@ -58,6 +60,7 @@ final class Planner {
   final Sampler sampler;
   final PurityCheck purity;
   final RangeSizes sizes;
+  final Setbacks setbacks;
 
   private final Job job;
   private final SchedulerContext context;
@@ -95,6 +98,12 @@ final class Planner {
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
     costs = new TaskCosts(job, context, index, bands, blocklist);
+    setbacks = new Setbacks(job, context, blocklist);
+    job.winners
+        .all()
+        .filter(winner -> winner.getKeptFrom() == 0)
+        .map(Winner::getPeer)
+        .forEach(blocklist::succeeded);
     speculator = new Speculator(sizer, this::bytes);
     startedAt = context.now();
     progressedAt = startedAt;
@@ -225,7 +234,9 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (!job.shuffle.laidOut()) {
+    if (blocklist.barred(worker.name(), now)) {
+      return null;
+    } else if (!job.shuffle.laidOut()) {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
     }
     if (search == Search.LOCAL) {
@@ -357,9 +368,12 @@ final class Planner {
   }
 
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
-  void failed(Attempt attempt, Blame blame) {
-    blocklist.failed(Tasks.key(attempt.task), attempt.worker.name(), blame, context.now());
-    retry(attempt);
+  TaskFailed.Builder failed(Attempt attempt, TaskResult result) {
+    boolean contested = contested(attempt.task);
+    if (!attempt.task.getCheck()) {
+      retry(attempt);
+    }
+    return setbacks.weigh(attempt, result, contested);
   }
 
   /** If the input is there for others, this peer can't get it, and would only fail again. */
@@ -437,6 +451,7 @@ final class Planner {
   /** The splits that the job needs and can't read. */
   List<Integer> stranded() {
     List<Integer> stranded = new ArrayList<>(index.stranded());
+    stranded.addAll(purity.stranded());
     for (Collection<TaskName> tasks : List.of(retries, reruns)) {
       for (TaskName task : tasks) {
         task.getSplitsList().stream().filter(s -> !index.readable(s)).forEach(stranded::add);

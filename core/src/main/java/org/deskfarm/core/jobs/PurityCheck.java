@@ -1,9 +1,11 @@
 package org.deskfarm.core.jobs;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.deskfarm.format.wire.AttemptDone;
@@ -16,19 +18,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a few of an incremental job's kept splits mapped again, and compares their hashes with the
  * kept ones. That catches a map which has changed for much of the input, and can miss one that has
- * changed for little of it. A new leader draws its own splits.
+ * changed for little of it. There is no verdict until a split has been compared. A new leader draws
+ * its own splits.
  */
 final class PurityCheck {
   private static final int LEAST_SPLITS = 2;
   private static final int USUAL_SPLITS = 16;
   private static final int MOST_SPLITS = 256;
   private static final int SLOTS_PER_SPLIT = 4;
-  private static final int MOST_DRAWS = 3;
+  private static final long REDRAW_MILLIS = 1_000;
 
   /** The splits come to this much, or to this part of what is reused. */
   private static final long LEAST_BYTES = 32_000_000;
 
   private static final int REUSED_PART = 200;
+
+  /** If the usual number come to less than that, more are mapped if they can start this soon. */
+  private static final long FURTHER_MILLIS = 30_000;
 
   /** For so long a split is offered only to its holders. */
   private static final long LOCAL_MILLIS = 500;
@@ -47,14 +53,19 @@ final class PurityCheck {
 
   private final Set<Integer> waiting = new LinkedHashSet<>();
 
+  /** Those of the open splits that may be left out. They wait until a first one is compared. */
+  private final Set<Integer> further = new LinkedHashSet<>();
+
+  /** What the last draw found out of reach, if it found nothing else. */
+  private final List<Integer> stranded = new ArrayList<>();
+
   /** By split, the PCs on which its map has failed, and whether the job was to blame. */
   private final Map<Integer, Map<String, Boolean>> failures = new HashMap<>();
 
-  private long drawnAt = Long.MAX_VALUE;
+  private long drawnAt = Long.MIN_VALUE / 2;
   private long backupAt = Long.MAX_VALUE;
   private String differing = "";
   private boolean compared;
-  private int draws;
 
   PurityCheck(Job job, SchedulerContext context, SplitIndex index) {
     this.job = job;
@@ -63,13 +74,13 @@ final class PurityCheck {
   }
 
   boolean hasWork() {
-    return job.kept.unchecked() && (drawnAt == Long.MAX_VALUE || !waiting.isEmpty());
+    return job.kept.unchecked() && (drawDue() || !waiting.isEmpty());
   }
 
   @Nullable TaskName next(WorkerState worker) {
     if (!hasWork()) {
       return null;
-    } else if (drawnAt == Long.MAX_VALUE) {
+    } else if (drawDue()) {
       draw();
     }
     boolean anywhere = context.now() - drawnAt >= LOCAL_MILLIS;
@@ -83,6 +94,7 @@ final class PurityCheck {
 
   void started(TaskName task) {
     waiting.remove(task.getSplits(0));
+    further.remove(task.getSplits(0));
   }
 
   void ended(TaskName task) {
@@ -91,30 +103,37 @@ final class PurityCheck {
     }
   }
 
+  /** The splits that the check waits for, since it can read none. */
+  List<Integer> stranded() {
+    return job.kept.unchecked() ? stranded : List.of();
+  }
+
+  static boolean blamesMap(TaskResult result) {
+    TaskFailure.Blame blame = result.getFailure().getBlame();
+    return result.hasFailure()
+        && (blame == TaskFailure.Blame.PROGRAM || blame == TaskFailure.Blame.INPUT);
+  }
+
   /** A map that now fails on two PCs has changed as much as one that emits other records. */
   void reported(AttemptDone done, String peer) {
     int split = done.getTask().getSplits(0);
     TaskResult result = done.getResult();
-    boolean differs = false;
     if (result.hasOutput()) {
+      List<Long> hashes = result.getOutput().getSplitHashesList();
+      if (hashes.size() != 1 || !job.kept.emitsAsBefore(split, hashes.getFirst())) {
+        differing = job.splits.path(split);
+      }
       compared = true;
-      differs =
-          !result.getOutput().getSplitHashesList().stream()
-              .allMatch(hash -> job.kept.emitsAsBefore(split, hash));
-    } else if (result.hasFailure()) {
-      TaskFailure.Blame blame = result.getFailure().getBlame();
-      Map<String, Boolean> failed = failures.computeIfAbsent(split, _ -> new HashMap<>());
-      failed.put(peer, blame == TaskFailure.Blame.PROGRAM || blame == TaskFailure.Blame.INPUT);
-      differs =
-          Collections.frequency(failed.values(), true)
-              >= Math.clamp(context.workers().size(), 1, 2);
-    }
-    if (differs) {
-      differing = job.splits.path(split);
-    }
-    if (differs || result.hasOutput()) {
       open.remove(split);
       waiting.remove(split);
+      failures.remove(split);
+      waiting.addAll(further);
+    } else if (result.hasFailure() && open.contains(split)) {
+      Map<String, Boolean> failed = failures.computeIfAbsent(split, _ -> new HashMap<>());
+      failed.put(peer, blamesMap(result));
+      if (Collections.frequency(failed.values(), true) >= 2) {
+        differing = job.splits.path(split);
+      }
     }
   }
 
@@ -123,41 +142,55 @@ final class PurityCheck {
       return null;
     }
     long now = context.now();
+    if (now - drawnAt >= FURTHER_MILLIS) {
+      open.removeAll(further);
+    }
+    // Holders may still be on their way to a leader that is new.
+    if (context.sessionManager.settled()) {
+      open.removeIf(split -> !index.readable(split));
+    }
+    waiting.retainAll(open);
+    further.retainAll(open);
+    failures.keySet().retainAll(open);
+    List.copyOf(failures.keySet()).forEach(this::reviewFailures);
     if (now >= backupAt) {
       waiting.addAll(open);
       backupAt = Long.MAX_VALUE;
     }
-    if (job.winners.complete() && backupAt == Long.MAX_VALUE) {
-      backupAt = now + Math.max(now - Math.min(now, drawnAt), FIRST_BACKUP_MILLIS);
+    if (job.winners.complete() && backupAt == Long.MAX_VALUE && !open.isEmpty()) {
+      backupAt = now + Math.max(now - drawnAt, FIRST_BACKUP_MILLIS);
     }
-    if (context.sessionManager.settled() && open.removeIf(this::beyondChecking)) {
-      waiting.retainAll(open);
-      if (open.isEmpty() && !compared && ++draws < MOST_DRAWS) {
-        drawnAt = Long.MAX_VALUE;
-      }
-    }
-    boolean done = drawnAt <= now && open.isEmpty();
-    return done || !differing.isEmpty()
+    return (compared && open.isEmpty()) || !differing.isEmpty()
         ? PurityVerdict.newBuilder().setDifferingFile(differing).build()
         : null;
   }
 
-  /** Whether its input has gone out of reach, or no PC that is present can map it. */
-  private boolean beyondChecking(int split) {
-    Set<String> tried = failures.getOrDefault(split, Map.of()).keySet();
-    return !index.readable(split)
-        || (!tried.isEmpty()
-            && !context.workers().isEmpty()
-            && context.workers().stream().allMatch(any -> tried.contains(any.name())));
+  /** Once every PC has failed, one word against the map is enough. With none, all try again. */
+  private void reviewFailures(int split) {
+    Map<String, Boolean> failed = failures.getOrDefault(split, Map.of());
+    if (!context.workers().isEmpty()
+        && context.workers().stream().allMatch(any -> failed.containsKey(any.name()))) {
+      failures.remove(split);
+      if (failed.containsValue(true)) {
+        differing = job.splits.path(split);
+      }
+    }
   }
 
-  /** Leaves out what is not in reach: the point of kept state is not to need the old input. */
+  private boolean drawDue() {
+    return !compared && open.isEmpty() && context.now() - drawnAt >= REDRAW_MILLIS;
+  }
+
+  /** Leaves out what is not in reach, so that a few absent holders don't hold the job up. */
   private void draw() {
     int[] kept = job.kept.inherited().stream().toArray();
-    int most = Math.clamp(context.slots() / SLOTS_PER_SPLIT, USUAL_SPLITS, MOST_SPLITS);
-    long room = Math.max(LEAST_BYTES, job.history.inputBytes() / REUSED_PART);
+    int usual = Math.clamp(context.slots() / SLOTS_PER_SPLIT, USUAL_SPLITS, MOST_SPLITS);
+    long enough = Math.max(LEAST_BYTES, job.history.inputBytes() / REUSED_PART);
+    long bytes = 0;
+    stranded.clear();
     for (int left = kept.length, tries = 0; left > 0 && tries < 4 * MOST_SPLITS; left--, tries++) {
-      if (open.size() == most || (open.size() >= LEAST_SPLITS && room <= 0)) {
+      boolean beyondUsual = open.size() >= usual;
+      if (open.size() >= LEAST_SPLITS && bytes >= (beyondUsual ? LEAST_BYTES : enough)) {
         break;
       }
       int choice = context.loop.random().nextInt(left);
@@ -165,13 +198,15 @@ final class PurityCheck {
       kept[choice] = kept[left - 1];
       if (index.readable(split)) {
         open.add(split);
-        waiting.add(split);
-        room -= job.splits.bytes(split);
+        (beyondUsual ? further : waiting).add(split);
+        bytes += job.splits.bytes(split);
+      } else {
+        stranded.add(split);
       }
     }
-    // Holders may still be on their way to a leader that is new.
-    if (!open.isEmpty() || context.sessionManager.settled()) {
-      drawnAt = context.now();
+    if (!open.isEmpty()) {
+      stranded.clear();
     }
+    drawnAt = context.now();
   }
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.core.quarantine;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.deskfarm.format.wire.JobRecord;
@@ -56,6 +57,11 @@ public final class Quarantine {
       provenance.worked(job.getJob(), record.getWon().getPeer());
     }
     provenance.follow(job);
+  }
+
+  /** A job's output rests on these PCs' kept runs as much as on its own tasks. */
+  public void reuses(long job, List<String> makers) {
+    makers.forEach(peer -> provenance.worked(job, peer));
   }
 
   /** A recovery fails every running job. */

@@ -332,9 +332,20 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public boolean narrowLease(int lease, List<Long> attempts) {
+    leases.narrow(lease, attempts);
+    return leases.isOpen(lease);
+  }
+
+  @Override
+  public boolean leaseAdmits(long object) {
+    return leases.admits(object);
+  }
+
+  @Override
   public boolean acceptable(StoredObject object) {
     long id = object.getObject().getId();
-    return leases.isOpen(ObjectIds.lease(id))
+    return leases.admits(id)
         && !objects.contains(id)
         && holdings.holders(object.getCopiesList()).size() >= COPIES;
   }

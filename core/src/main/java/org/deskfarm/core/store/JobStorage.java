@@ -121,7 +121,13 @@ public interface JobStorage {
   /** Objects that were written under the lease but never added become garbage. */
   void closeLease(int lease);
 
-  /** Whether the lease is open, and the object has three copies on distinct disks, none lost. */
+  /** The same, but for these attempts' objects. Returns whether any attempt is left to it. */
+  boolean narrowLease(int lease, List<Long> attempts);
+
+  /** Whether an object of this id could still be added. */
+  boolean leaseAdmits(long object);
+
+  /** Whether its lease admits it, and the object has three copies on distinct disks, none lost. */
   boolean acceptable(StoredObject object);
 
   /** Enters an acceptable object, with one hold. */

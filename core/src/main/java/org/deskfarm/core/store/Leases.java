@@ -2,14 +2,21 @@ package org.deskfarm.core.store;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LeasesFact;
 import org.deskfarm.format.wire.StoreFact;
 
-/** The leases under which objects are written. A lease is opened once and closed for good. */
+/**
+ * The leases under which objects are written. A lease is opened once and closed for good. In
+ * between, a job's may be narrowed to fewer and fewer of its attempts.
+ */
 final class Leases {
   /**
    * A recovery skips one or two of this many parts of the leases that are left: at first a million
@@ -25,6 +32,9 @@ final class Leases {
   /** Ranges, first to last, of leases whose fate a lost history may have decided. */
   private final NavigableMap<Integer, Integer> unknown = new TreeMap<>();
 
+  /** The open leases that are left to these attempts alone. */
+  private final Map<Integer, NavigableSet<Long>> narrowed = new TreeMap<>();
+
   private int last;
 
   int open() {
@@ -37,14 +47,47 @@ final class Leases {
 
   void close(int lease) {
     open.remove(lease);
+    narrowed.remove(lease);
+  }
+
+  /** Closes the lease to all but those of these attempts that it is still open to. */
+  void narrow(int lease, List<Long> attempts) {
+    NavigableSet<Long> left = new TreeSet<>();
+    attempts.stream().filter(id -> ObjectIds.lease(id) == lease).forEach(left::add);
+    left.retainAll(narrowed.getOrDefault(lease, left));
+    if (left.isEmpty()) {
+      close(lease);
+    } else if (isOpen(lease)) {
+      narrowed.put(lease, left);
+    }
+  }
+
+  /** Whether this object may enter the catalogue. */
+  boolean admits(long id) {
+    int lease = ObjectIds.lease(id);
+    NavigableSet<Long> attempts = narrowed.get(lease);
+    return isOpen(lease)
+        && (attempts == null
+            || !attempts.subSet(id - ObjectIds.PER_ATTEMPT, false, id, true).isEmpty());
+  }
+
+  /** Whether it is certain that this object will never enter the catalogue, or enter it again. */
+  boolean excludes(long id) {
+    int lease = ObjectIds.lease(id);
+    return isClosed(lease) || (isOpen(lease) && !admits(id));
+  }
+
+  /** Falls whenever the lease comes to exclude more. */
+  int breadth(int lease) {
+    NavigableSet<Long> attempts = narrowed.get(lease);
+    return isClosed(lease) ? 0 : attempts == null ? Integer.MAX_VALUE : attempts.size();
   }
 
   boolean isOpen(int lease) {
     return open.contains(lease);
   }
 
-  /** Whether it is certain that no further object of this lease will ever enter the catalogue. */
-  boolean isClosed(int lease) {
+  private boolean isClosed(int lease) {
     return lease > 0 && lease <= last && !open.contains(lease) && !isUnknown(lease);
   }
 
@@ -66,6 +109,7 @@ final class Leases {
   void recovered(RandomGenerator random) {
     open.forEach(lease -> unknown.put(lease, lease));
     open.clear();
+    narrowed.clear();
     int part = Math.max(1, (ObjectIds.LAST_LEASE - last) / RECOVERY_PARTS);
     int end = last + part + random.nextInt(part);
     unknown.subMap(last, false, end, true).clear();
@@ -81,6 +125,7 @@ final class Leases {
   void save(Snapshot.Writer out) {
     var fact = LeasesFact.newBuilder().setLast(last).addAllOpen(open);
     unknown.forEach((first, end) -> fact.addUnknown(first).addUnknown(end));
+    narrowed.values().forEach(fact::addAllLastAttempts);
     out.add(StoreFact.newBuilder().setLeases(fact));
   }
 
@@ -88,6 +133,9 @@ final class Leases {
     LeasesFact fact = in.next().getLeases();
     last = fact.getLast();
     open.addAll(fact.getOpenList());
+    for (long attempt : fact.getLastAttemptsList()) {
+      narrowed.computeIfAbsent(ObjectIds.lease(attempt), _ -> new TreeSet<>()).add(attempt);
+    }
     for (int i = 0; i < fact.getUnknownCount(); i += 2) {
       unknown.put(fact.getUnknown(i), fact.getUnknown(i + 1));
     }

@@ -1,12 +1,12 @@
 package org.deskfarm.core.store;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.DeleteObjects;
@@ -47,10 +47,10 @@ final class Reconciler {
   /** Trimmed here since the disk was last known. Any word that these are held is out of date. */
   private final LongSet trimmed = new LongOpenHashSet();
 
-  /** The digest of what the disk rightly holds beyond the catalogue, and its open leases. */
+  /** The digest of what the disk rightly holds beyond the catalogue, and its leases' breadths. */
   private long excused;
 
-  private final IntSet excusedLeases = new IntOpenHashSet();
+  private final Map<Integer, Integer> excusedLeases = new TreeMap<>();
   private int unappliedRecords;
   private long mismatch;
   private long mismatchChangedAt;
@@ -79,7 +79,8 @@ final class Reconciler {
     if (difference == 0) {
       forgetDifferences();
     }
-    if (excusedLeases.intStream().anyMatch(catalogue.leases::isClosed)) {
+    if (excusedLeases.entrySet().stream()
+        .anyMatch(lease -> catalogue.leases.breadth(lease.getKey()) < lease.getValue())) {
       askForInventory();
     } else if (difference == excused) {
       agree();
@@ -107,18 +108,16 @@ final class Reconciler {
       int lease = ObjectIds.lease(id);
       if (table.contains(id)) {
         change.addGained(id);
-      } else if (catalogue.leases.isClosed(lease)) {
+      } else if (catalogue.leases.excludes(id)) {
         garbage.add(id);
       } else {
         excused += ObjectIds.hash(id);
-        excusedLeases.add(lease);
+        excusedLeases.put(lease, catalogue.leases.breadth(lease));
       }
     }
     if (catalogue.rules.atLeast(2)) {
-      excusedLeases
-          .intStream()
+      excusedLeases.keySet().stream()
           .filter(catalogue.leases::isNewlyForeign)
-          .sorted()
           .forEach(change::addForeignLeases);
     }
     delete(garbage);

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Report;
@@ -109,8 +108,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     var deletes = new LinkedHashMap<Member, LongList>();
     for (int i = 0; i < DELETES_PER_TICK && !discarded.isEmpty(); i++) {
       Discarded object = discarded.remove();
-      if (catalogue.leases.isClosed(ObjectIds.lease(object.id))
-          && !catalogue.objects.contains(object.id)) {
+      if (catalogue.leases.excludes(object.id) && !catalogue.objects.contains(object.id)) {
         for (Member holder : members.reconciled(object.holders)) {
           deletes.computeIfAbsent(holder, _ -> new LongArrayList()).add(object.id);
         }

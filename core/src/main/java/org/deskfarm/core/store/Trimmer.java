@@ -4,7 +4,6 @@ import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.List;
 import java.util.function.Function;
-import org.deskfarm.format.ObjectIds;
 
 /** Gives up a copy, once other holders have read theirs through and found them sound. */
 final class Trimmer {
@@ -43,7 +42,7 @@ final class Trimmer {
   /** A copy that failed its check may yet be the only one that can be read, so it goes last. */
   void considerSetAside(Member holder, long id) {
     Reconciler reconciler = reconcilers.apply(holder);
-    if (!catalogue.objects.contains(id) && catalogue.leases.isClosed(ObjectIds.lease(id))) {
+    if (!catalogue.objects.contains(id) && catalogue.leases.excludes(id)) {
       reconciler.deleteSetAside(id);
     } else if (catalogue.objects.contains(id)) {
       int needed = catalogue.holdings.fewestCopies(id);

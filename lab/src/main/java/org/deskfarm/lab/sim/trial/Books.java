@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -36,6 +37,7 @@ final class Books {
 
   final Map<Long, JobImage> jobs = new TreeMap<>();
   final Map<Long, List<String>> holders = new HashMap<>();
+  final List<QuarantinedPeer> quarantined;
   final long repairBytes;
 
   Books(List<ByteString> snapshot) {
@@ -48,9 +50,10 @@ final class Books {
       repairBytes = facts.stream().mapToLong(StoreFact::getRepairBytes).sum();
       readHolders(facts);
       readTree(facts.stream().filter(StoreFact::hasNode).map(StoreFact::getNode).iterator());
-      CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())))
-          .getJobsList()
-          .forEach(job -> jobs.put(job.getStatus().getJob(), job));
+      var image =
+          CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
+      image.getJobsList().forEach(job -> jobs.put(job.getStatus().getJob(), job));
+      quarantined = image.getAccess().getQuarantine().getPeersList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

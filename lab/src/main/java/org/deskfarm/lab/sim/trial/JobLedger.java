@@ -65,6 +65,10 @@ final class JobLedger {
 
   final Grants grants;
   final Set<String> setAside = new HashSet<>();
+
+  /** Sound jobs that a story gives no PC to run on. */
+  final Set<Long> mayFail = new HashSet<>();
+
   private final Office office;
   private final Trace trace;
   private final Names names;
@@ -163,7 +167,10 @@ final class JobLedger {
     } else {
       boolean excused =
           job.phase == Phase.WAITING ? cannotStart(job) : Code.fails(job.spec.getProgram());
-      trace.require(excused || record.hasCancel(), "a sound job failed:", status.getFailure());
+      trace.require(
+          excused || record.hasCancel() || mayFail.contains(status.getJob()),
+          "a sound job failed:",
+          status.getFailure());
     }
     end(job, status);
   }

@@ -35,6 +35,8 @@ final class ModelAttempt {
   /** How many times longer than its PC's others it computes. */
   int slowness = 1;
 
+  boolean lacksInterpreter;
+
   private final ModelWork work;
   private final Office office;
   private final VirtualLoop loop;
@@ -137,7 +139,7 @@ final class ModelAttempt {
 
   private void compute(int step) {
     ticket.progress((double) step / STEPS, "");
-    if (pc.defect == Pc.Defect.LACKS_INTERPRETER) {
+    if (lacksInterpreter || pc.defect == Pc.Defect.LACKS_INTERPRETER) {
       fail(TaskFailure.Blame.HOST, "this PC has no interpreter");
     } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
       fail(TaskFailure.Blame.PROGRAM, "this PC is broken");

@@ -97,7 +97,7 @@ final class ModelStorage implements Storage {
 
   Optional<Copy> write(ObjectRef object, long bytes) {
     if (read(object.getId()).isEmpty()) {
-      if (disk.full) {
+      if (disk.full || disk.freeBytes() < object.getSize()) {
         return Optional.empty();
       }
       disk.add(new ObjectDisk.Held(object, bytes, false));

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * computed, and for a wrong rebuild to show.
  */
 final class ObjectDisk {
-  private static final long CAPACITY = 100_000_000_000L;
-
   /** A delete is not synced, so a power cut this soon brings the object back. */
   private static final long DELETE_SYNC_MILLIS = 2_000;
 
@@ -27,6 +25,8 @@ final class ObjectDisk {
 
   /** The PC's owner has used up all the room. */
   boolean full;
+
+  long capacity = 100_000_000_000L;
 
   private final Map<Long, Held> copies = new LinkedHashMap<>();
   private final List<Deleted> deleted = new ArrayList<>();
@@ -61,11 +61,15 @@ final class ObjectDisk {
     return copies.keySet().stream().filter(this::holdsIntact).toList();
   }
 
+  long freeBytes() {
+    return full ? 0 : Math.max(0, capacity - used);
+  }
+
   DiskState state() {
     return DiskState.newBuilder()
         .setInventoryDigest(digest)
         .setUsedBytes(used)
-        .setFreeBytes(full ? 0 : CAPACITY - used)
+        .setFreeBytes(freeBytes())
         .build();
   }
 

@@ -3,16 +3,23 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.deskfarm.core.store.StateRuns;
-import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.KeptState;
-import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
 
 /** Rules of reuse whose breach gives a right answer all the same, or needs a rare coincidence. */
 class IncrementalTest {
@@ -53,18 +60,93 @@ class IncrementalTest {
     run(scene, job(scene, Code.Kind.RANDOM));
     long job = scene.submit(job(scene, Code.Kind.RANDOM));
 
-    scene.office.await(
-        "the job ends",
-        300_000,
-        () -> {
-          scene
-              .running()
-              .filter(attempt -> attempt.name.getCheck())
-              .forEach(check -> check.slowness = 1_000);
-          return scene.office.ledger.outcome(job) != null;
-        });
+    awaitEnd(scene, job, check -> check.slowness = 1_000);
 
     assertThat(reused(scene.status(job))).isZero();
+  }
+
+  @EverySeed
+  void aCheckThatNoPcCanHostIsNoPass(long seed) {
+    var scene = new Scene(seed, new Office.Plan(5, 1, 2, 0), 1);
+    run(scene, job(scene, Code.Kind.RANDOM));
+
+    long job = scene.submit(job(scene, Code.Kind.RANDOM));
+    scene.office.ledger.jobs.mayFail.add(job);
+    awaitEnd(scene, job, check -> check.lacksInterpreter = true);
+
+    assertThat(scene.status(job).getFailure()).contains("no interpreter", "check");
+    assertThat(scene.retry(job).hasRefusal()).isFalse();
+    assertThat(scene.awaitCommit(job).getReusedInputBytes()).isZero();
+  }
+
+  @EverySeed
+  void aCheckWaitsWhileNoneOfTheOldInputCanBeRead(long seed) {
+    var scene = new Scene(seed, new Office.Plan(24, 1, 1, 0), 1);
+    run(scene, job(scene, Code.Kind.RANDOM));
+    long chunk = scene.office.ledger.names.chunks(Scene.INPUT).getFirst();
+    List<Pc> holders = scene.office.contents.holders(chunk);
+    List<ObjectDisk.Held> copies = holders.stream().map(pc -> pc.disk.remove(chunk)).toList();
+    scene.office.runFor(10_000);
+
+    long job = scene.submit(job(scene, Code.Kind.RANDOM));
+    scene.office.runFor(60_000);
+
+    assertThat(scene.status(job).getStall().getFilesList()).containsExactly(Scene.INPUT);
+    holders.forEach(pc -> pc.disk.add(copies.getFirst()));
+    assertThat(scene.awaitCommit(job).getReusedInputBytes()).isZero();
+  }
+
+  @EverySeed
+  void everySplitOfASmallInputIsChecked(long seed) {
+    var scene = new Scene(seed, 5);
+    run(scene, job(scene, Code.Kind.NAMED).setMaps(100));
+
+    long job = scene.submit(job(scene, Code.Kind.NAMED).setMaps(100));
+    Set<TaskName> checked = new HashSet<>();
+    awaitEnd(scene, job, check -> checked.add(check.name));
+
+    assertThat(checked).hasSizeGreaterThan(80).hasSize(state(scene).getSplitHashesCount());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "impure_map_missed_by_sample",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Under `--incremental`, a map that reads an outside table commits stale lines if the"
+              + " input is large or slow to map, and the change touches none that is sampled.",
+      failsWith = "stale bytes")
+  void aChangeInOneOfManySlowSplitsIsNoticed() {
+    var scene = new Scene(1, 5);
+    run(scene, job(scene, Code.Kind.FICKLE).setMaps(400));
+
+    long job = scene.submit(job(scene, Code.Kind.FICKLE).setMaps(400));
+    awaitEnd(scene, job, check -> check.slowness = 600);
+
+    assertThat(reused(scene.status(job))).as("stale bytes").isZero();
+  }
+
+  @EverySeed
+  void aQuarantineNamesTheOutputsThatReusedThePcsRuns(long seed) {
+    var scene = new Scene(seed, 12);
+    SubmitJob.Builder first = job(scene, Code.Kind.NAMED);
+    SubmitJob.Builder second = job(scene, Code.Kind.NAMED);
+    List.of(first, second).forEach(job -> job.getIncrementalBuilder().setFolds(seed % 2 == 0));
+    run(scene, first);
+    KeptState state = state(scene);
+    Set<String> makers = new TreeSet<>(state.getBase().getPeersList());
+    state.getMapsList().forEach(map -> makers.add(map.getPeer()));
+    assertThat(reused(run(scene, second))).isPositive();
+
+    makers.forEach(peer -> scene.quarantine(peer));
+
+    assertThat(scene.office.history.books().quarantined)
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            peer ->
+                assertThat(peer.getOutputsList())
+                    .extracting(CommittedOutput::getPath)
+                    .containsExactly(first.getOutput(), second.getOutput()));
   }
 
   @EverySeed
@@ -86,7 +168,7 @@ class IncrementalTest {
     String maker = state(scene).getBase().getPeers(0);
 
     long job = scene.submit(job(scene, Code.Kind.NAMED));
-    quarantine(scene, maker);
+    scene.quarantine(maker);
     assertThat(scene.awaitCommit(job).getReusedInputBytes()).isZero();
   }
 
@@ -98,7 +180,7 @@ class IncrementalTest {
     run(scene, unfolded);
     String peer = state(scene).getMaps(0).getPeer();
 
-    quarantine(scene, peer);
+    scene.quarantine(peer);
     assertThat(state(scene).getMapsList())
         .isNotEmpty()
         .noneMatch(map -> map.getPeer().equals(peer));
@@ -124,16 +206,20 @@ class IncrementalTest {
     assertThat(StateRuns.isEmpty(state(scene))).isTrue();
   }
 
+  /** Hands over each check that is under way, again and again. */
+  private static void awaitEnd(Scene scene, long job, Consumer<ModelAttempt> meddler) {
+    scene.office.await(
+        "the job ends",
+        600_000,
+        () -> {
+          scene.running().filter(attempt -> attempt.name.getCheck()).forEach(meddler);
+          return scene.office.ledger.outcome(job) != null;
+        });
+  }
+
   private static void purgeInput(Scene scene) {
     scene.user.<Reply>await(
         "the input is purged", done -> NightlyTraffic.remove(scene.user, Scene.INPUT, true, done));
-  }
-
-  private static void quarantine(Scene scene, String peer) {
-    var request =
-        AccessRequest.newBuilder().setQuarantine(QuarantineChange.newBuilder().setPeer(peer));
-    Reply reply = scene.user.await("the PC is set aside", done -> scene.user.change(request, done));
-    assertThat(reply.getRefusal().getMessage()).isEmpty();
   }
 
   private static SubmitJob.Builder job(Scene scene, Code.Kind kind) {

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
@@ -81,6 +83,20 @@ final class Scene {
 
   Reply read(String name) {
     return user.await(name + " is read", done -> user.read(name, done));
+  }
+
+  void quarantine(String pc) {
+    change(QuarantineChange.newBuilder().setPeer(pc).setReason("doubted"));
+  }
+
+  void clear(String pc) {
+    change(QuarantineChange.newBuilder().setPeer(pc).setClear(true));
+  }
+
+  private void change(QuarantineChange.Builder change) {
+    var request = AccessRequest.newBuilder().setQuarantine(change);
+    Reply reply = user.await("the quarantine has changed", done -> user.change(request, done));
+    assertThat(reply.getRefusal().getMessage()).isEmpty();
   }
 
   ModelAttempt awaitAttempt(Predicate<ModelAttempt> wanted) {

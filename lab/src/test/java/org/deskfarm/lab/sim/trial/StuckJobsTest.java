@@ -3,16 +3,12 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Place;
-import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.format.wire.Winner;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Jobs that must end, and must free what they no longer need, once a fault is over. */
@@ -43,47 +39,16 @@ class StuckJobsTest {
     var scene = new Scene(1, new Office.Plan(10, 1, 1, 0), 400);
     List<Pc> pcs = scene.office.pcs;
     // So that some of the input is only on PCs that take no task.
-    pcs.subList(3, 10).forEach(pc -> quarantine(scene, pc.name()));
+    pcs.subList(3, 10).forEach(pc -> scene.quarantine(pc.name()));
     long job = scene.submit(scene.job(Code.Kind.STEADY, 2_000, 3));
     scene.awaitAttempt(attempt -> attempt.task.hasReduce());
 
-    quarantine(scene, pcs.getFirst().name());
+    scene.quarantine(pcs.getFirst().name());
 
     scene.awaitCommit(job);
   }
 
   @Test
-  @KnownBug(
-      slug = "voided_work_fills_disks_for_good",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Work that a running job has thrown away stays on the disks, so a job that fits can wait"
-              + " for room for ever.",
-      failsWith = "copies of the part that was thrown away")
-  void aPartThatWasThrownAwayLeavesTheDisksWhileItsJobRuns() {
-    var scene = new Scene(1, 5);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 20));
-    scene.awaitWinners(job, true, 3);
-    Winner voided = scene.winners(job, true).getFirst();
-    scene.office.pcs.forEach(pc -> pc.slowness = 10_000);
-
-    quarantine(scene, voided.getPeer());
-    scene.office.runFor(180_000);
-
-    assertThat(scene.winners(job, true)).doesNotContain(voided);
-    assertThat(scene.office.contents.holders(Books.objects(voided).getFirst()))
-        .as("copies of the part that was thrown away")
-        .isEmpty();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "small_pcs_fail_job_that_fits",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "PCs whose memory allowance is too small for a task can fail its job, though a larger PC"
-              + " is running it.",
-      failsWith = "a sound job failed")
   void pcsThatCannotHostATaskDoNotFailTheJobWhileAnotherRunsIt() {
     var scene = new Scene(1, 11);
     scene.office.pcs.forEach(pc -> pc.slowness = 600);
@@ -96,6 +61,39 @@ class StuckJobsTest {
     }
 
     scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aJobWaitsForTheOnlyPcThatCanHostIt(long seed) {
+    var scene = new Scene(seed, 7);
+    Pc able = scene.office.pcs.getLast();
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
+    able.defect = Pc.Defect.NONE;
+    scene.office.pcs.subList(0, 6).forEach(pc -> pc.slowness = 20);
+    long job = scene.submit(scene.generator(1_000, 20));
+    scene.awaitWinners(job, false, 1);
+
+    able.leave();
+    scene.office.runFor(600_000);
+
+    JobStatus waiting = scene.status(job);
+    assertThat(waiting.getStall().getObstacle()).contains("no headway");
+    assertThat(waiting.getFigures().getFailedAttempts()).isLessThan(200);
+    able.start();
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aJobFailsSoonIfItsReducesFitNoHost(long seed) {
+    var scene = new Scene(seed, 20);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 1).setMaps(2));
+    scene.office.ledger.jobs.mayFail.add(job);
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
+
+    scene.office.await("it ends", 30_000, () -> scene.office.ledger.outcome(job) != null);
+    assertThat(scene.status(job).getFailure()).contains("no interpreter");
   }
 
   @Test
@@ -120,13 +118,5 @@ class StuckJobsTest {
 
     assertThat(scene.retry(job).getRefusal().getMessage()).isEmpty();
     scene.awaitCommit(job);
-  }
-
-  private static void quarantine(Scene scene, String pc) {
-    var request =
-        AccessRequest.newBuilder()
-            .setQuarantine(QuarantineChange.newBuilder().setPeer(pc).setReason("doubted"));
-    Reply reply = scene.user.await("it is in quarantine", done -> scene.user.change(request, done));
-    assertThat(reply.getRefusal().getMessage()).isEmpty();
   }
 }

@@ -1,0 +1,81 @@
+package org.deskfarm.core.jobs;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader makes of a failed attempt. A failure that says nothing against the task is
+ * excused, and so doesn't use up the job's {@link RetryBudget}.
+ */
+final class Setbacks {
+  /** Each such failure costs the object a bad copy, and it has no more than these. */
+  private static final int EXCUSES_PER_OBJECT = 6;
+
+  private record Damage(int task, long object) {}
+
+  private final Job job;
+  private final SchedulerContext context;
+  private final PeerBlocklist blocklist;
+  private final Map<Damage, Integer> damage = new HashMap<>();
+
+  Setbacks(Job job, SchedulerContext context, PeerBlocklist blocklist) {
+    this.job = job;
+    this.context = context;
+    this.blocklist = blocklist;
+  }
+
+  /** Returns the record for the log. {@code contested}: a rival is still at work on the task. */
+  TaskFailed.Builder weigh(Attempt attempt, TaskResult result, boolean contested) {
+    int task = Tasks.key(attempt.task);
+    String peer = attempt.worker.name();
+    TaskFailure failure = result.getFailure();
+    boolean excused = job.atLevelTwo();
+    if (excused && foundDamage(task, failure)) {
+      blocklist.gaveUp(task, peer);
+    } else if (excused
+        && failure.getBlame() == Blame.HOST
+        && blocklist.othersMayDoBetter(task, peer, contested)) {
+      blocklist.bar(task, peer, context.now());
+    } else {
+      excused = false;
+      blocklist.failed(task, peer, failure.getBlame(), context.now());
+    }
+    return TaskFailed.newBuilder()
+        .setTask(attempt.task)
+        .setPeer(peer)
+        .setAlone(context.hasOneWorker())
+        .setNeedsSecondOpinion(true)
+        .setExcused(excused)
+        .setKeepMillis(Retries.KEEP_MILLIS)
+        .setResult(result);
+  }
+
+  /** A run that fails its own check was sealed so, and all its copies are alike. */
+  @Nullable Ousting writtenWrong(TaskFailure failure) {
+    Winner map = failure.getBlame() == Blame.CORRUPTION ? writerOf(failure) : null;
+    return map == null ? null : Ousting.newBuilder().addAttempts(map.getAttempt()).build();
+  }
+
+  /** Runs that this job sealed wrongly count, since it might do so for ever. */
+  private boolean foundDamage(int task, TaskFailure failure) {
+    Winner map = failure.getBlame() == Blame.CORRUPTION ? writerOf(failure) : null;
+    return failure.getDamagedObject() != 0
+        && (failure.getBlame() == Blame.NOBODY || (map != null && map.getKeptFrom() != 0))
+        && damage.merge(new Damage(task, failure.getDamagedObject()), 1, Integer::sum)
+            <= EXCUSES_PER_OBJECT;
+  }
+
+  private @Nullable Winner writerOf(TaskFailure failure) {
+    return job.winners.maps().stream()
+        .filter(map -> job.kept.objectsOf(map).anyMatch(id -> id == failure.getDamagedObject()))
+        .findAny()
+        .orElse(null);
+  }
+}
