@@ -97,6 +97,15 @@ final class NightlyIT {
       Samples.text(claims.resolve(FOURTH + "/Thumbs.db"), "litter");
       assertThat(run(FOURTH, environment).expect(1).err()).contains("no claims for " + FOURTH);
 
+      Files.delete(claims.resolve(FIRST));
+      Files.move(claims.resolve(THIRD), folder.resolve("archived"));
+      for (String cleared : List.of(FIRST, THIRD)) {
+        Path late = Samples.text(claims.resolve(cleared + "/late.csv"), "late");
+        assertThat(run(cleared, environment).expect(1).err()).contains("claims.csv was stored");
+        Files.delete(late);
+      }
+      assertThat(paidBy(THIRD, environment)).as("after late files for cleared days").isEqualTo(132);
+
       farm.ok("rm", "/claims/" + SECOND + "/early.csv");
       assertThat(run(THIRD, environment).expect(1).err()).contains("early.csv", "has lost");
       farm.ok("rm", "-r", "/claims/" + SECOND);

@@ -130,7 +130,10 @@ final class Shipping implements AutoCloseable {
       return copy;
     }
     Path local = path.startsWith("file:/") ? Path.of(URI.create(path)) : Path.of(path);
-    return local.toAbsolutePath().normalize();
+    // Only the system knows where `link/..` leads. A link keeps its own name.
+    return local.endsWith(".") || local.endsWith("..")
+        ? local.toRealPath()
+        : local.toAbsolutePath();
   }
 
   private Path zip(Path folder) throws IOException {

@@ -3,6 +3,7 @@ package org.deskfarm.cli.jobs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Terminal;
@@ -33,7 +34,7 @@ public final class Waiting {
     if (report == null) {
       return;
     }
-    Path folder = report.toAbsolutePath().resolve("..").normalize();
+    Path folder = Objects.requireNonNullElse(report.toAbsolutePath().getParent(), report);
     if (!Files.isDirectory(folder)) {
       Files.createDirectories(folder);
     }

@@ -41,7 +41,11 @@ public final class ClusterCommand extends Subcommand {
     Path authorityFile = adminFolder.resolve(Authority.FILE);
     require(!options.contact().getHost().isEmpty(), "the first peer needs a --host");
     require(
-        !adminFolder.toAbsolutePath().normalize().startsWith(folder.toAbsolutePath().normalize()),
+        !adminFolder
+            .toFile()
+            .getCanonicalFile()
+            .toPath()
+            .startsWith(folder.toFile().getCanonicalPath()),
         "ADMIN-DIR must be outside the peer's folder, where jobs run");
     for (Path file : List.of(authorityFile, profile, folder.resolve(PeerConfig.FILE))) {
       if (Files.exists(file)) {

@@ -1,0 +1,42 @@
+package org.deskfarm.cli.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.deskfarm.format.wire.ShippedFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShippingTest {
+  @TempDir Path folder;
+
+  @Test
+  void theParentOfALinkIsTheParentOfItsTarget() throws Exception {
+    Path bin = Files.createSymbolicLink(folder.resolve("bin"), folders("v2/bin"));
+    Files.writeString(folder.resolve("rates.csv"), "old");
+    Files.writeString(folder.resolve("v2/rates.csv"), "new");
+    Files.writeString(folders("v2/tables").resolve("life.csv"), "1");
+
+    try (var shipping = new Shipping((_, _) -> 0)) {
+      shipping.add(bin + "/../rates.csv", false);
+      shipping.add(bin + "/../tables", false);
+      shipping.add(bin + "/..", false);
+      shipping.add(bin.toString(), false);
+
+      assertThat(shipping.files())
+          .extracting(ShippedFile::getName)
+          .containsExactly("rates.csv", "tables", "v2", "bin");
+      assertThat(Path.of(shipping.files().getFirst().getPath())).hasContent("new");
+      try (var tables = new ZipFile(shipping.files().get(1).getPath())) {
+        assertThat(tables.stream().map(ZipEntry::getName)).containsExactly("life.csv");
+      }
+    }
+  }
+
+  private Path folders(String path) throws Exception {
+    return Files.createDirectories(folder.resolve(path));
+  }
+}
