@@ -10,4 +10,4 @@
 
 **Test.** `NightlyIT.noDayIsDroppedOrLeftStaleInSilence`, which runs the script as the manual has it.
 
-**Cost.** Renaming the newest day's only file now needs an answer. On a PC with no stamps, a local folder still replaces the stored day: removing the stamp is how one says so.
+**Cost.** Renaming the newest day's only file now needs an answer.

@@ -104,7 +104,14 @@ final class NightlyIT {
         assertThat(run(cleared, environment).expect(1).err()).contains("claims.csv was stored");
         Files.delete(late);
       }
-      assertThat(paidBy(THIRD, environment)).as("after late files for cleared days").isEqualTo(132);
+      Files.delete(folder.resolve("stored").resolve(FIRST));
+      pay(FIRST, 3);
+      Files.move(claims.resolve(FIRST + "/claims.csv"), claims.resolve(FIRST + "/late.csv"));
+      assertThat(run(THIRD, environment).expect(1).err())
+          .as("for a day that this PC didn't store")
+          .contains("claims.csv was stored");
+      Files.createFile(folder.resolve("stored").resolve(FIRST));
+      assertThat(paidBy(THIRD, environment)).as("once that is meant").isEqualTo(133);
 
       farm.ok("rm", "/claims/" + SECOND + "/early.csv");
       assertThat(run(THIRD, environment).expect(1).err()).contains("early.csv", "has lost");
