@@ -149,7 +149,7 @@ public final class Coordinator implements Replica {
 
   @Override
   public void recovered() {
-    jobs.recovered(time);
+    jobs.recovered(time, loop.random());
     catalogue.recovered(loop.random());
     quarantine.recovered();
   }
@@ -214,6 +214,11 @@ public final class Coordinator implements Replica {
   private Reply.Builder changeQuarantine(QuarantineChange change) {
     if (quarantine.apply(change, time)) {
       jobs.discardWorkOf(change.getPeer());
+      if (catalogue.rules().atLeast(2)) {
+        quarantine
+            .outputsOf(change.getPeer())
+            .forEach(output -> jobs.doubt(output.getJob(), change.getPeer()));
+      }
     }
     return Reply.newBuilder();
   }

@@ -255,14 +255,30 @@ final class Admission {
               && earlier.endedAt() < submittedMillis
               && !storage.exists(output);
       if (!pruned
-          && job.getInputsList().stream().anyMatch(typed -> PendingOutputs.touches(typed, output))
-          && !writers.contains(storage.writerOf(output))) {
+          && job.getInputsList().stream()
+              .anyMatch(typed -> readsOther(typed, output, chain, writers))) {
         throw new Refused(
             Reason.INVALID,
             "%s is no longer what job %d wrote; add --current-input to read it as it is"
                 .formatted(output, earlier.id()));
       }
     }
+  }
+
+  /** An output is altered by a later one inside it too, which is no matter to that one's reader. */
+  private boolean readsOther(
+      String typed, String output, Collection<JobHistory> chain, Set<Long> writers) {
+    if (!PendingOutputs.touches(typed, output)) {
+      return false;
+    }
+    long writer = storage.writerOf(output);
+    return !writers.contains(writer)
+        || (!storage.holdsOutput(output, writer)
+            && chain.stream()
+                .map(job -> job.view().getOutput())
+                .noneMatch(
+                    inner ->
+                        !Paths.within(output, inner) && Paths.within(Paths.tidy(typed), inner)));
   }
 
   private static void checkOptions(SubmitJob job) {

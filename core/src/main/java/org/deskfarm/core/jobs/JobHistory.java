@@ -41,11 +41,13 @@ final class JobHistory {
   private final boolean byAdmin;
   private final List<AttemptLog> logs;
   private ByteString fingerprint;
+  private String doubtedPeer;
 
   JobHistory(JobImage image) {
     status = image.getStatus().toBuilder();
     token = image.getToken();
     fingerprint = image.getFingerprint();
+    doubtedPeer = image.getDoubtedPeer();
     recipe = image.getRecipe();
     byAdmin = image.getByAdmin();
     logs = new ArrayList<>(image.getLogsList());
@@ -56,6 +58,7 @@ final class JobHistory {
         .setStatus(status)
         .setToken(token)
         .setFingerprint(fingerprint)
+        .setDoubtedPeer(doubtedPeer)
         .setRecipe(recipe)
         .setByAdmin(byAdmin)
         .addAllLogs(logs);
@@ -88,6 +91,15 @@ final class JobHistory {
   /** See {@link Tokens#fingerprint}. */
   ByteString fingerprint() {
     return fingerprint;
+  }
+
+  /** A PC that worked on the output and was then put in quarantine, or empty. */
+  String doubtedPeer() {
+    return doubtedPeer;
+  }
+
+  void doubt(String peer) {
+    doubtedPeer = peer;
   }
 
   JobState state() {

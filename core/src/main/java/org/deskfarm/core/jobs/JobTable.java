@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -30,8 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of all jobs. Only {@link #apply} changes it. */
 public final class JobTable {
-  /** Job numbers that a history lost in a recovery may have used. */
-  private static final long RECOVERY_GAP = 1_000_000;
+  /** A recovery skips some of these blocks of job numbers, which a lost history may have used. */
+  private static final long RECOVERY_BLOCK = 1_000_000;
+
+  private static final int MOST_RECOVERY_BLOCKS = 100_000;
 
   private final JobStorage storage;
   private final JobHistories histories = new JobHistories();
@@ -74,9 +77,12 @@ public final class JobTable {
     }
   }
 
-  /** Fails the running jobs: the lost history may have ended them, and deleted what they wrote. */
-  public void recovered(long time) {
-    lastJob += RECOVERY_GAP;
+  /**
+   * Fails the running jobs: the lost history may have ended them, and deleted what they wrote. The
+   * next number is left to chance, since the same copy may be recovered twice.
+   */
+  public void recovered(long time, RandomGenerator random) {
+    lastJob += RECOVERY_BLOCK * (1 + random.nextInt(MOST_RECOVERY_BLOCKS));
     running.values().forEach(job -> job.end(JobState.FAILED, "the cluster was recovered", time));
     running.clear();
     List.copyOf(waiting.values())
@@ -133,6 +139,14 @@ public final class JobTable {
     running.values().forEach(job -> job.discardWorkOf(peer));
     suspended.values().forEach(job -> job.discardWorkOf(peer));
     storage.states().dropWorkOf(peer);
+  }
+
+  /** A PC that worked on this committed job has been put in quarantine. */
+  public void doubt(long id, String peer) {
+    JobHistory history = histories.get(id);
+    if (history != null) {
+      history.doubt(peer);
+    }
   }
 
   /** The PCs whose work for earlier jobs a running job reuses. */

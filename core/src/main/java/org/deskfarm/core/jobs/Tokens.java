@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
 
 /** A token stands for one job on one frozen input, for as long as that job's output is in place. */
 final class Tokens {
@@ -83,16 +84,25 @@ final class Tokens {
     return Optional.empty();
   }
 
-  /** Whether a committed job's output can be read, and no job is about to replace it. */
+  /**
+   * Whether a committed job's output can be read and trusted, and no job is about to replace it.
+   */
   private static boolean stands(JobHistory earlier, SubmitJob job, JobStorage storage) {
     String output = earlier.view().getOutput();
-    boolean lost = storage.hasLostChunks(output);
-    if (lost && !job.getReplace() && output.equals(job.getOutput())) {
+    String flaw = flaw(earlier, storage);
+    if (flaw != null && !job.getReplace() && output.equals(job.getOutput())) {
       throw new Refused(
           Reason.EXISTS,
-          "part of %s, which job %d wrote, has been lost; add --replace to make it anew"
-              .formatted(output, earlier.id()));
+          "part of %s, which job %d wrote, %s; add --replace to make it anew"
+              .formatted(output, earlier.id(), flaw));
     }
-    return !lost && !storage.isReserved(output);
+    return flaw == null && !storage.isReserved(output);
+  }
+
+  private static @Nullable String flaw(JobHistory committed, JobStorage storage) {
+    if (!committed.doubtedPeer().isEmpty()) {
+      return "is the work of PC " + committed.doubtedPeer() + ", which was then put in quarantine";
+    }
+    return storage.hasLostChunks(committed.view().getOutput()) ? "has been lost" : null;
   }
 }

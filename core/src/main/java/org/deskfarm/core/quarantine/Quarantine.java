@@ -1,9 +1,12 @@
 package org.deskfarm.core.quarantine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.QuarantineChange;
@@ -42,6 +45,11 @@ public final class Quarantine {
             .addAllOutputs(provenance.take(peer))
             .build());
     return true;
+  }
+
+  /** Of a peer that is in quarantine. */
+  public List<CommittedOutput> outputsOf(String peer) {
+    return requireNonNull(peers.get(peer)).getOutputsList();
   }
 
   /** A result that was on its way to the log when its PC was set aside must not count. */

@@ -77,6 +77,30 @@ class JobsTest {
   }
 
   @Test
+  void aFollowerIsRefusedAnOutputWhoseFilesHaveChanged() {
+    long robbed = finish(submitted(seat, job("/a")));
+    long padded = finish(submitted(seat, job("/b")));
+    seat.have(ANN, move("/a/_SUCCESS", "/elsewhere"));
+    put(seat, ANN, "/b/extra");
+
+    assertThat(refusal(reading("/a", "/c").addAfter(robbed))).startsWith("/a is no longer what");
+    assertThat(refusal(reading("/b", "/c").addAfter(padded))).startsWith("/b is no longer what");
+    submitted(seat, reading("/b", "/c").addAfter(padded).setCurrentInput(true));
+  }
+
+  @Test
+  void anOutputInsideAnEarlierOneMayBeFollowed() {
+    long outer = finish(submitted(seat, job("/a")));
+    long inner = finish(submitted(seat, job("/a/totals").addAfter(outer)));
+
+    submitted(seat, reading("/a/totals", "/c").addAfter(inner));
+  }
+
+  private String refusal(SubmitJob.Builder job) {
+    return seat.ask(ANN, submit(job)).getRefusal().getMessage();
+  }
+
+  @Test
   void anOldLinkOfAChainMayHaveHadItsOutputRemoved() {
     long monday = finish(submitted(seat, job("/days/monday")));
     long tuesday = finish(submitted(seat, job("/days/tuesday").addAfter(monday)));

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Catalogue;
@@ -170,6 +173,21 @@ class AdmissionTest extends OnAJobLog {
     catalogue.departures().dismiss(List.of("3"), true);
     assertThatThrownBy(() -> submit(ANN, job)).hasMessageContaining("has been lost; add --replace");
     assertThat(submit(ANN, job.setReplace(true))).isEqualTo(first + 1);
+  }
+
+  @Test
+  void twoRecoveriesOfOneCopyNumberTheirJobsApart() {
+    put(ANN, "/in/a", 1);
+    CoordinatorImage copy = image();
+    Set<Long> numbers = new HashSet<>();
+
+    for (int recovery = 0; recovery < 10; recovery++) {
+      jobs = new JobTable(catalogue, copy);
+      jobs.recovered(1, new SplittableRandom(recovery));
+      numbers.add(submit(ANN, job("/in", "/out" + recovery)));
+    }
+
+    assertThat(numbers).hasSize(10).allMatch(number -> number > 1_000_000);
   }
 
   @Test

@@ -5,10 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Test;
 
 /** PCs whose memory gives wrong bytes. The ledger checks every committed answer. */
 class BadMemoryTest {
+  @Test
+  void aTokenDoesNotJoinTheWorkOfAPcThatWasPutInQuarantine() {
+    var scene = new Scene(1, 5);
+    SubmitJob.Builder night = scene.job(Code.Kind.STEADY, 500, 2).setToken("may").setReplace(true);
+    long first = scene.submit(night);
+    scene.awaitWinners(first, false, 1);
+    String mapper = scene.winners(first, false).getFirst().getPeer();
+    scene.awaitCommit(first);
+
+    scene.quarantine(mapper);
+    scene.clear(mapper);
+
+    assertThat(scene.submit(night)).isGreaterThan(first);
+  }
+
   @EverySeed
   void whatAPcGotWrongBeforeItWasCaughtIsDoneAgain(long seed) {
     var scene = new Scene(seed, 4);
