@@ -78,7 +78,12 @@ final class NightlyIT {
       Files.move(claims.resolve(SECOND + "/claims.csv"), claims.resolve(SECOND + "/early.csv"));
       pay(SECOND, 10);
       pay(THIRD, 100);
+      for (int copy = 1; copy <= 7; copy++) {
+        Samples.text(folder.resolve("signed/" + FOURTH + "-signed-" + copy), "x");
+      }
+      farm.ok("put", "signed", "/risk");
       assertThat(paidBy(THIRD, environment)).isEqualTo(131);
+      assertThat(farm.ok("ls", "/risk").out()).as("beside names like dates").hasLineCount(8);
 
       Files.delete(claims.resolve(FIRST));
       Files.createSymbolicLink(claims.resolve(FIRST), approved);

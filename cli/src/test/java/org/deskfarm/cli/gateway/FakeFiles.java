@@ -27,6 +27,11 @@ class FakeFiles implements Files {
     }
   }
 
+  /** All empty files look alike: they have no object. */
+  void empty(String path) {
+    files.put(path, Entry.newBuilder().setPath(path).build());
+  }
+
   /** Takes a folder away, and commits these files. */
   void replace(String folder, String... paths) {
     files.keySet().removeIf(path -> path.startsWith(folder + "/"));

@@ -37,6 +37,16 @@ class ViewsTest {
   }
 
   @Test
+  void anEmptyPartOfAReplacedFolderIsNotTakenForTheOldOne() throws Exception {
+    files.empty("/a/out/0");
+    assertThat(view.find("/a/out/0")).isNotNull();
+    files.replace("/a/out", PARTS);
+    files.empty("/a/out/0");
+
+    assertRefused(() -> view.find("/a/out/0"));
+  }
+
+  @Test
   void aPartThatWentWithItsFolderIsNotJustMissing() throws Exception {
     view.list("/a/out/");
     assertThat(view.find("/a/out/2")).isNull();
