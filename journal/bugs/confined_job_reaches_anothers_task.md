@@ -14,5 +14,5 @@ compile, so only the tester's script was seen to fail before and hold after.
 **Cost.** A script that writes to `/tmp` or a home folder by name now fails on confined PCs. A confined peer starts no
 spare worker, since it must know the user first.
 
-Still shared: one user's jobs, the names of all files, and `/dev/shm`, where the C library keeps the semaphores that
-Python's `multiprocessing` needs. Landlock can't tell those from other files.
+The names of all files are still shared. [One user's jobs](confined_jobs_of_one_user_share_folders.md) and
+[`/dev/shm`](confined_jobs_share_shared_memory.md) were parted later.

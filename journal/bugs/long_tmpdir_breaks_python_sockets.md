@@ -9,8 +9,11 @@ script, of up to 27. A socket's path may have 107 bytes, and Python needs 32 of 
 **Fix.** `ShortNames` gives the user's folder at most 12 characters and the script's 6. A worker's, which holds a Java
 task's `TMPDIR`, is shorter too, and so is an attempt's.
 
-**Test.** `ScriptFoldersTest.aScriptsTemporaryFolderAddsLittleToThePathOfItsTasks` and
+That left too little room under a peer whose folder's path had over about 35 characters. So a script whose folder's path
+has over 60 bytes now gets `TMPDIR` as `/proc/WORKER/fd/N/tmp`, which is short wherever the folder lies.
+
+**Test.** `ScriptFoldersTest.aScriptsTemporaryFolderHasRoomForASocketHoweverDeepItLies` and
 `LandlockTest.aUsersPartLeavesRoomForTheNameOfASocket`.
 
-**Cost.** Users' folders are told apart by 62 bits of a digest, not 122. A confined peer whose own folder's path has more
-than about 30 characters still leaves Python too little room.
+**Cost.** Users' folders are told apart by 62 bits of a digest, not 122. The programs that a Java task starts still get the
+real path, as do scripts on macOS.

@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.deskfarm.net.PeerConfig;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,12 +50,6 @@ final class ConfinedScriptsIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "confined_jobs_share_shared_memory",
-      rank = Rank.SECURITY,
-      summary = "On a confined PC, one user's job can read what another's left in /dev/shm.",
-      failsWith = "not to contain.*private",
-      seconds = 120)
   void aJobCannotReadWhatAnotherUsersLeftInSharedMemory() throws Exception {
     Path left = Path.of("/dev/shm").resolve(folder.getFileName());
     office.ok("user", "add", "bob");

@@ -9,13 +9,6 @@ import org.junit.jupiter.api.Test;
 /** Scripts that do ordinary things with their files and their input. */
 final class OrdinaryScriptsIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "copy_of_shipped_folder_is_read_only",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "Unless the peer runs as root, a script can't write in its own `cp -rL` copy of a shipped"
-              + " folder.",
-      failsWith = "dr-")
   void aScriptsCopyOfAShippedFolderIsWritable() throws Exception {
     write("model/rates", "1\n");
 

@@ -7,9 +7,11 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.deskfarm.engine.process.ConfinementProbe;
 import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.engine.process.OwnSharedMemory;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
+import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.Tools;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,11 @@ public final class Confinement {
     }
     if (!launcher.equals(Optional.of(Launcher.PLAIN))) {
       platform.hideMemory();
+      if (launcher.isPresent() && !OwnSharedMemory.isAvailable()) {
+        log.warn(
+            "This account may not make user namespaces, so jobs get no /dev/shm, which Python's"
+                + " multiprocessing needs. See docs/security.md.");
+      }
     }
     return launcher;
   }
@@ -61,7 +68,10 @@ public final class Confinement {
     var enclosure =
         new Platform.Enclosure(
             folder,
-            List.of(folder.resolve("store"), Tools.sealedPart(folder.resolve("scratch"))),
+            List.of(
+                folder.resolve("store"),
+                Tools.sealedPart(folder.resolve("scratch")),
+                PieceMemory.OWN_FOLDER),
             List.of(folder.resolve("workers"), folder.resolve("scratch")));
     Optional<Launcher> launcher = system.apply(enclosure);
     if (launcher.isPresent()) {

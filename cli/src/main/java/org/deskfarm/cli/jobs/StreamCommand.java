@@ -197,7 +197,7 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
 
   private SubmitJob job(Shipping shipping) throws IOException, InterruptedException {
     Map<String, String> parameters = settings();
-    var settings = new HadoopSettings(parameters);
+    var settings = HadoopSettings.checked(parameters);
     for (String file : withCached(files, settings.text(HadoopNames.CACHE_FILES, ""))) {
       shipping.add(file, false);
     }

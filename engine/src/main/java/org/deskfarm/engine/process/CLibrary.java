@@ -3,9 +3,11 @@ package org.deskfarm.engine.process;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import java.util.Arrays;
 
 /** The functions of Linux's C library that the JDK doesn't offer. */
@@ -19,9 +21,20 @@ final class CLibrary {
   static final MethodHandle EXECVP = function("execvp", 5);
   static final MethodHandle TRUNCATE = function("truncate", 5);
   static final MethodHandle SETPGID = function("setpgid", 5);
+  static final MethodHandle MOUNT = function("mount", 5);
+  static final MethodHandle CAPSET = function("capset", 5);
   static final MethodHandle WAITPID = function("waitpid", 5);
 
+  private static final long O_PATH_CLOEXEC = 0x200000 | 0x80000;
+
   private CLibrary() {}
+
+  /** A descriptor that only names a file or folder; negative if there is none. */
+  static int openPath(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      return call(OPEN, arena.allocateFrom(path.toString()).address(), O_PATH_CLOEXEC);
+    }
+  }
 
   /** Each is called with five words, of which it reads those that it needs. */
   private static MethodHandle function(String name, int fixedArguments) {

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNullElse;
 import static org.deskfarm.engine.process.CLibrary.CLOSE;
-import static org.deskfarm.engine.process.CLibrary.OPEN;
 import static org.deskfarm.engine.process.CLibrary.PRCTL;
 import static org.deskfarm.engine.process.CLibrary.SYSCALL;
 import static org.deskfarm.engine.process.CLibrary.call;
@@ -35,7 +34,6 @@ final class Landlock {
   private static final long ASK_VERSION = 1;
   private static final long RULE_PATH_BENEATH = 1;
   private static final long PR_SET_NO_NEW_PRIVS = 38;
-  private static final long O_PATH_CLOEXEC = 0x200000 | 0x80000;
 
   private static final long EXECUTE = 1;
   private static final long WRITE_FILE = 1 << 1;
@@ -55,9 +53,6 @@ final class Landlock {
 
   /** Files there may be written to, as /dev/null is, but none made. */
   private static final List<Path> DEVICES = List.of(Path.of("/dev"), Path.of("/proc"));
-
-  /** The C library keeps semaphores there, without which Python has no pool of processes. */
-  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   private final Arena arena;
   private final int ruleset;
@@ -88,19 +83,22 @@ final class Landlock {
    * through them a bound child could open the memory of the whole process.
    *
    * @param readOnly files and folders outside the enclosure that must not be changed
+   * @param ownMemory /dev/shm is this process's {@link OwnSharedMemory own}; otherwise it is closed
    */
-  static void bindThisThread(Platform.Enclosure enclosure, List<Path> readOnly) throws IOException {
+  static void bindThisThread(Platform.Enclosure enclosure, List<Path> readOnly, boolean ownMemory)
+      throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      new Landlock(arena).bind(enclosure, readOnly);
+      new Landlock(arena).bind(enclosure, readOnly, ownMemory);
     }
   }
 
-  private void bind(Platform.Enclosure enclosure, List<Path> readOnly) throws IOException {
+  private void bind(Platform.Enclosure enclosure, List<Path> readOnly, boolean ownMemory)
+      throws IOException {
     for (Path folder : enclosure.writable()) {
-      allow(Files.createDirectories(folder), ALL_RIGHTS);
+      allow(folder, ALL_RIGHTS);
     }
     for (Path folder : enclosure.readable()) {
-      allow(Files.createDirectories(folder), READ_FILE);
+      allow(folder, READ_FILE);
       entries(folder).stream().filter(Files::isSymbolicLink).forEach(to -> allow(to, READ_FILE));
     }
     Mounts mounts = Mounts.ofThisProcess();
@@ -108,14 +106,22 @@ final class Landlock {
       if (Files.exists(path)) {
         limit(path.toRealPath(), READ_FILE | EXECUTE);
       }
+      if (OwnSharedMemory.isInside(path)) {
+        allow(path, READ_FILE | EXECUTE);
+      }
     }
     for (Path place : placesOf(enclosure)) {
       mounts.namesOf(place).forEach(name -> limit(name, 0));
     }
+    if (Files.exists(OwnSharedMemory.FOLDER)) {
+      mounts.namesOf(OwnSharedMemory.FOLDER.toRealPath()).forEach(name -> limit(name, 0));
+    }
+    if (ownMemory) {
+      allow(OwnSharedMemory.FOLDER, ALL_RIGHTS);
+    }
     allow(ROOT, READ_FOLDER);
     allowAround(ROOT, READ_FILE | EXECUTE);
     DEVICES.forEach(folder -> allowAround(folder, FILE_RIGHTS));
-    allowAround(SHARED_MEMORY, ALL_RIGHTS);
     if (call(PRCTL, PR_SET_NO_NEW_PRIVS, 1) < 0 || call(SYSCALL, RESTRICT_SELF, ruleset) < 0) {
       throw new IOException("the kernel refused to confine it");
     }
@@ -173,7 +179,7 @@ final class Landlock {
 
   /** What can't be opened here is simply not allowed. */
   private void allow(Path path, long rights) {
-    int file = call(OPEN, arena.allocateFrom(path.toString()).address(), O_PATH_CLOEXEC);
+    int file = CLibrary.openPath(path);
     if (file >= 0) {
       MemorySegment rule = arena.allocate(Long.BYTES + Integer.BYTES, Long.BYTES);
       rule.set(JAVA_LONG, 0, Files.isDirectory(path) ? rights : rights & FILE_RIGHTS);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,24 +21,37 @@ public final class LandlockStarter {
 
   private LandlockStarter() {}
 
-  static List<String> command(Platform.Enclosure enclosure, List<String> wanted) {
+  static List<String> command(
+      Platform.Enclosure enclosure, boolean ownMemory, List<String> wanted) {
     List<String> command = new ArrayList<>(HelperJvm.command(LandlockStarter.class));
+    command.add(Boolean.toString(ownMemory));
     for (List<Path> folders :
         List.of(List.of(enclosure.closed()), enclosure.readable(), enclosure.writable())) {
       folders.forEach(folder -> command.add(folder.toAbsolutePath().toString()));
       command.add(END_OF_FOLDERS);
     }
     command.addAll(wanted);
-    return command;
+    return ownMemory ? OwnSharedMemory.inNamespaces(command) : command;
   }
 
-  /** Takes the closed folder, the readable ones and the writable ones, then a command. */
+  /**
+   * Takes whether it is in namespaces of its own; the closed folder, the readable ones and the
+   * writable ones, then a command.
+   */
   public static void main(String[] arguments) throws IOException {
     Deque<String> words = new ArrayDeque<>(List.of(arguments));
+    boolean inNamespaces = Boolean.parseBoolean(words.pop());
     var enclosure =
         new Platform.Enclosure(folders(words).getFirst(), folders(words), folders(words));
+    for (Path folder : enclosure.writable()) {
+      Files.createDirectories(folder);
+    }
+    // One that can't be made, as in a /dev/shm that is closed, will hold nothing to read.
+    enclosure.readable().forEach(folder -> folder.toFile().mkdirs());
     // The next starter runs from these files before it is confined.
-    Landlock.bindThisThread(enclosure, HelperJvm.installation());
+    List<Path> installation = HelperJvm.installation();
+    Landlock.bindThisThread(
+        enclosure, installation, inNamespaces && OwnSharedMemory.mount(enclosure, installation));
     become(List.copyOf(words));
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.engine.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** Starts a process, perhaps with fewer rights than this one has. */
 public interface Launcher {
@@ -14,17 +15,20 @@ public interface Launcher {
 
   Process start(ProcessBuilder command) throws IOException;
 
-  /** Whether a process must be started {@link #forUser for its user}, and can serve no other. */
-  default boolean keepsUsersApart() {
+  /** Whether a process must be started {@link #forOwner for its owner}, and can serve no other. */
+  default boolean keepsApart() {
     return false;
   }
 
-  /** Starts processes that have only this user's {@link #partOf part} of each writable folder. */
-  default Launcher forUser(String user) {
+  /** Starts processes that have only this owner's {@link #partOf part} of each writable folder. */
+  default Launcher forOwner(String owner) {
     return this;
   }
 
-  default Path partOf(Path writable, String user) {
+  default Path partOf(Path writable, String owner) {
     return writable;
   }
+
+  /** Tidies up. A process is bound to the very folder that it started with, so name its owner. */
+  default void removeEmptyPartsExcept(Set<String> owners) {}
 }

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.IOException;
@@ -22,13 +23,17 @@ final class LinuxPlatform implements Platform {
   private static final int FADV_DONTNEED = 4;
   private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
+  private static final int SHORT_PATH_BYTES = 60;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
   private final OtherPlatform portable = new OtherPlatform();
+  private final Undertaker undertaker = new Undertaker();
 
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
-    return Landlock.isAvailable() ? Optional.of(new LandlockLauncher(enclosure)) : Optional.empty();
+    return Landlock.isAvailable()
+        ? Optional.of(new LandlockLauncher(enclosure, OwnSharedMemory.isAvailable()))
+        : Optional.empty();
   }
 
   @Override
@@ -101,11 +106,32 @@ final class LinuxPlatform implements Platform {
   @Override
   public void leaveProcessGroup() {
     CLibrary.call(CLibrary.SETPGID, 0, 0);
+    endWithThisProcess(ProcessHandle.current().pid(), true);
   }
 
   @Override
   public void adoptOrphans() {
     CLibrary.call(CLibrary.PRCTL, PR_SET_CHILD_SUBREAPER, 1);
+  }
+
+  @Override
+  public void endWithThisProcess(long leader, boolean wanted) {
+    try {
+      undertaker.watch(leader, wanted);
+    } catch (IOException killedOrNotStarted) {
+      // No task depends on it, and the next call starts another.
+    }
+  }
+
+  @Override
+  public Alias shortName(Path folder) {
+    boolean isLong = folder.toString().getBytes(UTF_8).length > SHORT_PATH_BYTES;
+    int descriptor = isLong ? CLibrary.openPath(folder) : -1;
+    return descriptor < 0
+        ? portable.shortName(folder)
+        : new Alias(
+            proc(ProcessHandle.current(), "fd/" + descriptor),
+            () -> CLibrary.call(CLibrary.CLOSE, descriptor));
   }
 
   @Override

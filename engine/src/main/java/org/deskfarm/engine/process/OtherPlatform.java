@@ -76,6 +76,14 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public void endWithThisProcess(long leader, boolean wanted) {}
+
+  @Override
+  public Alias shortName(Path folder) {
+    return new Alias(folder, () -> {});
+  }
+
+  @Override
   public void reap(ProcessHandle orphan) {}
 
   @Override

@@ -64,7 +64,10 @@ public interface Platform {
   /** Whether a descendant is in the session that another began; false if that can't be told. */
   boolean isInSession(ProcessHandle descendant, long leader);
 
-  /** From now on, what this process and its children send to their group spares its parent. */
+  /**
+   * From now on, what this process and its children send to their group spares its parent, and the
+   * group ends with it.
+   */
   void leaveProcessGroup();
 
   /**
@@ -72,6 +75,12 @@ public interface Platform {
    * ends when this process does.
    */
   void adoptOrphans();
+
+  /** Whether the session or group that this leader began is killed once this process has ended. */
+  void endWithThisProcess(long leader, boolean wanted);
+
+  /** A name under which programs have room for a socket's, whose path may have only 107 bytes. */
+  Alias shortName(Path folder);
 
   /** Waits for a killed process to end and clears it away, if it is an adopted child. */
   void reap(ProcessHandle orphan);

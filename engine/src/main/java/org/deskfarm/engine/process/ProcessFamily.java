@@ -35,9 +35,10 @@ public final class ProcessFamily implements Closeable {
     try {
       head = builder.command(Platform.CURRENT.inOwnSession(builder.command())).start();
     } catch (IOException | RuntimeException e) {
-      close();
+      closePipes();
       throw e;
     }
+    Platform.CURRENT.endWithThisProcess(head.pid(), true);
   }
 
   /** What the members write to their standard output. */
@@ -49,9 +50,14 @@ public final class ProcessFamily implements Closeable {
     return errors.readingEnd(head.getErrorStream());
   }
 
-  /** Closes those two. */
+  /** Closes those two, once the members have ended. */
   @Override
   public void close() throws IOException {
+    Platform.CURRENT.endWithThisProcess(head.pid(), false);
+    closePipes();
+  }
+
+  private void closePipes() throws IOException {
     try (errors) {
       output.close();
     }

@@ -13,11 +13,13 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -48,6 +50,10 @@ public final class Inventory {
   private final Map<Path, Content> written = new LinkedHashMap<>();
   private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
   private final Map<Path, FileTime> complete = new LinkedHashMap<>();
+
+  /** A database's readers write beside it, so the times of these folders prove nothing. */
+  private final Set<Path> withDatabases = new HashSet<>();
+
   private long lastFullCheckNanos = System.nanoTime();
 
   public Inventory(Path folder) throws IOException {
@@ -107,13 +113,22 @@ public final class Inventory {
     try (Stream<Path> paths = Files.walk(top)) {
       for (Path path : paths.filter(each -> Files.isDirectory(each, NOFOLLOW_LINKS)).toList()) {
         markComplete(path);
-        path.toFile().setReadOnly();
+        if (!withDatabases.contains(path)) {
+          path.toFile().setReadOnly();
+        }
       }
     }
   }
 
   /** Nothing more is to be made in this folder. Any change then shows, however coarse the clock. */
   public void markComplete(Path path) throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      for (Path entry : entries.toList()) {
+        if (SharedDatabases.isOne(entry)) {
+          withDatabases.add(path);
+        }
+      }
+    }
     complete.put(path, Files.getLastModifiedTime(Files.setLastModifiedTime(path, LONG_AGO)));
   }
 
@@ -138,7 +153,7 @@ public final class Inventory {
           entries
               .filter(each -> !written.containsKey(each) && !complete.containsKey(each))
               .toList();
-      if (path.equals(folder) && hasSharedDatabase()) {
+      if (withDatabases.contains(path)) {
         for (Path each : added) {
           if (!each.endsWith(PYTHON_CACHE) && !SharedDatabases.isLeftByReader(each)) {
             return true;
@@ -152,16 +167,6 @@ public final class Inventory {
     } catch (IOException | UncheckedIOException unreadable) {
       return true;
     }
-  }
-
-  /** Its readers change the time of the top folder, which then proves nothing. */
-  private boolean hasSharedDatabase() throws IOException {
-    for (Path file : written.keySet()) {
-      if (folder.equals(file.getParent()) && SharedDatabases.isOne(file)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean holds(Path path, Content content, boolean read) {

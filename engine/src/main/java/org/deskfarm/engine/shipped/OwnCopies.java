@@ -19,6 +19,9 @@ import org.deskfarm.engine.TaskContext;
  * them, and so may a virus scanner: closing this tells the context what became of them.
  */
 public final class OwnCopies implements AutoCloseable {
+  /** A folder with more files and folders than this takes too long to copy. */
+  static final int MOST_COPIED = 200;
+
   private record Copy(Path original, Path path, FileTime modified) {}
 
   private final Path workingFolder;
@@ -40,8 +43,8 @@ public final class OwnCopies implements AutoCloseable {
         if (Files.exists(target, NOFOLLOW_LINKS) || SharedDatabases.isLeftByReader(entry)) {
           continue;
         }
-        if (Files.isRegularFile(entry) && Files.size(entry) <= ShippedFiles.COPY_LIMIT) {
-          own.copy(entry, target);
+        if (isSmall(entry)) {
+          own.copyAll(entry, target);
         } else {
           own.link(entry, target);
         }
@@ -59,12 +62,37 @@ public final class OwnCopies implements AutoCloseable {
     }
   }
 
-  private void copy(Path file, Path target) throws IOException {
-    Files.copy(file, target, COPY_ATTRIBUTES);
-    if (Files.isRegularFile(file)) {
-      note(file, target);
-      if (Files.mismatch(file, target) >= 0) {
-        throw ShippedFiles.changed(file.getFileName());
+  private static boolean isSmall(Path entry) throws IOException {
+    try (Stream<Path> paths = Files.walk(entry)) {
+      List<Path> first =
+          paths.skip(Files.isDirectory(entry) ? 1 : 0).limit(MOST_COPIED + 1L).toList();
+      long bytes = 0;
+      for (Path path : first) {
+        bytes += Files.isRegularFile(path, NOFOLLOW_LINKS) ? Files.size(path) : 0;
+      }
+      return first.size() <= MOST_COPIED && bytes <= ShippedFiles.COPY_LIMIT;
+    }
+  }
+
+  private void copyAll(Path entry, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(entry)) {
+      for (Path path : paths.toList()) {
+        copy(path, target.resolve(entry.relativize(path)));
+      }
+    }
+  }
+
+  private void copy(Path original, Path target) throws IOException {
+    if (Files.isDirectory(original, NOFOLLOW_LINKS)) {
+      Files.createDirectory(target);
+      return;
+    }
+    Files.copy(original, target, COPY_ATTRIBUTES, NOFOLLOW_LINKS);
+    if (!Files.isSymbolicLink(original)) {
+      target.toFile().setWritable(true);
+      note(original, target);
+      if (Files.mismatch(original, target) >= 0) {
+        throw ShippedFiles.changed(original.getFileName());
       }
     }
   }
@@ -73,11 +101,7 @@ public final class OwnCopies implements AutoCloseable {
     try {
       Files.createSymbolicLink(target, entry);
     } catch (FileSystemException windowsWantsAPrivilege) {
-      try (Stream<Path> paths = Files.walk(entry)) {
-        for (Path path : paths.toList()) {
-          copy(path, target.resolve(entry.relativize(path)));
-        }
-      }
+      copyAll(entry, target);
       return;
     }
     note(entry, target);

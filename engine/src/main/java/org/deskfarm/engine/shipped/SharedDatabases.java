@@ -8,18 +8,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * SQLite files in WAL mode that are too large to copy for each script. Even a reader follows the
- * link to one, and makes an index and an empty log beside it. The last reader may remove them.
+ * SQLite files in WAL mode that scripts share. Even a reader follows the link to one, and makes an
+ * index and an empty log beside it. The last reader may remove them.
  */
 final class SharedDatabases {
   private static final String MAGIC = "SQLite format 3\0";
   private static final int READ_VERSION_AT = 19;
   private static final int WAL = 2;
+  private static final int LEAST_PAGE_BYTES = 512;
 
   private SharedDatabases() {}
 
   static boolean isOne(Path file) throws IOException {
-    if (!Files.isRegularFile(file) || Files.size(file) <= ShippedFiles.COPY_LIMIT) {
+    if (!Files.isRegularFile(file)
+        || Files.size(file) == 0
+        || Files.size(file) % LEAST_PAGE_BYTES != 0) {
       return false;
     }
     try (InputStream in = Files.newInputStream(file)) {

@@ -18,7 +18,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** Unpacks the files that travel with a job into a folder that its tasks share. */
 public final class ShippedFiles {
-  /** Files up to this size are copied for each task. Larger ones, and archives, are linked. */
+  /** Files and folders up to this size are copied for each task. Larger ones are linked. */
   static final long COPY_LIMIT = 16 << 20;
 
   private static final Pattern PLAIN_NAME = Pattern.compile("(?!\\.\\.?$)[^/\\\\:\\p{Cntrl}]+");

@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 
 /**
  * A job's -D settings, under their current names. One that is Hadoop's takes effect, is known only
- * to tune Hadoop, or is refused. Every method throws IllegalArgumentException with a message for
- * the user.
+ * to tune Hadoop, or is refused at submit. Every method throws IllegalArgumentException with a
+ * message for the user.
  */
 public final class HadoopSettings {
   private static final Pattern HADOOPS =
@@ -98,14 +98,25 @@ public final class HadoopSettings {
     given.forEach(
         (name, value) -> {
           String current = HadoopNames.current(name);
-          if (!value.isEmpty()) {
-            check(name, current, value);
-          }
           String other = values.put(current, value);
           if (other != null && !other.equals(value)) {
             throw new IllegalArgumentException(current + " is set twice, under two names.");
           }
         });
+  }
+
+  /**
+   * For a submit. A task doesn't check again: its job may have been admitted by a release that
+   * ignored more.
+   */
+  public static HadoopSettings checked(Map<String, String> given) {
+    given.forEach(
+        (name, value) -> {
+          if (!value.isEmpty()) {
+            check(name, HadoopNames.current(name), value);
+          }
+        });
+    return new HadoopSettings(given);
   }
 
   private static void check(String name, String current, String value) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.Alias;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.LogTail;
@@ -74,9 +75,9 @@ final class Scripts {
       return input.lines();
     }
     Path folder = ShortNames.newFolder(scratch, "");
-    try {
+    try (Alias alias = Platform.CURRENT.shortName(folder)) {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
-      Path temporaryFolder = Files.createDirectory(folder.resolve("tmp"));
+      Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));
       try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
         return runProcess(subject, builder, feed, tolerance, output);

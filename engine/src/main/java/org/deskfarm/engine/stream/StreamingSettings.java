@@ -91,6 +91,7 @@ public final class StreamingSettings {
    * @throws IllegalArgumentException with a message for the user
    */
   public static void validate(Program program) {
+    var _ = HadoopSettings.checked(program.getParametersMap());
     var _ = new StreamingSettings(program);
   }
 

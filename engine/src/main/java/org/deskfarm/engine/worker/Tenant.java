@@ -1,12 +1,19 @@
 package org.deskfarm.engine.worker;
 
 import java.util.List;
+import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Task;
 
-/** Tasks of equal tenants may use the same worker, whatever their jobs, code and parameters. */
-record Tenant(String user, long memoryBytes) {
-  static Tenant of(Task task) {
-    return new Tenant(task.getUser(), task.getProgram().getMemoryBytes());
+/**
+ * Tasks of equal tenants may use the same worker, whatever their code and parameters.
+ *
+ * @param owner a user; or, where workers are confined and the code can reach files, one job
+ */
+record Tenant(String owner, long memoryBytes) {
+  static Tenant of(Task task, Launcher launcher) {
+    boolean byJob = launcher.keepsApart() && !task.getProgram().getJava().getSelfContained();
+    return new Tenant(
+        (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
   }
 
   /** Whether the task's code could notice or disturb another task in the same process. */

@@ -88,7 +88,7 @@ final class WorkerPool {
 
   /** Starts the worker that the task will need, unless it can follow a task that is running. */
   synchronized void warm(Task task, boolean alone) throws IOException {
-    Tenant tenant = Tenant.of(task);
+    Tenant tenant = Tenant.of(task, launcher);
     long busy =
         members.stream()
             .filter(member -> member.exclusive && member.tasks > 0 && tenant.equals(member.tenant))
@@ -99,9 +99,9 @@ final class WorkerPool {
     sweep();
   }
 
-  /** Starts a spare, unless there is a worker of any kind, or a worker must know its user. */
+  /** Starts a spare, unless there is a worker of any kind, or a worker must know its owner. */
   synchronized void warm() throws IOException {
-    if (members.isEmpty() && !launcher.keepsUsersApart()) {
+    if (members.isEmpty() && !launcher.keepsApart()) {
       start("", slots, SPARE_TASK_BYTES);
     }
     for (Member member : members) {
@@ -128,7 +128,7 @@ final class WorkerPool {
 
   private Member find(Task task, boolean alone) throws IOException {
     members.removeIf(member -> !member.process.isAlive());
-    Tenant tenant = Tenant.of(task);
+    Tenant tenant = Tenant.of(task, launcher);
     Member spare = null;
     for (Member member : members) {
       if (tenant.equals(member.tenant)
@@ -141,20 +141,25 @@ final class WorkerPool {
       }
     }
     Member member =
-        spare != null ? spare : start(tenant.user(), alone ? 1 : slots, tenant.memoryBytes());
+        spare != null ? spare : start(tenant.owner(), alone ? 1 : slots, tenant.memoryBytes());
     member.tenant = tenant;
     member.exclusive = alone;
     return member;
   }
 
-  private Member start(String user, int tasks, long taskBytes) throws IOException {
+  private Member start(String owner, int tasks, long taskBytes) throws IOException {
     if (closed) {
       throw new IOException("the peer is stopping");
     }
+    Set<String> owners = new HashSet<>(Set.of(owner));
+    for (Member other : members) {
+      owners.add(other.tenant == null ? owner : other.tenant.owner());
+    }
+    launcher.removeEmptyPartsExcept(owners);
     Member member =
         new Member(
             WorkerProcess.start(
-                launcher.forUser(user), launcher.partOf(folder, user), tasks, taskBytes));
+                launcher.forOwner(owner), launcher.partOf(folder, owner), tasks, taskBytes));
     members.add(member);
     return member;
   }

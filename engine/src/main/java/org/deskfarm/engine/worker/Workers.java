@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a peer's tasks in child JVMs, so that nothing a job does can harm the peer.
  *
- * <p>A user's tasks share one worker, a thread each, so that the engine is compiled once; but a
- * Java task whose code could notice that has a worker to itself. If a shared worker dies nobody is
- * blamed: each of its tasks runs again in a worker of its own. So does a task whose copy of a
- * shipped file changed, unless that is one of its job's {@link Habits}.
+ * <p>A {@link Tenant}'s tasks share one worker, a thread each, so that the engine is compiled once;
+ * but a Java task whose code could notice that has a worker to itself. If a shared worker dies
+ * nobody is blamed: each of its tasks runs again in a worker of its own. So does a task whose copy
+ * of a shipped file changed, unless that is one of its job's {@link Habits}.
  */
 public final class Workers implements AutoCloseable {
   /** Hears from a running task a few times a second, on the thread that called {@link #run}. */
@@ -68,9 +68,9 @@ public final class Workers implements AutoCloseable {
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
   }
 
-  /** Where in the peer's scratch space a user's tasks can write. */
-  public Path partOf(Path scratch, String user) {
-    return launcher.partOf(scratch, user);
+  /** Where in the peer's scratch space a task can write. */
+  public Path partOf(Path scratch, Task task) {
+    return launcher.partOf(scratch, Tenant.of(task, launcher).owner());
   }
 
   /** For the tasks that start from now on. Those that run don't count against it: stop them. */

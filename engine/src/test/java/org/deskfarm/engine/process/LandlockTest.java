@@ -7,10 +7,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LandlockTest {
   @TempDir Path folder;
@@ -73,20 +77,67 @@ class LandlockTest {
     Path anns = Files.createDirectories(launcher.partOf(folder.resolve("work"), "ann"));
     Path bobs = launcher.partOf(folder.resolve("work"), "bob");
     Files.writeString(anns.resolve("rows"), "hers");
-    launcher = launcher.forUser("bob");
+    launcher = launcher.forOwner("bob");
     String script =
         """
         exec 2>/dev/null
         cat $1/rows; rm $1/rows; echo his >$1/more
         echo his >$3/rows
         echo his >$2/rows && cat $2/rows >/dev/stdout
-        python3 -c 'import multiprocessing; multiprocessing.Lock(); print("a lock")'
         """;
 
     assertThat(run("sh", "-c", script, "sh", anns + "", bobs + "", elsewhere + "").lines())
-        .containsExactly("his", "a lock");
+        .containsExactly("his");
     assertThat(anns.toFile().list()).containsExactly("rows");
     assertThat(elsewhere).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sharedMemoryIsAChildsOwnOrElseClosed(boolean own) throws IOException {
+    assumeTrue(!own || OwnSharedMemory.isAvailable(), "this account may make user namespaces");
+    Path shared = Files.createTempDirectory(OwnSharedMemory.FOLDER, "landlock-test-");
+    try {
+      Files.writeString(shared.resolve("hers"), "hers\n");
+      Path pieces = Files.createDirectory(shared.resolve("pieces"));
+      Files.writeString(pieces.resolve("piece"), "piece\n");
+      launcher =
+          new LandlockLauncher(
+              new Platform.Enclosure(folder, List.of(pieces), enclosure.writable()), own);
+      String script =
+          """
+          exec 2>/dev/null
+          cd $0; cat hers pieces/piece; echo his >hers; echo his >his; rm pieces/piece
+          python3 -c 'import multiprocessing; multiprocessing.Lock(); print("a lock")'
+          """;
+
+      assertThat(run("sh", "-c", script, shared + ""))
+          .isEqualTo(own ? "piece\na lock\n" : "piece\n");
+      assertThat(shared.toFile().list()).containsExactlyInAnyOrder("hers", "pieces");
+      assertThat(shared.resolve("hers")).hasContent("hers");
+      assertThat(pieces.resolve("piece")).exists();
+    } finally {
+      Folders.delete(shared);
+    }
+  }
+
+  @Test
+  void onlyOldEmptyPartsThatNobodyUsesAreRemoved() throws IOException {
+    Path work = folder.resolve("work");
+    for (String owner : List.of("ended", "idle", "busy", "new")) {
+      Path part = Files.createDirectories(launcher.partOf(work, owner));
+      if (owner.equals("busy")) {
+        Files.createFile(part.resolve("rows"));
+      }
+      if (!owner.equals("new")) {
+        Files.setLastModifiedTime(part, FileTime.fromMillis(1000));
+      }
+    }
+
+    launcher.removeEmptyPartsExcept(Set.of("idle"));
+
+    assertThat(work.toFile().list()).hasSize(3);
+    assertThat(launcher.partOf(work, "ended")).doesNotExist();
   }
 
   @Test

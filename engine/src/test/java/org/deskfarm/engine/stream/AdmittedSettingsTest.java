@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,13 +11,6 @@ class AdmittedSettingsTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "upgrade_fails_job_with_rejected_setting",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A running job fails after an upgrade if the new release would refuse one of its settings"
-              + " at a submit.",
-      failsWith = "misspelt or not supported")
   void aTaskRunsWithASettingThatAnEarlierReleaseAdmitted() throws IOException {
     ScriptJob job = new ScriptJob(folder).input("a\t1\n").mapper("cat").set("mapred.my.own", "2");
 

@@ -2,23 +2,24 @@ package org.deskfarm.engine.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
@@ -48,12 +51,14 @@ class ScriptFoldersTest {
   }
 
   @Test
-  void aScriptsTemporaryFolderAddsLittleToThePathOfItsTasks() throws Exception {
-    Workload workload = script("echo $TMPDIR");
+  void aScriptsTemporaryFolderHasRoomForASocketHoweverDeepItLies() throws Exception {
+    Path deep = Files.createDirectories(folder.resolve("d".repeat(120)));
+    workloads = new LocalWorkloads(deep);
+    String socket =
+        "python3 -c 'import multiprocessing; multiprocessing.Manager().shutdown()' && realpath"
+            + " $TMPDIR";
 
-    assertThat(output(run(workload)))
-        .startsWith(workload.getScratch())
-        .hasSizeLessThanOrEqualTo(workload.getScratch().length() + "/123456/tmp".length());
+    assertThat(output(run(script(socket)))).startsWith(deep.toString());
   }
 
   @Test
@@ -70,20 +75,51 @@ class ScriptFoldersTest {
     }
   }
 
-  @Test
-  @KnownBug(
-      slug = "sqlite_in_shipped_folder_fails_job",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A job fails if it reads a SQLite file in WAL mode from a shipped folder or archive,"
-              + " unless it opens it with `immutable=1`.",
-      failsWith = "which tasks share|exited|status")
-  void aDatabaseInAShippedFolderMayBeRead() throws Exception {
-    shipFolder("small.db", database(1));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 17 << 20})
+  void aDatabaseInAShippedFolderMayBeRead(int size) throws Exception {
+    shipFolder("rates.db", database(size));
 
-    TaskResult result = run(script(select("lib/small.db", "ro")));
-    assertThat(result.getFailure().getMessage()).isEmpty();
-    assertThat(output(result)).isEqualTo("7");
+    for (String mode : List.of("ro", "ro", "rw")) {
+      assertThat(output(run(script(select("lib/rates.db", mode))))).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void whatAScriptWritesInASmallFolderIsItsOwn() throws Exception {
+    shipFolder("deep/rows", "1\n".getBytes(UTF_8));
+
+    for (int task = 0; task < 2; task++) {
+      String write =
+          "echo 2 >>lib/deep/rows; echo 3 >>lib/more; echo $(cat lib/deep/rows lib/more)";
+      assertThat(output(run(script(write)))).isEqualTo("1 2 3");
+    }
+  }
+
+  @Test
+  void aConfinedJobReachesNoFileOfItsUsersOtherJobs() throws Exception {
+    Path scratch = folder.resolve("peer/scratch");
+    Path others = folder.resolve("peer/workers");
+    var launcher =
+        Platform.CURRENT.confining(
+            new Platform.Enclosure(folder.resolve("peer"), List.of(), List.of(scratch, others)));
+    assumeTrue(launcher.isPresent(), "this kernel has Landlock");
+    workers.close();
+    workers = new Workers(launcher.orElseThrow(), others, 2, Long.MAX_VALUE);
+
+    for (int job = 1; job <= 2; job++) {
+      Workload.Builder workload =
+          script(
+              "for part in %s/*; do touch $part/$mapreduce_job_id; done; true".formatted(scratch))
+              .toBuilder();
+      Path part = workers.partOf(scratch, workload.getTaskBuilder().setJob(job).build());
+      workload.setScratch(Files.createDirectories(part.resolve("task")).toString());
+
+      assertThat(run(workload.build()).getFailure().getMessage()).isEmpty();
+    }
+    try (Stream<Path> files = Files.find(scratch, 2, (_, file) -> file.isRegularFile())) {
+      assertThat(files.map(Path::getParent)).hasSize(2).doesNotHaveDuplicates();
+    }
   }
 
   private void shipFolder(String file, byte[] content) throws IOException {

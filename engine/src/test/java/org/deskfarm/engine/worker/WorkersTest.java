@@ -248,6 +248,19 @@ class WorkersTest {
   }
 
   @Test
+  void noScriptOutlivesAWorkerAndPeerThatAreKilledTogether() throws Exception {
+    String script = "timeout 600 sleep 600 & echo reporter:status:$PPID $$ $! >&2; sleep 600";
+    Process peer = standInPeer(script(script));
+    List<Long> processes = awaitStatus(peer, 3);
+    signal("STOP", peer.pid(), processes.getFirst());
+    signal("KILL", peer.pid(), processes.getFirst());
+
+    for (long process : processes) {
+      awaitEnd(process);
+    }
+  }
+
+  @Test
   void aFrozenMachineIsNotAHang() throws Exception {
     program.setTimeoutMillis(2000);
     Process peer = standInPeer(antic(Antics.WORK_FOR_A_SECOND));
@@ -336,6 +349,7 @@ class WorkersTest {
     var zipped = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(zipped)) {
       zip.putNextEntry(new ZipEntry("deep/table"));
+      zip.write(new byte[17 << 20]);
     }
     shipment.add(folderOfOne, zipped.toByteArray());
 

@@ -71,7 +71,7 @@ final class AttemptRun implements Runnable {
     this.ticket = ticket;
     this.space = space;
     this.tools = tools;
-    scratch = space.takeFolder(task.getUser());
+    scratch = space.takeFolder(task);
   }
 
   @Override

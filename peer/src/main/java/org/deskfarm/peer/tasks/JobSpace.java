@@ -76,8 +76,8 @@ final class JobSpace {
   }
 
   /** A folder for one attempt, with nothing but an empty {@link #WORK} in it, if that. */
-  synchronized Path takeFolder(String user) {
-    return spareFolders.isEmpty() ? tools.newAttemptFolder(user) : spareFolders.removeLast();
+  synchronized Path takeFolder(Task task) {
+    return spareFolders.isEmpty() ? tools.newAttemptFolder(task) : spareFolders.removeLast();
   }
 
   /**

@@ -10,6 +10,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,11 @@ public final class PieceMemory {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
   private static final String PREFIX = "deskfarm-pieces-";
   private static final Pattern OWNER = Pattern.compile(PREFIX + "(\\d{1,18})-\\d+");
+
+  /** All of this process's files are under one folder, which a confined worker can be shown. */
+  public static final Path OWN_FOLDER =
+      SHARED_MEMORY.resolve(
+          PREFIX + ProcessHandle.current().pid() + "-" + (new SecureRandom().nextLong() >>> 1));
 
   /** The system is asked what it can spare after this many bytes. */
   private static final long STEP_BYTES = 16 << 20;
@@ -54,12 +60,18 @@ public final class PieceMemory {
     long installed =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return new PieceMemory(
-        SHARED_MEMORY,
+        OWN_FOLDER,
         Math.min(taskAllowanceBytes / 2, installed / 4),
         () ->
-            SHARED_MEMORY.toFile().canWrite()
+            hasOwnFolder()
                 && SHARED_MEMORY.toFile().getUsableSpace() > LEAST_FREE_BYTES
                 && availableBytes() > installed / 4);
+  }
+
+  /** Its name is public, so if it was cleared away, another account may have made one. */
+  private static boolean hasOwnFolder() {
+    var _ = OWN_FOLDER.toFile().mkdir();
+    return isOurs(OWN_FOLDER);
   }
 
   /** Deletes the files of peers that have ended, which outlast a process that is killed. */

@@ -6,6 +6,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Task;
 import org.deskfarm.peer.disk.PeerStorage;
 import org.deskfarm.transfer.Transfers;
 
@@ -39,8 +40,8 @@ public record Tools(
     return sealedPart(scratch).resolve(kind + "-" + FOLDERS.incrementAndGet());
   }
 
-  /** The same in the part that is this user's alone. It is short, since TMPDIR lies under it. */
-  Path newAttemptFolder(String user) {
-    return workers.partOf(scratch, user).resolve("a" + FOLDERS.incrementAndGet());
+  /** The same in the part where this task can write. It is short, since TMPDIR lies under it. */
+  Path newAttemptFolder(Task task) {
+    return workers.partOf(scratch, task).resolve("a" + FOLDERS.incrementAndGet());
   }
 }
