@@ -11,6 +11,6 @@ Exports put totals, further headers and dashes among their rows. Only the user c
 | Any label that starts with Total | "Total loss" is a kind of claim |
 | Leave out dashes after any header | The header may end one chunk, and the dashes begin the next |
 
-**Not caught:** a total with no label or another one, and a second header whose names are all new.
+**Not caught:** a total with another label, and a second header whose names are all new.
 
 `SameRowsTest` puts each kind of odd row among 30,000, and compares the whole file with small chunks, slices and tables.

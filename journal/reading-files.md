@@ -42,8 +42,8 @@ work today on Latin-1 or on dirty logs.
 
 ## Quotes
 
-A field with a line break and a whole row's delimiters is what two stray quotes make. It is refused,
-except with commas, where RFC 4180 says what it means and notes do hold such text. A table records
+A field with a line break and a whole row's delimiters is what two stray quotes make. It is refused.
+With commas, where RFC 4180 says what it means and notes do hold such text, [it takes more](bugs/stray_quotes_in_comma_file_swallow_rows.md). A table records
 whether it has such a field, or files with semicolons and long notes would have lost their columns.
 
 Cutting needs no change for `--quotes none`. Chunks start at line starts, so a reader either starts on a
@@ -65,5 +65,4 @@ be needless, so one map reads such a file whole.
 
 ## What is still not caught
 
-A script gets a `Total` row, or a row of units, as data if it has the right number of fields. A Java job
-fails on it only if it reads a number or a date there. `--skip-prefix` leaves a total out.
+See [what has two readings](two-readings.md).

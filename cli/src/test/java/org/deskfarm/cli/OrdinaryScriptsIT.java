@@ -2,8 +2,6 @@ package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Scripts that do ordinary things with their files and their input. */

@@ -19,8 +19,8 @@ record Dialect(byte delimiter, Quoting quoting) {
     return quoting == Quoting.UNQUOTED ? NO_QUOTE : '"';
   }
 
-  /** Only commas come with a standard for quotes. With other delimiters, many exports use none. */
+  /** Many exports quote nothing, and the user has not said that this one does. */
   boolean mayHaveStrayQuotes() {
-    return quoting == Quoting.UNDECLARED && delimiter != ',';
+    return quoting == Quoting.UNDECLARED;
   }
 }

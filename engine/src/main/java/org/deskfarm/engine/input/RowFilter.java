@@ -48,6 +48,8 @@ final class RowFilter {
   private final TextOptions options;
   private final RepeatedHeaders headers;
   private final boolean namesHaveFigures;
+  private final UsualValues usual;
+  private final boolean mayHaveBareTotals;
   private final List<byte[]> prefixes;
   private final Text value = new Text();
 
@@ -63,6 +65,8 @@ final class RowFilter {
     ruled = header.ruled();
     headers = new RepeatedHeaders(header.names(), header.sample(), options);
     namesHaveFigures = headers.haveFigures();
+    usual = new UsualValues(header);
+    mayHaveBareTotals = !Allowance.TOTALS.isIn(options) && usual.mayHaveBareTotals();
     prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
@@ -114,8 +118,8 @@ final class RowFilter {
         }
         allFilled &= at < value.length();
       }
-      if (allFilled) {
-        return true;
+      if (allFilled || mayHaveBareTotals) {
+        return allFilled;
       }
     }
     return false;
@@ -259,7 +263,11 @@ final class RowFilter {
     while (at == value.length() && ++field < splitter.fields()) {
       at = firstFilled(splitter.value(field, value));
     }
-    if (!mayBeLabel(value, at)) {
+    if (field > 0
+        && mayHaveBareTotals
+        && usual.isBareTotal(Header.values(splitter), options.getDecimalMark())) {
+      throw total(splitter.window.end);
+    } else if (!mayBeLabel(value, at)) {
       return false;
     } else if (Delimiters.namedBy(written()) != null) {
       return true;
@@ -271,14 +279,18 @@ final class RowFilter {
         && values.stream().skip(field + 1).anyMatch(HeaderCheck::isFigure)
         && IntStream.range(field + 1, values.size()).allMatch(c -> fitsTotal(c, values.get(c)))) {
       // With its delimiter, the label Total isn't the start of "Total loss".
-      Window window = splitter.window;
-      var prefix =
-          new String(window.bytes, window.start, splitter.start(field + 1) - window.start, UTF_8);
-      throw new BadRecordException(
-          "the row looks like a total of other rows; leave it out with --skip-prefix '%s'%s, or give --allow totals if it is data"
-              .formatted(prefix, prefix.endsWith("\t") ? " (which ends with a tab)" : ""));
+      throw total(splitter.start(field + 1));
     }
     return false;
+  }
+
+  /** Advises the row's text up to here, which must be enough to tell it from data. */
+  private BadRecordException total(int prefixEnd) {
+    Window window = splitter.window;
+    var prefix = new String(window.bytes, window.start, prefixEnd - window.start, UTF_8);
+    return new BadRecordException(
+        "the row looks like a total of other rows; leave it out with --skip-prefix '%s'%s, or give --allow totals if it is data"
+            .formatted(prefix, prefix.endsWith("\t") ? " (which ends with a tab)" : ""));
   }
 
   /** A figure, what stands in for one, a currency, or what all of the first rows have there. */

@@ -1,5 +1,7 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Table;
+import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.Head;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.RecordKind;
@@ -232,15 +235,22 @@ public final class RowReader extends RecordReader implements RowInput {
    */
   @Override
   public void checkHeader(List<Column> named) {
-    if (header.declared() || fieldCount == 0 || named.stream().anyMatch(places::has)) {
+    if (header.declared() || fieldCount == 0) {
       return;
     }
+    boolean known = named.stream().anyMatch(places::has);
     try {
-      if (!named.isEmpty() && header.sample().isEmpty()) {
+      if (!known && !named.isEmpty() && header.sample().isEmpty()) {
         // With no row to map, the job would never find its columns missing.
         places.of(named.getFirst());
-      } else if (!options.getHasHeader()) {
+      } else if (!known && !options.getHasHeader()) {
         HeaderCheck.check(header, file());
+      }
+      if (!Allowance.LOOKALIKES.isIn(options) && new UsualValues(header).startsWithUnits()) {
+        throw new BadRecordException(
+            "the row under the header has words where the next rows have figures; leave it out"
+                + " with --skip-prefix if it gives their units, or give --allow lookalikes if it is"
+                + " data");
       }
     } catch (BadRecordException e) {
       window.line = header.line();
@@ -318,6 +328,17 @@ public final class RowReader extends RecordReader implements RowInput {
         : "If a title or notes come before the header, give --skip-rows or --skip-prefix";
   }
 
+  /** Only commas come with a standard for quotes, so there it takes more to doubt them. */
+  private boolean quotesWholeRows() {
+    int field = splitter.fieldOfWholeRows();
+    if (field < 0 || splitter.dialect.delimiter() != ',') {
+      return field >= 0;
+    }
+    var quoted = new String(splitter.value(field, new Text()).toByteArray(), UTF_8);
+    return !options.hasOutput()
+        && new UsualValues(header).areWholeRows(List.of(quoted.split("\r\n?|\n", -1)), field);
+  }
+
   private void checkShape() {
     guesses.checkRow();
     int fields = splitter.fields();
@@ -340,9 +361,7 @@ public final class RowReader extends RecordReader implements RowInput {
                   advice(fields),
                   header.describe()));
     }
-    if (splitter.spansLines()
-        && splitter.dialect.mayHaveStrayQuotes()
-        && splitter.quotesWholeRows()) {
+    if (splitter.spansLines() && splitter.dialect.mayHaveStrayQuotes() && quotesWholeRows()) {
       throw new BadRecordException(
           "quotes enclose what look like whole rows, up to line %d; give --quotes none if a quote is an ordinary character in this file, or else --quotes doubled"
               .formatted(window.nextLine - 1));

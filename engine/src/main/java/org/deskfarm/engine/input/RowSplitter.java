@@ -124,8 +124,8 @@ final class RowSplitter {
     return lines > 1;
   }
 
-  /** Whether a field holds a line break and a whole row's delimiters, as two stray quotes would. */
-  boolean quotesWholeRows() {
+  /** A field with a line break and a whole row's delimiters, as two stray quotes make; or -1. */
+  int fieldOfWholeRows() {
     for (int field = 0; field < fields; field++) {
       int delimiters = 0;
       boolean breaks = false;
@@ -134,10 +134,10 @@ final class RowSplitter {
         breaks |= window.bytes[i] == '\n' || window.bytes[i] == '\r';
       }
       if (breaks && fields > 1 && delimiters >= fields - 1) {
-        return true;
+        return field;
       }
     }
-    return false;
+    return -1;
   }
 
   static boolean isPadding(byte character) {

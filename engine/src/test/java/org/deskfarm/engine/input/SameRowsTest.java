@@ -17,6 +17,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,13 @@ class SameRowsTest {
         "Total,550,EUR|total of other rows",
         "Total,550,roof and gutters of the hall|total of other rows",
         ",Total,550|total of other rows",
+        ",15000000000,|total of other rows",
+        "\"\",\"15,000,000,000.00\",\"\"|total of other rows",
+        ",550,|data",
+        ",15000000000,roof|data",
+        "\"C1,550,roof\\nC2\",660,roof|whole rows",
+        "C1,550,\"\\nC2,660,\"|whole rows",
+        "C1,550,\"Flat 2\\n12,High St,Leeds\"|data",
         "id,paid,note|repeats the header",
         "claim,note,paid|repeats the header",
         "claim,amount,remark|repeats the header",
@@ -62,7 +70,7 @@ class SameRowsTest {
         String claim = round == 0 ? "C" + row : Long.toString(random.nextLong(1L << 40), 36) + "x";
         rows.add(claim + "," + random.nextInt(1_000_000) + ",roof and gutters of the hall");
       }
-      rows.add(random.nextInt(20_000, 25_000), odd);
+      rows.add(random.nextInt(20_000, 25_000), odd.translateEscapes());
       byte[] file = ("claim,paid,note\n--,--,--\n" + String.join("\n", rows)).getBytes(UTF_8);
 
       String whole = outcome(Records.local(file));
@@ -199,6 +207,27 @@ class SameRowsTest {
         options().addAllowed("totals"),
         "x|1",
         "Total|2");
+    assertSettled(
+        "a,b\nx,1\nz,2\n,3\n",
+        options(),
+        "--skip-prefix ',3'",
+        options().addSkipPrefixes(",3"),
+        "x|1",
+        "z|2");
+    assertSettled(
+        "a,b\n,EUR\nx,1\ny,2\n",
+        options(),
+        "--skip-prefix",
+        options().addSkipPrefixes(",EUR"),
+        "x|1",
+        "y|2");
+    assertSettled(
+        "a,b\n1,\"\n2,\"\n",
+        options(),
+        "--quotes none",
+        options().setQuoting(Quoting.UNQUOTED),
+        "1|\"",
+        "2|\"");
     assertSettled(
         "a,b\nx,1\nb,a\n",
         options(),

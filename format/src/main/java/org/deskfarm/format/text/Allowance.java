@@ -5,9 +5,9 @@ import org.deskfarm.format.wire.TextOptions;
 
 /** What has two readings, and is refused unless {@code --allow} names it. */
 public enum Allowance {
-  /** Rows of figures that are labelled as a total. */
+  /** Rows of figures that are labelled as a total, or have no label at all. */
   TOTALS,
-  /** Rows that look like a header, a rule under one, a count of rows or a comment. */
+  /** Rows that look like a header, a rule or units under one, a count of rows or a comment. */
   LOOKALIKES,
   /** Text that is valid UTF-8, though another encoding was named. */
   UTF8;

@@ -1,0 +1,111 @@
+package org.deskfarm.engine.input;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a file's first rows show of its columns, and so which rows don't belong among them. Every
+ * split has those rows, so all judge alike.
+ */
+final class UsualValues {
+  /** Fewer rows show nothing. */
+  private static final int LEAST_ROWS = 2;
+
+  /** A spreadsheet adds what it holds, and shows it rounded. */
+  private static final double ROUNDED_DOWN = 0.99;
+
+  private final List<List<String>> rows;
+  private final int width;
+
+  UsualValues(Header header) {
+    width = header.names().size();
+    rows = header.sample().stream().filter(row -> row.size() >= width).toList();
+  }
+
+  /** Whether the first row has no figure, but a word above a column of them, as units do. */
+  boolean startsWithUnits() {
+    if (rows.size() <= LEAST_ROWS || rows.getFirst().stream().anyMatch(HeaderCheck::isFigure)) {
+      return false;
+    }
+    List<List<String>> beneath = rows.subList(1, rows.size());
+    return columns()
+        .anyMatch(c -> !HeaderCheck.isNull(rows.getFirst().get(c)) && holdsFigures(beneath, c));
+  }
+
+  /** False if no row can be {@link #isBareTotal such a total}. */
+  boolean mayHaveBareTotals() {
+    return width > 1
+        && rows.size() >= LEAST_ROWS
+        && rows.stream().filter(row -> row.getFirst().isEmpty()).distinct().count() <= 1;
+  }
+
+  /**
+   * Figures alone, with no first value though the other rows have one, and a figure as large as
+   * theirs together.
+   */
+  boolean isBareTotal(List<String> values, String decimalMark) {
+    if (values.size() < width
+        || !values.stream().allMatch(value -> value.isEmpty() || HeaderCheck.isFigure(value))) {
+      return false;
+    }
+    List<List<String>> others = rows.stream().filter(row -> !row.equals(values)).toList();
+    for (int column = 1; column < width; column++) {
+      double sum = 0;
+      int terms = 0;
+      for (List<String> row : others) {
+        double term = amount(row.get(column), decimalMark);
+        sum += term;
+        terms += term > 0 ? 1 : 0;
+      }
+      if (terms >= LEAST_ROWS
+          && sum > 0
+          && amount(values.get(column), decimalMark) >= ROUNDED_DOWN * sum) {
+        return others.stream().noneMatch(row -> row.getFirst().isEmpty());
+      }
+    }
+    return false;
+  }
+
+  private static double amount(String written, String decimalMark) {
+    BigDecimal value = SpelledNumber.valueOf(written, decimalMark.isEmpty() ? "." : decimalMark);
+    return value == null ? 0 : value.doubleValue();
+  }
+
+  /**
+   * Whether each of these lines would be a whole row if quotes were text, with figures wherever the
+   * first rows have them. A note seldom fits so well.
+   *
+   * @param column of the quoted value, whose lines they are
+   */
+  boolean areWholeRows(List<String> lines, int column) {
+    boolean anyFigure = false;
+    for (int line = 0; line < lines.size(); line++) {
+      String[] values = lines.get(line).split(",", -1);
+      int first = line == 0 ? column : 0;
+      if (first + values.length != (line == lines.size() - 1 ? column + 1 : width)) {
+        return false;
+      }
+      for (int at = 0; at < values.length; at++) {
+        String value = values[at].strip();
+        if (holdsFigures(rows, first + at) && !HeaderCheck.isNull(value)) {
+          if (!HeaderCheck.isFigure(value)) {
+            return false;
+          }
+          anyFigure = true;
+        }
+      }
+    }
+    return anyFigure;
+  }
+
+  private IntStream columns() {
+    return IntStream.range(0, width);
+  }
+
+  private static boolean holdsFigures(List<List<String>> rows, int column) {
+    List<String> filled =
+        rows.stream().map(row -> row.get(column)).filter(v -> !HeaderCheck.isNull(v)).toList();
+    return !filled.isEmpty() && filled.stream().allMatch(HeaderCheck::isFigure);
+  }
+}
