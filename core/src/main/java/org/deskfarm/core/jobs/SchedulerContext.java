@@ -80,7 +80,7 @@ final class SchedulerContext {
   /** Shares the trunk out afresh. */
   void paceTrunk() {
     trunk.tick(now());
-    store.trunkCarries(trunk.bytesPerSecond());
+    store.trunkCarries(trunk.bytesPerSecond() / Trunk.PAYLOAD_SHARE);
     trunk.floors().forEach(floor -> sessionManager.allowTrunk(floor, trunk.allowance(floor)));
   }
 

@@ -62,12 +62,12 @@ final class RepairTargets {
   }
 
   /**
-   * A rescue, and any map output, stays on a floor that has a source. Other copies even out the
+   * A copy that is wanted {@code nearby}, and any map output, stays on a floor that has a source. Other copies even out the
    * floors, and one of them lies on a peer that stays by day. Of peers that are equally good, one
    * that is ready is taken.
    */
   @Nullable Member forCopy(
-      long id, boolean rescue, Predicate<Member> eligible, Predicate<Member> ready) {
+      long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
     boolean mapOutput = table.kind(id) == Kind.MAP_OUTPUT;
     var holders = new Spread(table.holders(id));
     var staying = new Spread(balance.staying(id, table.holders(id)));
@@ -75,7 +75,7 @@ final class RepairTargets {
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
     ToIntFunction<Peer> floorCost =
-        rescue || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : staying::onFloor;
+        nearby || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : staying::onFloor;
     return placer.choose(
         table.size(id),
         mapOutput && !present.isEmpty()

@@ -223,7 +223,8 @@ final class Repairer {
             && rescuedWhileMostlyAway >= MOSTLY_AWAY_BYTES_PER_PEER * members.reconciledCount())) {
       return Outcome.NOT_POSSIBLE;
     }
-    Member target = target(id, need, rescue);
+    // The trash needs no second floor, and its third copies would take the trunk from what does.
+    Member target = target(id, need, rescue || demand == Demand.TRASH);
     if (target == null) {
       underway.forgetFailures(id);
       return Outcome.NOT_POSSIBLE;
@@ -250,7 +251,7 @@ final class Repairer {
         != Health.Cover.BARE;
   }
 
-  private @Nullable Member target(long id, Need need, boolean rescue) {
+  private @Nullable Member target(long id, Need need, boolean nearby) {
     Predicate<Member> eligible = member -> mayTake(member, id, need);
     if (need == Need.MOVE) {
       eligible =
@@ -276,7 +277,7 @@ final class Repairer {
         // But of the floors that lack it alike, it goes to one whose link is free.
         ready = members.confined(staying) ? this::linkIsFree : _ -> true;
       }
-      return targets.forCopy(id, rescue, eligible, ready);
+      return targets.forCopy(id, nearby, eligible, ready);
     }
     Group group = requireNonNull(table.group(id));
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);

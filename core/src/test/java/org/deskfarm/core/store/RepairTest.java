@@ -159,6 +159,17 @@ class RepairTest {
   }
 
   @Test
+  void theTrashGetsItsThirdCopiesWithoutTheTrunk() {
+    List<FakePeer> low = office.peers.subList(0, 3);
+    List<Long> ids = office.publish("/risk", 100, _ -> low);
+    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/risk").setRecursive(true)));
+    low.getFirst().wipe();
+    low.getFirst().join();
+    office.run(20_000);
+    assertThat(ids).allSatisfy(id -> assertThat(office.holders(id)).extracting(FakePeer::floor).containsExactly("low", "low", "low"));
+  }
+
+  @Test
   void aFloorWithCrowdedDisksIsNotGivenBackWhatWasMovedOffIt() {
     for (FakePeer peer : office.peers) {
       peer.diskBytes = (peer.floor().equals("low") ? 200 : 40) * FakeOffice.CHUNK_BYTES;
