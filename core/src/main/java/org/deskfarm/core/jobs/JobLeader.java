@@ -123,7 +123,7 @@ public final class JobLeader implements SessionManager.Listener {
   }
 
   public void tick() {
-    context.paceTrunk();
+    context.paceTrunk(!jobs.running().isEmpty());
     scheduler.tick();
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
