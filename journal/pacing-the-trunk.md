@@ -23,7 +23,7 @@ A peer reports only its shortest one, and most witnesses must agree, so one slee
 
 **A wrong guess:** that floors are close. An audit gave the controller a steady 70 ms, as to another building. It took that for a queue, and since its memory of the
 link's best rate faded, it cut 18 Gb/s to 2 Mb/s in 15 minutes. It now subtracts the shortest round trip ever seen, and never goes below 60% of the best rate.
-The price is that a link which really becomes much slower is overrun until the leader changes. Letting the best rate fade only while senders want no more would
+A link that really becomes much slower is [found out by a trial](bugs/slowed_trunk_is_overrun.md). Letting the best rate fade only while senders want no more would
 have let a trickle of traffic beside someone else's queue set the speed, which is worse.
 
 ## Results

@@ -61,6 +61,7 @@ final class Trunk {
   private final Map<PeerInfo, Integer> farDelays = new LinkedHashMap<>();
   private final Map<PeerInfo, Integer> nearDelays = new LinkedHashMap<>();
 
+  private final SlowdownTrial trial = new SlowdownTrial();
   private double statedRate = Double.POSITIVE_INFINITY;
   private double measuredRate = Double.POSITIVE_INFINITY;
   private double recentRate;
@@ -134,10 +135,18 @@ final class Trunk {
     double delivered = bytes * 1000.0 / millis;
     recentRate += (delivered - recentRate) / (peakRate == 0 ? 1 : PEAK_WINDOWS);
     peakRate = Math.max(peakRate, recentRate);
-    // A link that has carried far more is not filled by this, whatever delays the round trips.
-    boolean queued = bytes >= FEWEST_BYTES && delivered >= LEAST_OF_PEAK * peakRate && queued();
-    queuedWindows = queued ? queuedWindows + 1 : 0;
-    if (queuedWindows
+    // A link that has carried far more is filled by this only if a trial shows it to have slowed.
+    boolean nearPeak = delivered >= LEAST_OF_PEAK * peakRate;
+    boolean queued = bytes >= FEWEST_BYTES && queued();
+    queuedWindows = queued && nearPeak ? queuedWindows + 1 : 0;
+    boolean onTrial = Double.isFinite(trial.limit());
+    if (trial.proves(onTrial ? queued() : queued && !nearPeak, heldBack, delivered)) {
+      log.info("The link between floors has slowed to about {} Mb/s", (long) trial.rate() / 125_000);
+      peakRate = trial.rate();
+      recentRate = peakRate;
+      measuredRate = PAYLOAD_SHARE * peakRate;
+      calmWindows = 0;
+    } else if (queuedWindows
         > (Double.isFinite(bytesPerSecond()) && Double.isInfinite(measuredRate)
             ? DOUBTED_WINDOWS
             : 0)) {
@@ -147,7 +156,7 @@ final class Trunk {
       double lowered = PAYLOAD_SHARE * Math.min(delivered, bytesPerSecond());
       measuredRate = Math.max(lowered, LEAST_OF_PEAK * peakRate);
       calmWindows = 0;
-    } else if (heldBack && measuredRate < statedRate) {
+    } else if (heldBack && !onTrial && measuredRate < statedRate) {
       calmWindows++;
       measuredRate *= 1 + GROWTH * calmWindows;
     }
@@ -177,7 +186,7 @@ final class Trunk {
 
   /** The most that each peer on this floor may send across in a second, or 0 for no limit. */
   long allowance(String floor) {
-    double left = bytesPerSecond();
+    double left = Math.min(bytesPerSecond(), trial.limit());
     if (Double.isInfinite(left)) {
       return 0;
     }

@@ -87,6 +87,44 @@ class TrunkTest {
     assertThat(trunk.bytesPerSecond()).isInfinite();
   }
 
+  @ParameterizedTest
+  @CsvSource({"100e6, 10e6", "100e6, 45e6", "1200e6, 12e6"})
+  void aLinkThatSlowsIsSoonNoLongerOverrunAndIsUsedAgainOnceItMends(double fast, double slow) {
+    window(10, 1, 5, 100_000, 0);
+    queuedWindowsOnALinkOf(fast, 30);
+    queuedWindowsOnALinkOf(slow, 30);
+    assertThat(trunk.bytesPerSecond()).isBetween(0.8 * slow, 1.1 * slow);
+    assertThat(queuedWindowsOnALinkOf(slow, 100)).isLessThan(30);
+    queuedWindowsOnALinkOf(fast, 60);
+    assertThat(trunk.bytesPerSecond()).isGreaterThan(0.8 * fast);
+  }
+
+  @Test
+  void aQueueThatIsNotOursSeldomHoldsATrickleBackAndNeverSetsTheSpeed() {
+    window(10, 1, 5, 20_000_000, 0);
+    int limited = 0;
+    for (int second = 0; second < 3_600; second++) {
+      boolean held = trunk.allowance("up") > 0;
+      limited += held ? 1 : 0;
+      // The others' traffic pauses now and then, whatever the peers do.
+      window(10, 1, second % 97 < 80 ? 400 : 5, held ? 50_000 : 100_000, held ? 900 : 0);
+    }
+    assertThat(trunk.bytesPerSecond()).isInfinite();
+    assertThat(limited).isLessThan(500);
+  }
+
+  /** Ten peers send all that they may. */
+  private int queuedWindowsOnALinkOf(double speed, int windows) {
+    int queued = 0;
+    for (int second = 0; second < windows; second++) {
+      long each = trunk.allowance("up");
+      boolean overrun = each == 0 || 10 * each > speed;
+      queued += overrun ? 1 : 0;
+      window(10, 1, overrun ? 400 : 5, overrun ? (long) speed / 10 : each, overrun ? 0 : 900);
+    }
+    return queued;
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "another building, 10, 1, 70, 1500000",
@@ -109,6 +147,7 @@ class TrunkTest {
             .setNearDelayMillis(nearDelay)
             .setFarDelayMillis(farDelay)
             .setReceivedBytes(bytes)
+            .setSentBytes(bytes)
             .setHeldMillis(heldMillis);
     for (int pc = 0; pc < peers; pc++) {
       trunk.reported(pc("up", pc), use.build());
