@@ -17,8 +17,12 @@ public interface LocalStore {
   /** The file of an object that is held here. It may be deleted at any time. */
   @Nullable Path find(long id);
 
-  /** To be kept open while a copy's file is read, so that a disk that hangs is found out. */
-  Use use(long id);
+  /**
+   * To be kept open while a copy's file is read, so that a disk that hangs is found out.
+   *
+   * @param failed is run, by another thread, if the copy proves unreadable meanwhile
+   */
+  Use use(long id, Runnable failed);
 
   List<Long> objects();
 

@@ -53,7 +53,7 @@ final class LocalTerm implements Summand {
   }
 
   private int read(SumBlock into, int length) throws IOException {
-    try (var _ = store.use(id)) {
+    try (var _ = store.use(id, () -> {})) {
       if (content == null) {
         content = open();
       }

@@ -48,7 +48,7 @@ final class PieceSender {
       return false;
     }
     boolean begun = false;
-    try (var _ = store.use(id);
+    try (var _ = store.use(id, () -> stream.abandon("its copy can't be read"));
         FileChannel file = FileChannel.open(path)) {
       ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
       if (!ranges.stream().allMatch(range -> exists(range, index))) {

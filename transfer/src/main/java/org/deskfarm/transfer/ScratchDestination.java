@@ -56,7 +56,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     if (local == null || held == null) {
       return Map.of();
     }
-    try (var _ = local.use(id)) {
+    try (var _ = local.use(id, () -> {})) {
       return extents(id, held, pieces);
     } catch (IOException e) {
       local.check(id);

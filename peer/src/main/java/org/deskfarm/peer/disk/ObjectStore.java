@@ -1,5 +1,6 @@
 package org.deskfarm.peer.disk;
 
+import java.util.Set;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -41,6 +42,7 @@ final class ObjectStore implements LocalStore {
   final SetAside aside = new SetAside();
   final Uses transfers = new Uses();
   final Readings readings;
+  private final Loans loans = new Loans();
 
   /** A second sync of a file succeeds without writing what the first could not. */
   private volatile boolean adoptedSyncFailed;
@@ -89,8 +91,8 @@ final class ObjectStore implements LocalStore {
   }
 
   @Override
-  public Use use(long id) {
-    return transfers.begin(id);
+  public Use use(long id, Runnable failed) {
+    return transfers.begin(id, failed);
   }
 
   @Override
@@ -206,6 +208,12 @@ final class ObjectStore implements LocalStore {
     unlinkUnlessHeld(ids, background);
   }
 
+  /** Until it is closed, none of these files that is still held is unlinked. */
+  Use lend(Set<Long> ids, ExecutorService background) {
+    loans.begin(ids);
+    return () -> unlinkUnlessHeld(loans.end(ids), background);
+  }
+
   /** For copies that were set aside. Any that has been found sound or replaced is spared. */
   void unlinkUnlessHeld(List<Long> ids, ExecutorService background) {
     if (ids.isEmpty()) {
@@ -226,7 +234,7 @@ final class ObjectStore implements LocalStore {
     locks.lock(id);
     try {
       discardSetAside(id);
-      if (!holdings.contains(id)) {
+      if (!holdings.contains(id) && !loans.putsOffUnlinking(id)) {
         folder.discard(folder.fileOf(id));
       }
     } finally {
@@ -292,6 +300,9 @@ final class ObjectStore implements LocalStore {
       return Condition.ABSENT;
     }
     Condition found = conditionFor(fault);
+    if (found == Condition.UNREADABLE) {
+      transfers.fail(id);
+    }
     log.warn(
         "This PC's copy of object {} {}, and is set aside for repair to replace: {}",
         ObjectIds.name(id),

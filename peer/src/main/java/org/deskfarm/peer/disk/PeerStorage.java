@@ -1,5 +1,11 @@
 package org.deskfarm.peer.disk;
 
+import java.io.File;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.transfer.LocalStore;
+import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,8 +193,24 @@ public final class PeerStorage implements Storage, Closeable {
   }
 
   /**
-   * Whether an extent lay in this peer's own copy, and that has been deleted or set aside since.
+   * Keeps the files of the extents that lie in this peer's own copies until it is closed, even if
+   * the copies are ordered deleted. Null if one of them has gone already.
    */
+  public LocalStore.@Nullable Use keepFilesOf(Stream<Extent> extents) {
+    String objects = folder.fileOf(0).getParent() + File.separator;
+    Set<Long> own =
+        extents
+            .filter(extent -> extent.getFile().startsWith(objects))
+            .map(Extent::getObject)
+            .collect(Collectors.toSet());
+    LocalStore.Use loan = store.lend(own, background);
+    if (own.stream().allMatch(holdings::contains)) {
+      return loan;
+    }
+    loan.close();
+    return null;
+  }
+
   public boolean hasGivenUp(Extent extent) {
     long id = extent.getObject();
     return !holdings.contains(id) && extent.getFile().equals(folder.fileOf(id).toString());

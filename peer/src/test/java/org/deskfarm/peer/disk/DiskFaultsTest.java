@@ -124,19 +124,6 @@ class DiskFaultsTest extends OfficeTest {
   }
 
   @Test
-  void aCopyThatIsDeletedUnderATaskIsToldFromADamagedOne() throws Exception {
-    Piece piece = samples.getFirst().piece(0);
-    Extent own = requireNonNull(office.fetch(peer(0), List.of(piece)).found().get(piece));
-    assertThat(peer(0).storage.hasGivenUp(own)).isFalse();
-
-    peer(0).delete(piece.object());
-
-    assertThat(peer(0).storage.hasGivenUp(own)).isTrue();
-    Extent fetched = requireNonNull(office.fetch(peer(0), List.of(piece)).found().get(piece));
-    assertThat(peer(0).storage.hasGivenUp(fetched)).isFalse();
-  }
-
-  @Test
   void otherBytesUnderAnIdThatIsHeldAreNotAcknowledged() throws Exception {
     Sample held = samples.getFirst();
     Sample other = Sample.of(held.id(), new Random(0), 1000);

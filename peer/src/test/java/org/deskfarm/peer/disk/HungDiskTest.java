@@ -100,16 +100,19 @@ class HungDiskTest extends OfficeTest {
   }
 
   @Test
-  void aReadThatHangsForAnotherPcIsFollowedUp() throws Exception {
+  void aReadThatHangsForAnotherPcIsFollowedUpAndEnded() throws Exception {
     Sample sample = samples.getFirst();
     peer(1).delete(first);
     peer(2).delete(first);
     Path file = ill.fileOf(first);
     Files.delete(file);
     assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
-    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> office.get(sample.piece(0))));
+    var get = new FutureTask<>(() -> office.get(sample.piece(0)));
+    Thread.ofPlatform().daemon().start(get);
     try {
-      roundsUntil(() -> ill.events.stream().anyMatch(event -> event.getDamaged() == first));
+      roundsUntil(get::isDone);
+      assertThat(get.get().missing()).containsExactly(first);
+      assertThat(ill.events).anyMatch(event -> event.getDamaged() == first);
     } finally {
       new RandomAccessFile(file.toFile(), "rw").close();
     }
