@@ -6,7 +6,7 @@ and the file was purged before the last check.
 **Cause.** A failed read counted as nothing.
 
 **Fix.** A read that finds no sound copy is a violation. The audit removes a file to the trash, and reads it under a
-private name before it purges it.
+private name before it purges it. Every other removal is a purge of the shared name, as before, just after a reading.
 
 **Test.** `HistoryTest.aLossIsCaughtThoughTheFileIsThenRemoved`, which fails with the fix taken out. The reading before
 a purge was shown only on a real cluster.

@@ -104,37 +104,53 @@ final class Clerk implements AutoCloseable {
         });
   }
 
-  /** Goes on to purge it, so that holders' deletes race with everything else. */
+  /**
+   * Purges it, so that holders' deletes race with everything else: in turn at once, and by way of the
+   * trash. A purge would hide a loss for good, so either way it is read first.
+   */
   void remove(int shelf, String name) throws InterruptedException {
+    boolean purge = removals++ % 2 == 0 && get(shelf, name).isDefinite();
     Answer answer =
         record(
             shelf,
             new Call.Remove(name),
             () -> {
-              cluster.names().remove(path(shelf, name), true, false);
+              cluster.names().remove(path(shelf, name), true, purge);
               return Answer.DONE;
             });
-    if (answer.equals(Answer.DONE)) {
+    if (!purge && answer.equals(Answer.DONE)) {
       readAndPurge(path(shelf, name));
     }
   }
 
-  /** A purge would hide a loss for good, so it comes after a last reading under a private name. */
+  /** Under a private name, so that nothing can change between the two. */
   private void readAndPurge(String removed) throws InterruptedException {
-    String own = setting.root + "/removed-" + number + "-" + removals++;
+    String own = setting.root + "/removed-" + number + "-" + removals;
     try {
       cluster.names().restore(removed, own);
-      try {
-        cluster.store().cat(List.of(own), OutputStream.nullOutputStream());
-      } catch (IOException e) {
-        if (Answer.failed(e).kind() == Answer.Kind.WRONG) {
-          history.complaints.add(
-              "promise 1: what was at " + removed + " is lost: " + e.getMessage());
-        }
-      }
-      cluster.names().remove(own, true, true);
     } catch (Unreachable | Refused _) {
+      // Another clerk may have been first. What is left goes at the end of the run.
+      return;
+    }
+    try {
+      requireNotLost(own, removed);
+      cluster.names().remove(own, true, true);
+    } catch (Refused refused) {
+      if (refused.reason() != Refusal.Reason.UNAVAILABLE) {
+        history.complaints.add("the purge of " + own + " was refused: " + refused.getMessage());
+      }
+    } catch (Unreachable _) {
       // It goes with everything else at the end of the run.
+    }
+  }
+
+  private void requireNotLost(String path, String was) throws InterruptedException {
+    try {
+      cluster.store().cat(List.of(path), OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      if (Answer.failed(e).kind() == Answer.Kind.WRONG) {
+        history.complaints.add("promise 1: what was at " + was + " is lost: " + e.getMessage());
+      }
     }
   }
 
