@@ -20,20 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code put --replace} and {@code fsck} may take on trust: nothing that wasn't read. */
-class CopiesIT {
-  @TempDir static Path folder;
-  private static Farm farm;
-
-  @BeforeAll
-  static void start() throws Exception {
-    farm = Farm.start(folder, 3);
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    farm.close();
-  }
-
+class CopiesIT extends OnOneFarm {
   @Test
   void aChangedFileWithTheSameCrcIsReplaced() throws Exception {
     Samples.text(folder.resolve("ledger/a"), "the same");

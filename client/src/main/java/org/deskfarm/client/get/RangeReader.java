@@ -37,7 +37,7 @@ public final class RangeReader implements AutoCloseable {
   /** What a cached chunk costs beside its bytes. */
   private static final int OVERHEAD_BYTES = 1024;
 
-  private final Transfers transfers;
+  private final Decoder decoder;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
           THREADS, Thread.ofPlatform().name("read-", 0).daemon().factory());
@@ -55,8 +55,17 @@ public final class RangeReader implements AutoCloseable {
     OutputStream open() throws IOException;
   }
 
+  /** Fetches a chunk, and gives its bytes once they have been checked. */
+  interface Decoder {
+    byte[] decode(NamedFile file, Chunk chunk) throws IOException, InterruptedException;
+  }
+
   public RangeReader(Transfers transfers) {
-    this.transfers = transfers;
+    this((file, chunk) -> decode(file, chunk, transfers));
+  }
+
+  RangeReader(Decoder decoder) {
+    this.decoder = decoder;
   }
 
   /** Writes the bytes from {@code from} up to {@code to}, each only after it has been checked. */
@@ -126,7 +135,7 @@ public final class RangeReader implements AutoCloseable {
     // A chunk that was read ahead may have failed while its holders were away.
     if (bytes == null || bytes.state() == Future.State.FAILED) {
       forget(chunk);
-      bytes = threads.submit(() -> decode(file, chunk));
+      bytes = threads.submit(() -> decoder.decode(file, chunk));
       cache.put(chunk, bytes);
       cachedBytes += chunk.getLength() + OVERHEAD_BYTES;
       while (cachedBytes > BUDGET && cache.size() > 1) {
@@ -151,7 +160,7 @@ public final class RangeReader implements AutoCloseable {
     }
   }
 
-  private byte[] decode(NamedFile file, Chunk chunk) throws IOException, InterruptedException {
+  private static byte[] decode(NamedFile file, Chunk chunk, Transfers transfers) throws IOException, InterruptedException {
     Batch batch = Batch.of(file, chunk);
     var filled = new Filled(chunk.getLength());
     batch.fetch(transfers).unseal(batch.parts().getFirst(), filled);
