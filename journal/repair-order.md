@@ -113,7 +113,7 @@ repair, and gets no parity. `fsck` doesn't wait for an extra copy that only such
 `repair_bytes` in `status` counts copies and rebuilds that made up for an absence or a loss. It
 leaves out parity, extra copies and moves.
 
-## Still too slow for one seed
+## Too slow for one seed
 
 Of 10,336 seeds at `394bbb5`, in all four ranges, one failed: 2,000,542. Repair was still copying and building parity when its 120 s ended, with 84 of 150 objects
-not yet fully protected. Nothing was lost. It has not been fixed.
+not yet fully protected. Nothing was lost. [The cause was the trash](bugs/repair_unfinished_on_narrow_trunk.md).

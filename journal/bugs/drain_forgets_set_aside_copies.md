@@ -12,4 +12,4 @@
 
 **Cost.** Such a drain also waits for files that the PC never held.
 
-**On the way.** A PC that set aside some of its copies and was then switched off is still judged by the rest alone.
+**On the way.** A PC that set aside some of its copies and was then switched off was still judged by the rest alone: [the next bug](drain_forgets_set_aside_on_restart.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Emptying the trash of a name that isn't ASCII waits for one more commit.
 
-**On the way.** The test first removed the files under the typed name too. That showed that `rm` doesn't find a stored name that mixes both kinds of accent unless it is typed just so. This is still the case.
+**On the way.** The test first removed the files under the typed name too. That showed that `rm` doesn't find a stored name that mixes both kinds of accent unless it is typed just so. That is [fixed too](mixed_accents_not_found.md).

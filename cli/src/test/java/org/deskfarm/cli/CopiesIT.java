@@ -14,10 +14,7 @@ import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
 import org.deskfarm.client.Cluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code put --replace} and {@code fsck} may take on trust: nothing that wasn't read. */
 class CopiesIT extends OnOneFarm {

@@ -160,7 +160,8 @@ public final class RangeReader implements AutoCloseable {
     }
   }
 
-  private static byte[] decode(NamedFile file, Chunk chunk, Transfers transfers) throws IOException, InterruptedException {
+  private static byte[] decode(NamedFile file, Chunk chunk, Transfers transfers)
+      throws IOException, InterruptedException {
     Batch batch = Batch.of(file, chunk);
     var filled = new Filled(chunk.getLength());
     batch.fetch(transfers).unseal(batch.parts().getFirst(), filled);

@@ -2,8 +2,8 @@ package org.deskfarm.core.jobs;
 
 /**
  * Tells a trunk that has become much slower from a queue that others make, when there is a queue
- * though far less is delivered than before. Senders are held to half for a few windows. If that ends
- * the queue twice running, it was theirs.
+ * though far less is delivered than before. Senders are held to half for a few windows. If that
+ * ends the queue twice running, it was theirs.
  */
 final class SlowdownTrial {
   private static final int FIRST_WAIT_WINDOWS = 12;

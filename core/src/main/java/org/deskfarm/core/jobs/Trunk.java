@@ -141,7 +141,8 @@ final class Trunk {
     queuedWindows = queued && nearPeak ? queuedWindows + 1 : 0;
     boolean onTrial = Double.isFinite(trial.limit());
     if (trial.proves(onTrial ? queued() : queued && !nearPeak, heldBack, delivered)) {
-      log.info("The link between floors has slowed to about {} Mb/s", (long) trial.rate() / 125_000);
+      log.info(
+          "The link between floors has slowed to about {} Mb/s", (long) trial.rate() / 125_000);
       peakRate = trial.rate();
       recentRate = peakRate;
       measuredRate = PAYLOAD_SHARE * peakRate;

@@ -62,9 +62,9 @@ final class RepairTargets {
   }
 
   /**
-   * A copy that is wanted {@code nearby}, and any map output, stays on a floor that has a source. Other copies even out the
-   * floors, and one of them lies on a peer that stays by day. Of peers that are equally good, one
-   * that is ready is taken.
+   * A copy that is wanted {@code nearby}, and any map output, stays on a floor that has a source.
+   * Other copies even out the floors, and one of them lies on a peer that stays by day. Of peers
+   * that are equally good, one that is ready is taken.
    */
   @Nullable Member forCopy(
       long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {

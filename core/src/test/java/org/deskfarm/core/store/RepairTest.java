@@ -162,11 +162,18 @@ class RepairTest {
   void theTrashGetsItsThirdCopiesWithoutTheTrunk() {
     List<FakePeer> low = office.peers.subList(0, 3);
     List<Long> ids = office.publish("/risk", 100, _ -> low);
-    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/risk").setRecursive(true)));
+    office.ask(
+        StoreRequest.newBuilder()
+            .setRemove(Remove.newBuilder().setPath("/risk").setRecursive(true)));
     low.getFirst().wipe();
     low.getFirst().join();
     office.run(20_000);
-    assertThat(ids).allSatisfy(id -> assertThat(office.holders(id)).extracting(FakePeer::floor).containsExactly("low", "low", "low"));
+    assertThat(ids)
+        .allSatisfy(
+            id ->
+                assertThat(office.holders(id))
+                    .extracting(FakePeer::floor)
+                    .containsExactly("low", "low", "low"));
   }
 
   @Test

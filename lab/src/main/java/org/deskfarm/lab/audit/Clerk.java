@@ -105,8 +105,8 @@ final class Clerk implements AutoCloseable {
   }
 
   /**
-   * Purges it, so that holders' deletes race with everything else: in turn at once, and by way of the
-   * trash. A purge would hide a loss for good, so either way it is read first.
+   * Purges it, so that holders' deletes race with everything else: in turn at once, and by way of
+   * the trash. A purge would hide a loss for good, so either way it is read first.
    */
   void remove(int shelf, String name) throws InterruptedException {
     boolean purge = removals++ % 2 == 0 && get(shelf, name).isDefinite();

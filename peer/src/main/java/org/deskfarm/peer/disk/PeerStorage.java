@@ -1,20 +1,18 @@
 package org.deskfarm.peer.disk;
 
-import java.io.File;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.deskfarm.transfer.LocalStore;
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Contact;
@@ -26,8 +24,10 @@ import org.deskfarm.format.wire.TrunkUse;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Streams;
 import org.deskfarm.transfer.Holders;
+import org.deskfarm.transfer.LocalStore;
 import org.deskfarm.transfer.TransferServer;
 import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A peer's part in the store: it keeps objects in a folder, serves them, scrubs them and carries

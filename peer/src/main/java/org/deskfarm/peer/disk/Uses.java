@@ -1,7 +1,7 @@
 package org.deskfarm.peer.disk;
 
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import org.deskfarm.transfer.LocalStore;

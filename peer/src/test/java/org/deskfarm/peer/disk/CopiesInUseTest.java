@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.util.List;
-import java.util.stream.Stream;
 import org.deskfarm.format.wire.DeleteObjects;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.StoreOrder;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Random;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.DeleteObjects;
-import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;

@@ -7,8 +7,6 @@ import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class NarrowTrunkRepairTest {
