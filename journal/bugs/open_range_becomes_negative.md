@@ -10,6 +10,6 @@
 
 **Test.** `SameRowsTest.anOpenRangeIsNoAmount`.
 
-**Cost.** A ledger of whole amounts with their minus behind needs the option, if a script or `get --table` reads it under `--decimal-mark`.
+**Cost.** A ledger of whole amounts with their minus behind needs the option, if a script or `get --table` reads it under `--decimal-mark`. A job can give it only from feature level 2.
 
 **On the way.** Leaving such values as written would hand `1500-` to awk, which reads 1500. Refusing only when a later closed range contradicts the guess misses a column of open ranges.

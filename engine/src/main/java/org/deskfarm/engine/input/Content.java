@@ -53,18 +53,19 @@ record Content(
     if (head != null && !span.startsFile()) {
       return new Content(
           toUtf8(stored, charset, isCertain(options, storedHead)),
-          withoutMark(head),
+          withoutMark(head, options),
           0,
           charset,
           () -> verbatim);
     }
     InputStream text = decode(stored, span.wholeFile(), options, MOST_LAYERS);
     byte[] start = text.readNBytes(Head.LOOKAHEAD);
-    var readAhead = new ByteArrayInputStream(start, markLength(start), start.length);
+    int mark = droppedMark(start, options);
+    var readAhead = new ByteArrayInputStream(start, mark, start.length);
     return new Content(
         new SequenceInputStream(readAhead, text),
-        withoutMark(head != null ? head : Head.of(start, start.length)),
-        markLength(start),
+        withoutMark(head != null ? head : Head.of(start, start.length), options),
+        mark,
         markLength(start) > 0 ? UTF_8 : charset,
         () -> verbatim && readAhead.available() == 0);
   }
@@ -141,8 +142,13 @@ record Content(
             .formatted(charset));
   }
 
-  private static byte[] withoutMark(byte[] head) {
-    return Arrays.copyOfRange(head, markLength(head), head.length);
+  private static byte[] withoutMark(byte[] head, TextOptions options) {
+    return Arrays.copyOfRange(head, droppedMark(head, options), head.length);
+  }
+
+  /** In a job's output it belongs to a value, which only happens to come first in its part. */
+  private static int droppedMark(byte[] start, TextOptions options) {
+    return options.hasOutput() ? 0 : markLength(start);
   }
 
   private static int markLength(byte[] start) {

@@ -11,6 +11,8 @@ import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,19 @@ class HeadersTest {
   void aTitleIsRefused(String title) {
     assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", title + "\nid,paid\n1,10\n")))
         .hasMessageContainingAll("title", "--skip-rows");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "first_row_of_words_taken_for_header",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Under `--csv`, a file of words alone that has no header loses its first row, unless"
+              + " `--columns` is given.",
+      failsWith = "Expecting code to raise a throwable")
+  void aFirstRowThatNothingShowsToBeAHeaderIsRefused() {
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", "al,bath\nbo,york\ncy,hull\n")))
+        .hasMessageContaining("--columns");
   }
 
   @Test

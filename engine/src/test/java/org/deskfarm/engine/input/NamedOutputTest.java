@@ -151,6 +151,11 @@ class NamedOutputTest {
   }
 
   @Test
+  void aValueKeepsAByteOrderMarkInAnyRow() throws IOException {
+    assertThat(read(2, "\uFEFFa\t1", "\uFEFFa\t2")).containsExactly("\uFEFFa|1", "\uFEFFa|2");
+  }
+
+  @Test
   void lastTabsAloneDoNotOutweighSemicolons() {
     assertThatThrownBy(() -> read(2, "a;1\t", "b;2\t")).hasMessageContaining("--delimiter ';'");
   }
