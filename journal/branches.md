@@ -36,7 +36,6 @@ The simulator of the whole office still restores one seat at a time, and never r
 
 ## What is left
 
-- An image of a whole disk is the original, as far as a process can tell, and so is any copy on Windows. If nobody who has or saw a commit is on, what runs is an office in which it never happened.
+- A PC that is put back to an image of its whole disk [can't tell](bugs/seats_from_disk_images_answer_without_put.md). [The bookmark](bookmark.md) has since closed most other ways.
 - A peer saves what it has seen a second later. If the power fails first, its log is set aside and cut back, without stopping the other history.
-- A founder that stops between the confirmation and its first announcement brings the epoch with it when it returns. The command says that the outcome is unknown, and the other logs are set aside. Dropping such an epoch at the next start would not do: its log may by then be the only catalogue.
-- `status` doesn't report a fork. Clients of the other branch are refused, and `admin recover` lists both.
+- `status` reports a fork only to a profile that finds no leader of its own history. `admin recover` lists both.

@@ -36,5 +36,5 @@ narrow that: a log is readmitted only at the address where it joined, and a runn
 the leader says that another process speaks for it. What remains is a clone with the same configured address
 whose original wakes in a partition that keeps it from the leader.
 
-A seat that restarts at a new address still leaves and joins, and so still has the old window. Readmitting it
-there would drop the first of the two guards, and a clone nearly always has another address, so we left it.
+A log that [its PC's bookmark](bookmark.md) vouches for is no clone's, and is now readmitted at any address. Any other still
+leaves and joins there, and so still has the old window.

@@ -109,8 +109,8 @@ public final class Rescue implements AutoCloseable {
       case UNKNOWN ->
           throw new Unreachable(
               peer
-                  + " was told to begin the new epoch, and may have. Run this again before you"
-                  + " switch on old seats");
+                  + " was told to begin the new epoch, and was not heard to. Unless another PC"
+                  + " heard it, nothing was changed; run this again");
     }
   }
 

@@ -27,6 +27,7 @@ import org.deskfarm.net.Renewal;
 import org.deskfarm.net.Transport;
 import org.deskfarm.peer.PolicyFollower.Allowances;
 import org.deskfarm.peer.disk.PeerStorage;
+import org.deskfarm.peer.seat.Bookmark;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
 import org.deskfarm.peer.tasks.PieceMemory;
@@ -77,7 +78,12 @@ public final class Peer implements Closeable {
     ClusterMark.leave(folder, credentials);
     transport.rememberRevocations(folder.resolve("revocations"));
     memory = new DirectoryFile(folder.resolve(DIRECTORY), credentials);
-    seatFiles = new SeatFiles(folder.resolve(SEAT), loop, config.founder());
+    seatFiles =
+        new SeatFiles(
+            folder.resolve(SEAT),
+            Bookmark.of(credentials.cluster(), config.name()),
+            loop,
+            config.founder());
     Optional<Launcher> launcher = Confinement.of(folder);
     if (launcher.isEmpty()) {
       log.warn(Confinement.UNAVAILABLE);
@@ -180,6 +186,9 @@ public final class Peer implements Closeable {
       loop.execute(() -> running.leave(given::countDown));
       workers.close();
       var _ = given.await(1, TimeUnit.SECONDS);
+      var rested = new CountDownLatch(1);
+      seatFiles.rest(rested::countDown);
+      var _ = rested.await(200, TimeUnit.MILLISECONDS);
     }
   }
 

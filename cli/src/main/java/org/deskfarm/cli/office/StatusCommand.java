@@ -39,7 +39,7 @@ public final class StatusCommand extends Subcommand implements Callable<Integer>
       } catch (Unreachable e) {
         QuorumStatus roll = cluster.rollCall();
         format.print(terminal(), () -> StatusJson.of(roll), () -> StatusText.of(roll));
-        if (roll.missing().size() == roll.seats().size()) {
+        if (roll.missing().size() == roll.seats().size() && roll.reasons().isEmpty()) {
           throw e;
         }
       }

@@ -45,6 +45,9 @@ public final class StatusJson {
     json.add("leader", null);
     json.add("seats", JsonOption.strings(roll.seats()));
     json.add("missing_seats", JsonOption.strings(roll.missing()));
+    var reasons = new JsonObject();
+    roll.reasons().forEach(reasons::addProperty);
+    json.add("not_voting", reasons);
     json.add("repair_bytes", null);
     return json;
   }

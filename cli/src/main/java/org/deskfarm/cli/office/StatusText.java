@@ -100,6 +100,7 @@ final class StatusText {
     table.row("leader", "none");
     table.row("seats", names(roll.seats()));
     table.row("missing seats", names(roll.missing()));
+    roll.reasons().forEach((peer, why) -> table.row("peer " + peer, "runs, but " + why));
     int needed = roll.seats().size() / 2 + 1;
     return table
         + "no quorum: files and jobs wait until "

@@ -37,7 +37,6 @@ final class Consensus {
   private static final int LOYALTY_SECONDS = 3_600;
 
   private final Loop loop;
-  private final SeatCharter charter;
   private final Machine machine;
   private final Journal journal;
   private final Outbox outbox;
@@ -62,7 +61,6 @@ final class Consensus {
     this.loop = loop;
     this.machine = machine;
     this.changed = changed;
-    charter = stored.charter();
     journal = new Journal(loop, disk, machine.fuse, stored);
     outbox = new Outbox(journal, machine.fuse, sender, this::lastIndex);
     InstantSource clock = () -> Instant.ofEpochMilli(clockMillis);
@@ -127,7 +125,8 @@ final class Consensus {
   }
 
   Position end() {
-    return Positions.of(charter.getEpoch(), state.log().lastLogOrSnapshotTerm(), lastIndex());
+    return Positions.of(
+        journal.charter().getEpoch(), state.log().lastLogOrSnapshotTerm(), lastIndex());
   }
 
   long commitIndex() {
@@ -152,12 +151,16 @@ final class Consensus {
   }
 
   StoredSeat stored() {
-    return RaftModels.store(charter, state);
+    return RaftModels.store(journal.charter(), state);
+  }
+
+  void amend(SeatCharter charter) {
+    journal.amend(charter);
   }
 
   /** While leading: the last entry that a member is known to have on its disk. */
   long acknowledged(Member member) {
-    if (leading() && member.equals(charter.getMember())) {
+    if (leading() && member.equals(journal.charter().getMember())) {
       return state.leaderState().flushedLogIndex();
     }
     FollowerState follower = follower(member);

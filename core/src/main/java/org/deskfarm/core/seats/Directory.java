@@ -70,6 +70,9 @@ public final class Directory implements Network.Receiver {
   /** The last peer that claimed to lead a history which lacks {@link #seen}. */
   private @Nullable Contact stray;
 
+  /** What this process knew before the epoch that it is trying out. */
+  private @Nullable Seating beforeTrial;
+
   /** {@code seeds} are configured peers. Their addresses are tried before remembered ones. */
   public Directory(Loop loop, Network network, Memory memory, List<Contact> seeds) {
     this.loop = loop;
@@ -130,6 +133,7 @@ public final class Directory implements Network.Receiver {
         .addAllPeers(addresses.all())
         .setSeen(seen)
         .clearSeated()
+        .clearAbstention()
         .clearElectorate()
         .build();
   }
@@ -194,8 +198,10 @@ public final class Directory implements Network.Receiver {
     addresses.answered(sender);
     switch (message.getKindCase()) {
       case SEATING -> {
+        rollCalls.forEach(
+            sheet ->
+                sheet.answered(sender, message.getSeating(), forkedFrom(message.getSeating())));
         if (message.getSeating().getSeated()) {
-          rollCalls.forEach(sheet -> sheet.answered(sender, message.getSeating().getElectorate()));
           search.seatAnswered();
         }
         learn(sender, message.getSeating());
@@ -251,6 +257,34 @@ public final class Directory implements Network.Receiver {
     addresses.pin(self);
   }
 
+  /** What is learned from now on is not saved, until the trial is kept. */
+  void beginTrial() {
+    beforeTrial = beforeTrial == null ? seating() : beforeTrial;
+  }
+
+  void keepTrial() {
+    if (beforeTrial != null) {
+      beforeTrial = null;
+      save();
+    }
+  }
+
+  void undoTrial() {
+    if (beforeTrial != null) {
+      seating = beforeTrial;
+      seen = seating.getSeen();
+      rumoured = seen;
+      beforeTrial = null;
+      addresses.neverForget(seating);
+      suspect();
+    }
+  }
+
+  /** Asks a few peers who leads, even if that is known. */
+  void askAround() {
+    search.askEveryone();
+  }
+
   AddressBook addresses() {
     return addresses;
   }
@@ -293,7 +327,9 @@ public final class Directory implements Network.Receiver {
     if (Positions.before(seen, position)
         && (forsakenReign == 0 || position.getReign() != forsakenReign)) {
       seen = position;
-      memory.save(saved.toBuilder().setSeen(seen).build());
+      if (beforeTrial == null) {
+        memory.save(saved.toBuilder().setSeen(seen).build());
+      }
     }
   }
 
@@ -386,13 +422,16 @@ public final class Directory implements Network.Receiver {
   }
 
   private void save() {
-    saved = seating();
-    memory.save(saved);
+    if (beforeTrial == null) {
+      saved = seating();
+      memory.save(saved);
+    }
   }
 
   void ask(Contact peer) {
     var asked =
         question.toBuilder()
+            .setEpoch(epoch())
             .setUnreachableTerm(!trusted && seating.hasLeader() ? seating.getTerm() : 0);
     network.to(peer).send(Message.newBuilder().setWhoLeads(asked).build());
   }

@@ -25,8 +25,8 @@ final class Journal implements RaftStore {
   private final Loop loop;
   private final SeatDisk disk;
   private final Fuse fuse;
-  private final SeatCharter charter;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private SeatCharter charter;
   private long written;
   private long synced;
   private long snapshotIndex;
@@ -56,6 +56,16 @@ final class Journal implements RaftStore {
         disk.compact(records);
       }
     }
+  }
+
+  SeatCharter charter() {
+    return charter;
+  }
+
+  /** The member and the epoch must stay the same. */
+  void amend(SeatCharter amended) {
+    charter = amended;
+    append(() -> SeatRecord.newBuilder().setCharter(amended));
   }
 
   /** Runs the action once everything written so far is durable: at once, if it already is. */

@@ -93,7 +93,8 @@ final class MembershipManager {
     reachability = new Reachability(loop);
     self = charter.getMember();
     term = consensus.term();
-    lineage = consensus.stored().lineage();
+    StoredSeat log = consensus.stored();
+    lineage = log.lineage();
     audit = new StateAudit(loop, consensus, digests, self);
     followers = new FollowerProgress(loop, consensus, directory);
     readmissions = new Readmissions(consensus, raftTransport);
@@ -104,7 +105,9 @@ final class MembershipManager {
             .setLineage(lineage)
             .setSize(directory.size())
             .setLeader(raftTransport.contact())
-            .addAllKeepers(directory.published().getKeepersList())
+            .addAllKeepers(
+                // The last leader's keepers must not hear of a lone epoch by losing their copies.
+                log.charter().hasOrigin() ? List.of() : directory.published().getKeepersList())
             .build();
     tidyAt = loop.now() + TIDY_MILLIS;
     beatAt = loop.now();

@@ -3,22 +3,39 @@ package org.deskfarm.core.seats;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Seating;
 
-/** The seats of which a leader needs a majority, and those of them that can't vote now. */
-public record QuorumStatus(List<String> seats, List<String> missing) {
-  /** The answers so far, from peers that have a sound log. */
+/**
+ * The seats of which a leader needs a majority, and those of them that can't vote now.
+ *
+ * @param reasons for each peer that runs and has a log, but doesn't help to make a majority, why
+ */
+public record QuorumStatus(
+    List<String> seats, List<String> missing, SortedMap<String, String> reasons) {
+  private static final String FORKED =
+      "it follows another history than this profile has seen, as after a restore from backups."
+          + " Switch on every seat, and if that does not help, run `deskfarm admin recover`";
+
+  /** The answers so far. */
   static final class Sheet {
     private final Set<String> seated = new HashSet<>();
+    private final SortedMap<String, String> reasons = new TreeMap<>();
     private Electorate newest = Electorate.getDefaultInstance();
 
-    void answered(String peer, Electorate electorate) {
-      seated.add(peer);
-      if (Positions.before(newest.getEnd(), electorate.getEnd())) {
-        newest = electorate;
+    void answered(String peer, Seating answer, boolean forked) {
+      if (!answer.getAbstention().isEmpty()) {
+        reasons.put(peer, answer.getAbstention());
+      } else if (answer.getSeated()) {
+        seated.add(peer);
+        reasons.compute(peer, (_, _) -> forked ? FORKED : null);
+      }
+      if (Positions.before(newest.getEnd(), answer.getElectorate().getEnd())) {
+        newest = answer.getElectorate();
       }
     }
 
@@ -32,7 +49,7 @@ public record QuorumStatus(List<String> seats, List<String> missing) {
               ? published.getSeatsList().stream().map(Contact::getName).toList()
               : List.copyOf(newest.getVotersList());
       return new QuorumStatus(
-          seats, seats.stream().filter(seat -> !seated.contains(seat)).toList());
+          seats, seats.stream().filter(seat -> !seated.contains(seat)).toList(), reasons);
     }
   }
 }

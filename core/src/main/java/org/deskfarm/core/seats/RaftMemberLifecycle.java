@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
@@ -55,9 +56,14 @@ final class RaftMemberLifecycle {
 
   private @Nullable StoredSeat dormant;
   private @Nullable Seat seat;
-  private boolean untrustworthy;
+  private @Nullable LoneEpoch lone;
+
+  /** Why the log will never vote again. */
+  private @Nullable String distrust;
+
   private boolean damaged;
   private boolean copied;
+  private boolean original;
   private boolean frozen;
   private boolean erasing;
   private long fatalEntry;
@@ -87,21 +93,18 @@ final class RaftMemberLifecycle {
     dormant = StoredSeat.read(contents.records());
     damaged = contents.condition() == SeatDisk.Condition.DAMAGED;
     copied = contents.condition() == SeatDisk.Condition.COPIED;
-    untrustworthy = damaged;
-    if (untrustworthy) {
-      LOG.warn("This seat's log is damaged. It will not vote until it has joined again.");
+    original = contents.condition() == SeatDisk.Condition.LATEST;
+    if (damaged) {
+      distrust("its log is damaged");
     }
     fatalEntry = disk.fatalEntry();
     if (fatalEntry != 0) {
-      untrustworthy = true;
-      LOG.warn(
-          "Entry {} of this seat's log has stopped it twice, so this time it takes no seat. If the"
-              + " office has no leader, see 'deskfarm admin recover'.",
-          fatalEntry);
+      distrust("entry " + fatalEntry + " of its log has stopped it twice");
     }
     if (dormant != null) {
       charter = dormant.charter();
-      if (!untrustworthy) {
+      lone = loneEpochOf(charter);
+      if (distrust == null) {
         doubt.begin(dormant);
       }
       if (copied) {
@@ -114,7 +117,7 @@ final class RaftMemberLifecycle {
       retireIfStray();
       inquire();
     } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
-      found(1, ports.replicas().get().snapshot());
+      begin(StoredSeat.founding(1, nextMember, ports.replicas().get().snapshot()));
     }
   }
 
@@ -124,7 +127,17 @@ final class RaftMemberLifecycle {
 
   /** Whether the peer has a log that votes, or will if it is needed. */
   boolean seated() {
-    return charter != null && !untrustworthy && doubt.mayWake();
+    return charter != null && distrust == null && doubt.mayWake() && !unheardOf();
+  }
+
+  /** Why a peer that has a log is not {@link #seated}. Otherwise empty. */
+  String abstention() {
+    if (distrust != null) {
+      return distrust + ". It votes again once it has a leader, or after `deskfarm admin recover`";
+    } else if (unheardOf()) {
+      return "nobody has heard of the recovery that it began. Run `deskfarm admin recover` again";
+    }
+    return charter == null || doubt.mayWake() ? "" : doubt.reason();
   }
 
   /** Only while {@link #seated}. */
@@ -134,7 +147,11 @@ final class RaftMemberLifecycle {
     return electorate.build();
   }
 
+  /** A {@link LoneEpoch} that doesn't run passes for its origin's. */
   long epoch() {
+    if (lone != null && seat == null) {
+      return lone.origin().getPosition().getEpoch();
+    }
     return charter == null ? 0 : charter.getEpoch();
   }
 
@@ -169,8 +186,38 @@ final class RaftMemberLifecycle {
   }
 
   /** Begins a new history from this state, as its only member. */
-  void found(long epoch, List<ByteString> state) {
-    begin(StoredSeat.founding(epoch, nextMember, state));
+  void found(long epoch, List<ByteString> state, CopyHead origin) {
+    begin(StoredSeat.founding(epoch, nextMember, state).madeFrom(origin));
+    requireNonNull(lone).ordered();
+  }
+
+  @Nullable LoneEpoch lone() {
+    return lone;
+  }
+
+  /** Whether the log is of a {@link LoneEpoch} that may not run. */
+  boolean unheardOf() {
+    return lone != null && !lone.mayRun();
+  }
+
+  void suspendIfUnheardOf() {
+    if (seat != null && unheardOf()) {
+      LOG.warn("No other PC has joined the epoch that this peer founded, so it stops leading it");
+      stopSeat(seat);
+    }
+  }
+
+  /** Another PC joins the running epoch, or a client changes it. */
+  void establish() {
+    if (lone != null) {
+      lone = null;
+      requireNonNull(seat).establish();
+      directory.keepTrial();
+    }
+  }
+
+  private @Nullable LoneEpoch loneEpochOf(SeatCharter own) {
+    return own.hasOrigin() ? new LoneEpoch(loop, own.getEpoch(), own.getOrigin()) : null;
   }
 
   void leave(Runnable done) {
@@ -203,9 +250,8 @@ final class RaftMemberLifecycle {
     if (ours && !heeds(link, message)) {
       return;
     }
-    if (ours && message.hasBeat() && !untrustworthy && hasForgotten(message)) {
-      LOG.warn("This seat's log is an old copy. It will not vote until it has joined again.");
-      retire();
+    if (ours && message.hasBeat() && distrust == null && hasForgotten(message)) {
+      retire("its log is an old copy");
     }
     if (message.hasInvitation()) {
       invited(link, message);
@@ -240,7 +286,7 @@ final class RaftMemberLifecycle {
       directory.tell(link);
       return false;
     }
-    if ((removal || !untrustworthy) && branch.submitTo(message)) {
+    if ((removal || distrust == null) && branch.submitTo(message)) {
       disk.setAside(log().records());
     }
     return true;
@@ -248,12 +294,11 @@ final class RaftMemberLifecycle {
 
   private void retireIfStray() {
     if (charter != null
-        && !untrustworthy
+        && distrust == null
         && branch.strays(log(), seat != null ? seat.applied() : log().base())) {
-      LOG.warn(
-          "This seat's log is of a history that lacks changes which other PCs have, as after a"
-              + " restore from a backup. It will not vote until it has joined again.");
-      retire();
+      retire(
+          "its log is of a history that lacks changes which other PCs have, as after a restore"
+              + " from a backup");
     }
   }
 
@@ -264,10 +309,8 @@ final class RaftMemberLifecycle {
   /** Its snapshot on disk may have the damage too, so a restart would not cure it. */
   private void retireIfOutvoted() {
     if (seat != null && seat.outvoted()) {
-      LOG.warn(
-          "This seat's copy of the catalogue differs from the others', so this PC's memory may be"
-              + " faulty. It will not vote until it has joined again.");
-      retire();
+      retire(
+          "its copy of the catalogue differs from the others', so this PC's memory may be faulty");
     }
   }
 
@@ -287,8 +330,8 @@ final class RaftMemberLifecycle {
 
   private boolean readmissible() {
     return dormant != null
-        && !untrustworthy
-        && dormant.charter().getAddress().equals(raftTransport.contact());
+        && distrust == null
+        && (original || dormant.charter().getAddress().equals(raftTransport.contact()));
   }
 
   private void judged(Member judge, SeatMessage message) {
@@ -296,13 +339,12 @@ final class RaftMemberLifecycle {
     unanswered = 0;
     if (verdict.getRemoved() && left != null && othersWithCatalogue() < Acknowledgements.ENOUGH) {
       // It is one of too few copies, and will be erased when this peer is back.
-      retire();
+      retire("it has been replaced");
       disk.sync(left);
     } else if (verdict.getRemoved()) {
-      erase(message.getLineage().getEpoch() > epoch());
+      erase(lone != null || message.getLineage().getEpoch() > epoch());
     } else if (verdict.getTwin() && seat != null && directory.leads(judge.getName())) {
-      LOG.warn("Another process runs on a copy of this seat's log, so this one stops voting");
-      retire();
+      retire("another process runs on a copy of its log");
     } else if (verdict.getReadmittedBoot() == raftTransport.boot() && readmissible()) {
       LOG.info("This peer takes up its old seat, with the leader's consent");
       SeatVote own = requireNonNull(dormant).vote();
@@ -325,6 +367,10 @@ final class RaftMemberLifecycle {
 
   private void wake(SeatVote vote) {
     StoredSeat stored = requireNonNull(dormant).with(vote);
+    if (original && !stored.charter().getAddress().equals(raftTransport.contact())) {
+      stored = stored.at(raftTransport.contact());
+      disk.append(SeatRecord.newBuilder().setCharter(stored.charter()).build());
+    }
     if (copied) {
       copied = false;
       disk.replace(stored.records());
@@ -357,7 +403,7 @@ final class RaftMemberLifecycle {
       seat.stop();
     }
     nextMember = drawMember();
-    untrustworthy = false;
+    lone = loneEpochOf(stored.charter());
     doubt.end();
     replaceLog(stored.records(), charter != null);
     run(stored);
@@ -370,6 +416,7 @@ final class RaftMemberLifecycle {
     } else {
       disk.replace(records);
     }
+    distrust = null;
     damaged = false;
     copied = false;
     fatalEntry = 0;
@@ -379,6 +426,9 @@ final class RaftMemberLifecycle {
   private void run(StoredSeat stored) {
     charter = stored.charter();
     dormant = null;
+    if (lone != null) {
+      directory.beginTrial();
+    }
     seat = new Seat(ports, stored, doubt);
     if (left != null) {
       seat.leave();
@@ -387,11 +437,18 @@ final class RaftMemberLifecycle {
   }
 
   /** Stops voting for good, but keeps the log in case it is the best that is left. */
-  private void retire() {
-    untrustworthy = true;
+  private void retire(String why) {
+    distrust(why);
     doubt.end();
     if (seat != null) {
       stopSeat(seat);
+    }
+  }
+
+  private void distrust(String why) {
+    if (distrust == null) {
+      LOG.warn("This seat will not vote until it has joined again: {}", why);
+      distrust = why;
     }
   }
 
@@ -399,14 +456,19 @@ final class RaftMemberLifecycle {
     dormant = running.stored();
     running.stop();
     seat = null;
+    if (directory.epoch() <= requireNonNull(charter).getEpoch()) {
+      directory.undoTrial();
+    } else {
+      directory.keepTrial();
+    }
   }
 
   private void erase(boolean superseded) {
     LOG.info("This peer no longer holds a seat, nor stands by for one");
     if (seat != null) {
-      seat.stop();
+      stopSeat(seat);
     }
-    seat = null;
+    lone = null;
     dormant = null;
     charter = null;
     replaceLog(List.of(), superseded);
@@ -445,7 +507,11 @@ final class RaftMemberLifecycle {
       return;
     }
     if (own.getEpoch() < directory.epoch()) {
-      retire();
+      retire("its log is from before a recovery");
+    }
+    suspendIfUnheardOf();
+    if (lone != null && seat != null) {
+      directory.askAround();
     }
     if (seat != null && seat.hasLeader()) {
       doubt.end();
@@ -461,10 +527,7 @@ final class RaftMemberLifecycle {
     names.remove(own.getMember().getName());
     names.forEach(
         name -> raftTransport.send(Member.newBuilder().setName(name).build(), inquiry(own)));
-    if (dormant != null
-        && !untrustworthy
-        && doubt.mayWake()
-        && ++unanswered > INQUIRIES_BEFORE_WAKING) {
+    if (dormant != null && seated() && ++unanswered > INQUIRIES_BEFORE_WAKING) {
       LOG.info("No quorum answers, so this peer takes up its old seat");
       wake(doubt.unusedTerm(dormant));
     }
@@ -472,7 +535,7 @@ final class RaftMemberLifecycle {
 
   private SeatMessage.Builder inquiry(SeatCharter own) {
     return SeatMessage.newBuilder()
-        .setEpoch(own.getEpoch())
+        .setEpoch(epoch())
         .setFrom(own.getMember().getId())
         .setInquiry(
             SeatInquiry.newBuilder()

@@ -199,10 +199,12 @@ public final class Recovery implements Network.Receiver {
   private void refoundRound(Contact founder, Refound order, Consumer<Outcome> done) {
     // A seating shows that the founder leads, and so has its log on disk.
     long epoch = directory.published().getEpoch();
+    // One more round of questions shows the founder that it was heard. See LoneEpoch.
+    boolean founded = outcome == Outcome.FOUNDED;
     if (epoch >= order.getEpoch()) {
       outcome = epoch == order.getEpoch() ? Outcome.FOUNDED : Outcome.OVERTAKEN;
     }
-    if (outcome == Outcome.FOUNDED || outcome == Outcome.OVERTAKEN || roundsLeft-- == 0) {
+    if (founded || outcome == Outcome.OVERTAKEN || roundsLeft-- == 0) {
       frozenFor = 0;
       founding = null;
       done.accept(outcome);

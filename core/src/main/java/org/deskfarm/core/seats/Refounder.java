@@ -61,6 +61,7 @@ final class Refounder {
     int ticksLeft;
     @Nullable CopyDownload download;
     @Nullable List<ByteString> state;
+    CopyHead origin = CopyHead.getDefaultInstance();
 
     Freeze(long epoch, Holdings leadership) {
       this.epoch = epoch;
@@ -169,7 +170,9 @@ final class Refounder {
   }
 
   private CopyHead describe(StoredSeat log) {
-
+    if (log.charter().hasOrigin()) {
+      return log.charter().getOrigin();
+    }
     CopyHead head =
         CopyHead.newBuilder()
             .setPosition(log.end().toBuilder().setChange(log.lastChange()))
@@ -190,6 +193,7 @@ final class Refounder {
       return;
     }
     if (attempt.state == null && order.hasCopy()) {
+      attempt.origin = order.getCopy();
       attempt.download =
           new CopyDownload(
               loop,
@@ -202,8 +206,11 @@ final class Refounder {
     } else if (attempt.state == null) {
       StoredSeat log = lifecycle.stored();
       log = log == null || order.getBefore() == 0 ? log : log.before(order.getBefore());
-      // Entries not known to be committed are kept too: they may have been, and do no harm if not.
-      attempt.state = log == null ? null : replay(Machine.stateIn(log.parts()), log.changes());
+      if (log != null) {
+        attempt.origin = describe(log);
+        // Entries not known to be committed are kept too: they may have been, and do no harm.
+        attempt.state = replay(Machine.stateIn(log.parts()), log.changes());
+      }
     }
     if (attempt.state != null) {
       var ready =
@@ -250,7 +257,7 @@ final class Refounder {
         && isNew(freeze.epoch)
         && delay <= CONFIRMATION_MILLIS) {
       LOG.warn("Founding epoch {} on an administrator's order", freeze.epoch);
-      lifecycle.found(freeze.epoch, freeze.state);
+      lifecycle.found(freeze.epoch, freeze.state, freeze.origin);
     }
   }
 

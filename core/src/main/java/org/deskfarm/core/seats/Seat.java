@@ -131,6 +131,11 @@ final class Seat {
     return consensus.stored();
   }
 
+  /** Notes on disk that the epoch is no longer a {@link LoneEpoch}. */
+  void establish() {
+    consensus.amend(charter.toBuilder().clearOrigin().build());
+  }
+
   /** Asks to be replaced, and goes on voting until then. */
   void leave() {
     leaving = true;

@@ -12,7 +12,9 @@ public interface SeatDisk {
   enum Condition {
     /** Every record that was ever reported synced is there. There may be none. */
     INTACT,
-    /** The same, but it is a copy of the file that was written, so there may have been more. */
+    /** The same, and this very PC is known to have written it last, wherever it now lies. */
+    LATEST,
+    /** As INTACT, but it is a copy of the file that was written, so there may have been more. */
     COPIED,
     /** Synced records are missing or unreadable. Those before the damage are given. */
     DAMAGED,

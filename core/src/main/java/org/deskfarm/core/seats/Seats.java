@@ -93,6 +93,11 @@ public final class Seats implements Network.Receiver {
   @Override
   public void receive(Link from, Message message) {
     boolean fromPeer = from.remote().role() == Identity.Role.PEER;
+    lifecycle.suspendIfUnheardOf();
+    LoneEpoch lone = lifecycle.lone();
+    if (lone != null && !isSelf(from)) {
+      consult(lone, from, message);
+    }
     switch (message.getKindCase()) {
       case WHO_LEADS -> {
         from.send(Message.newBuilder().setSeating(tell(from)).build());
@@ -140,15 +145,33 @@ public final class Seats implements Network.Receiver {
     }
   }
 
+  private static void consult(LoneEpoch lone, Link from, Message message) {
+    lone.heard(message.getWhoLeads().getEpoch());
+    lone.heard(message.getRequest().getSeen().getEpoch());
+    lone.heard(message.getHello().getSeen().getEpoch());
+    if (message.getSeating().getLeader().getName().equals(from.remote().name())) {
+      lone.ledElsewhere(message.getSeating().getEpoch());
+    }
+  }
+
+  private boolean isSelf(Link link) {
+    return link.remote().role() == Identity.Role.PEER
+        && link.remote().name().equals(raftTransport.contact().getName());
+  }
+
   private void serve(Link from, Message message, Position seen) {
     Seat seat = lifecycle.seat();
     Seat.Lead lead = lead();
-    if (seat == null || lead == null) {
+    boolean founding = lifecycle.lone() != null && !isSelf(from);
+    if (seat == null || lead == null || (founding && seen.getEpoch() < lifecycle.epoch())) {
       redirect(from, message);
     } else if (message.hasRequest() && lead.backupSender().disowned()) {
       seat.contradict();
       refuse(from, message);
     } else if (seat.includes(seen)) {
+      if (founding && (message.hasHello() || RequestKinds.isChange(message.getRequest()))) {
+        lifecycle.establish();
+      }
       noteAsker(from);
       lead.leadership().receive(from, message);
     } else if (seen.getEpoch() > lead.log().position().getEpoch()) {
@@ -212,7 +235,11 @@ public final class Seats implements Network.Receiver {
     if (!seating.hasLeader() && lifecycle.seated()) {
       seating.setElectorate(lifecycle.electorate());
     }
-    return seating.setSeen(directory.seen()).setSeated(lifecycle.seated()).build();
+    return seating
+        .setSeen(directory.seen())
+        .setSeated(lifecycle.seated())
+        .setAbstention(lifecycle.abstention())
+        .build();
   }
 
   private Seat.@Nullable Lead lead() {
@@ -221,11 +248,13 @@ public final class Seats implements Network.Receiver {
   }
 
   private void announce() {
+    if (lead() != null && lifecycle.unheardOf()) {
+      return;
+    }
     Set<Link> audience = new LinkedHashSet<>(askers);
     askers.clear();
     Seat.Lead lead = lead();
     if (lead != null) {
-
       directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
       loop.after(REMINDER_MILLIS, () -> remind(lead));
     }
@@ -236,8 +265,10 @@ public final class Seats implements Network.Receiver {
   /** A peer that was off while all the others changed address can't find them, so it is told. */
   private void remind(Seat.Lead leaderLog) {
     if (leaderLog.equals(lead())) {
-      Message news = Message.newBuilder().setSeating(seating()).build();
-      directory.addresses().all().forEach(peer -> network.to(peer).send(news));
+      if (lifecycle.lone() == null) {
+        Message news = Message.newBuilder().setSeating(seating()).build();
+        directory.addresses().all().forEach(peer -> network.to(peer).send(news));
+      }
       loop.after(REMINDER_MILLIS, () -> remind(leaderLog));
     }
   }

@@ -57,6 +57,16 @@ final class StaleLogGuard {
     return unheard.isEmpty() && loop.now() >= asleepUntil;
   }
 
+  /** Why it may not. */
+  String reason() {
+    return "its log is a copy, as from a backup, and may lack changes. It votes "
+        + (unheard.isEmpty()
+            ? "if no leader calls within " + LONE_COPY_MILLIS / 1_000 + " s of its start"
+            : "once these are on too: "
+                + String.join(", ", unheard)
+                + ". If they are gone for good, run `deskfarm admin recover`");
+  }
+
   /** Where this log ends, if others should wait for it. Otherwise a place before all logs. */
   Position offer() {
     return offer;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Member;
@@ -91,8 +92,15 @@ record StoredSeat(
   }
 
   StoredSeat at(Contact address) {
-    return new StoredSeat(
-        charter.toBuilder().setAddress(address).build(), vote, snapshot, parts, entries);
+    return with(charter.toBuilder().setAddress(address).build());
+  }
+
+  StoredSeat madeFrom(CopyHead origin) {
+    return with(charter.toBuilder().setOrigin(origin).build());
+  }
+
+  private StoredSeat with(SeatCharter amended) {
+    return new StoredSeat(amended, vote, snapshot, parts, entries);
   }
 
   /** Without the entries from this index on. */

@@ -56,7 +56,8 @@ public final class VirtualSeatDisk {
   public VirtualSeatDisk image() {
     var image = new VirtualSeatDisk(timeline, false);
     image.log = new ArrayList<>(log);
-    image.condition = condition;
+    image.condition =
+        condition == SeatDisk.Condition.LATEST ? SeatDisk.Condition.INTACT : condition;
     image.copy = new ArrayList<>(copy);
     image.remembered = remembered;
     image.syncMicros = syncMicros;
@@ -69,7 +70,7 @@ public final class VirtualSeatDisk {
   public VirtualSeatDisk fileCopy() {
     VirtualSeatDisk copied = image();
     copied.condition =
-        condition == SeatDisk.Condition.INTACT ? SeatDisk.Condition.COPIED : condition;
+        copied.condition == SeatDisk.Condition.INTACT ? SeatDisk.Condition.COPIED : condition;
     return copied;
   }
 
@@ -186,7 +187,7 @@ public final class VirtualSeatDisk {
       unsynced.add(
           () -> {
             log = new ArrayList<>(records);
-            condition = Condition.INTACT;
+            condition = Condition.LATEST;
           });
       sync(() -> {});
     }

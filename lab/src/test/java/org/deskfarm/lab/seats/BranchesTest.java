@@ -177,8 +177,8 @@ class BranchesTest {
       slug = "seats_from_disk_images_answer_without_put",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "Seats that are restored or cloned from images of their whole disks answer without a put"
-              + " while every PC that has or saw it is off.",
+          "Seats whose PCs are put back to images of their whole disks answer without a put while"
+              + " every PC that has or saw it is off.",
       failsWith = "an answer that lacks an acknowledged change")
   void seatsFromDiskImagesGiveNoAnswerThatLacksAChange() {
     var office = new Office(1, 3);
@@ -188,23 +188,33 @@ class BranchesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "moved_seat_folder_stops_office",
-      rank = Rank.OUTAGE,
-      summary =
-          "A seat whose folder was moved to another disk passes for a restored one. If a majority"
-              + " needs it, the office waits until every seat is on, or for `admin recover`, and"
-              + " `status` doesn't say why.",
-      failsWith = "an answer from the majority")
-  void aSeatThatWasMovedWhileAnotherIsOffVotes() {
+  void aRollCallSaysWhomACopiedLogWaitsFor() {
     var office = new Office(1, 3);
-    Pc moved = office.followers().getFirst();
-    office.followers().getLast().crash();
-    moved.crash();
-    moved.disk = moved.disk.fileCopy();
-    moved.start();
+    Pc restored = office.followers().getFirst();
+    Pc off = office.followers().getLast();
+    off.crash();
+    restore(List.of(restored), List.of(restored.disk.fileCopy()));
+    restored.start();
+    office.timeline.runFor(10_000);
+    Client client = office.client();
 
-    assertThat(office.client().await(false, 60_000)).as("an answer from the majority").isPresent();
+    assertThat(client.await(client.directory::rollCall).reasons().get(restored.name()))
+        .contains("is a copy", "are on too: " + off.name() + ".");
+  }
+
+  @Test
+  void aRollCallNamesTheSeatsOfAnotherHistory() {
+    var office = new Office(1, 3);
+    Client witness = office.client();
+    List<VirtualSeatDisk> backups = office.pcs.stream().map(pc -> pc.disk.image()).toList();
+    witness.change();
+    restore(office.pcs, backups);
+    office.pcs.forEach(Pc::start);
+    office.timeline.runFor(10_000);
+
+    assertThat(witness.await(witness.directory::rollCall).reasons().values())
+        .isNotEmpty()
+        .allMatch(why -> why.contains("another history"));
   }
 
   /** Two seats of three are restored from before a change, and lead while the third is off. */

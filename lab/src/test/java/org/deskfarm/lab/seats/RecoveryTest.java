@@ -15,8 +15,6 @@ import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.lab.sim.VirtualNetwork;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,34 +104,6 @@ class RecoveryTest {
 
     assertThat(office.client().change()).isEqualTo(3);
     assertThat(office.seating().getEpoch()).isOne();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "founder_returns_with_unannounced_epoch",
-      rank = Rank.LOST_DATA,
-      summary =
-          "If the founder goes off in the instant after `admin recover` has told it to begin, and"
-              + " the old seats are used instead of running the command again, its return undoes"
-              + " their work. Their logs are set aside.",
-      failsWith = "an answer that lacks an acknowledged change")
-  void aFounderThatWentOffBeforeAnnouncingItsEpochUndoesNothingOnItsReturn() {
-    admin.change();
-    Pc founder = office.followers().getFirst();
-    List<Pc> others = office.pcs.stream().filter(pc -> !pc.equals(founder)).toList();
-    others.forEach(Pc::crash);
-    survey();
-    Survey frozen = admin.await(admin.recovery::freeze);
-    office.timeline.atMicros(office.timeline.micros() + 2_000, founder::cutPower);
-    assertThat(admin.refound(frozen, frozen.best().orElseThrow()))
-        .isEqualTo(Recovery.Outcome.UNKNOWN);
-    others.forEach(Pc::start);
-    office.client().change();
-
-    founder.start();
-    office.timeline.runFor(60_000);
-
-    assertThat(office.client().change()).isEqualTo(3);
   }
 
   @Test

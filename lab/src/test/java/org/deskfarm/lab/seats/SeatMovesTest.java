@@ -5,20 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The seats stay safe, and spread, while they move. */
 class SeatMovesTest {
   @Test
-  @KnownBug(
-      slug = "readdressed_seat_and_lost_disk_stop_office",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Three desktops are left with no leader if one loses its disk just as another returns at"
-              + " a new address.",
-      failsWith = "an answer from the two sound PCs")
   void twoSoundPcsOfThreeCarryOnWheneverTheThirdIsLostDuringAMove() {
     for (int millis = 0; millis < 10; millis++) {
       var office = new Office(1, 3);

@@ -32,6 +32,7 @@ final class LogFile implements AutoCloseable {
   /**
    * What a file holds.
    *
+   * @param generation as its first record has it, or 0
    * @param end where its last whole record ends
    * @param unsynced the bytes before that which are not known to be on the disk
    * @param unreadable the disk gave an error, which doesn't prove that the rest is gone
@@ -39,6 +40,7 @@ final class LogFile implements AutoCloseable {
   record Found(
       Condition condition,
       List<SeatRecord> records,
+      long generation,
       long end,
       ByteString unsynced,
       boolean unreadable) {}
@@ -61,12 +63,16 @@ final class LogFile implements AutoCloseable {
 
   /** Writes the records to a new file in {@code folder} that only its owner can read. */
   static LogFile draft(Path folder, List<SeatRecord> records) throws IOException {
+    return draft(folder, records, 0);
+  }
+
+  static LogFile draft(Path folder, List<SeatRecord> records, long generation) throws IOException {
     var draft = new LogFile(Files.createTempFile(folder, "draft", ".tmp"), HEADER_BYTES);
     try {
       List<SeatRecord> marked = new ArrayList<>(records);
       if (!marked.isEmpty()) {
-        marked.set(
-            0, marked.getFirst().toBuilder().setWrittenTo(FileIdentities.of(draft.path)).build());
+        var first = marked.getFirst().toBuilder().setGeneration(generation);
+        marked.set(0, first.setWrittenTo(FileIdentities.of(draft.path)).build());
       }
       draft.append(marked);
       draft.channel.force(false);
@@ -82,6 +88,7 @@ final class LogFile implements AutoCloseable {
     List<SeatRecord> records = new ArrayList<>();
     var unsynced = ByteString.newOutput();
     long end = HEADER_BYTES;
+    long generation = 0;
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
       long size = Files.size(path);
@@ -99,7 +106,8 @@ final class LogFile implements AutoCloseable {
         }
         var record = SeatRecord.newBuilder().mergeFrom(content);
         identity = records.isEmpty() ? record.getWrittenTo() : identity;
-        records.add(record.clearWrittenTo().build());
+        generation = records.isEmpty() ? record.getGeneration() : generation;
+        records.add(record.clearWrittenTo().clearGeneration().build());
         if (end >= synced) {
           unsynced.write(frame);
           unsynced.write(content);
@@ -108,10 +116,15 @@ final class LogFile implements AutoCloseable {
       }
       Condition whole = FileIdentities.isCopy(path, identity) ? Condition.COPIED : Condition.INTACT;
       return new Found(
-          end < synced ? Condition.DAMAGED : whole, records, end, unsynced.toByteString(), false);
+          end < synced ? Condition.DAMAGED : whole,
+          records,
+          generation,
+          end,
+          unsynced.toByteString(),
+          false);
     } catch (IOException e) {
       LOG.warn("Can't read {} beyond byte {}: {}", path, end, e.toString());
-      return new Found(Condition.DAMAGED, records, end, ByteString.EMPTY, true);
+      return new Found(Condition.DAMAGED, records, generation, end, ByteString.EMPTY, true);
     }
   }
 
@@ -180,6 +193,10 @@ final class LogFile implements AutoCloseable {
       moved.force(true);
     }
     FolderSync.sync(target.resolveSibling("."));
+  }
+
+  long length() {
+    return length;
   }
 
   void discard() throws IOException {

@@ -45,6 +45,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private final Path folder;
   private final Path log;
+  private final Bookmark bookmark;
   private final Executor loop;
   private final boolean founder;
   private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
@@ -58,14 +59,22 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   // Only the writer touches these.
   private @Nullable LogFile file;
   private @Nullable Compaction compaction;
+  private long generation;
+  private long lastGeneration;
 
   /** A compacted log that is being written, and the records that have been added since. */
   private static final class Compaction {
     final List<SeatRecord> tail = new ArrayList<>();
+    final long generation;
+
+    Compaction(long generation) {
+      this.generation = generation;
+    }
   }
 
   /** {@code founder}: this peer begins the cluster's history, if it has never had a log. */
-  public SeatFiles(Path folder, Executor loop, boolean founder) {
+  public SeatFiles(Path folder, Bookmark bookmark, Executor loop, boolean founder) {
+    this.bookmark = bookmark;
     this.folder = folder;
     this.loop = loop;
     this.founder = founder;
@@ -84,19 +93,44 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       // The last process may have died between making a name and syncing it.
       FolderSync.sync(folder.resolve(".."));
       FolderSync.sync(folder);
+      bookmark.open();
+      lastGeneration = bookmark.generation();
       // Files.exists is also false when it can't tell, and a log must not pass for an empty disk.
       if (Files.notExists(log)) {
         return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
       }
       fatalEntry = replayNote.open(folder.resolve("replaying"));
       LogFile.Found found = LogFile.read(log);
-      if (found.condition() != Condition.DAMAGED) {
-        steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
-      }
-      return new Contents(found.condition(), found.records());
+      generation = found.generation();
+      lastGeneration = Math.max(lastGeneration, generation);
+      return new Contents(
+          found.condition() == Condition.DAMAGED ? Condition.DAMAGED : takeUp(found),
+          found.records());
     } catch (IOException e) {
       throw new UncheckedIOException("can't read the seat's log in " + folder, e);
     }
+  }
+
+  private Condition takeUp(LogFile.Found found) {
+    steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
+    Condition condition = found.records().isEmpty() ? Condition.INTACT : bookmark.judge(found);
+    if (condition != Condition.COPIED && !found.records().isEmpty()) {
+      bookmark.move(generation, found.end());
+    }
+    if (condition == Condition.LATEST && found.condition() == Condition.COPIED) {
+      // It was moved. A power cut may leave the bookmark behind, so it must speak for itself again.
+      compact(found.records());
+    }
+    return condition;
+  }
+
+  /** For a process that is about to end, as its PC may then be switched off. */
+  public void rest(Runnable done) {
+    swap(
+        () -> {
+          bookmark.rest();
+          done.run();
+        });
   }
 
   @Override
@@ -133,14 +167,15 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     swap(
         () -> {
           compaction = null;
+          long next = ++lastGeneration;
           persist(
               () -> {
-                LogFile draft = LogFile.draft(folder, records);
+                LogFile draft = LogFile.draft(folder, records, next);
                 if (keepOld) {
                   persist(this::closeFile);
                   persist(() -> LogFile.setAside(log));
                 }
-                install(draft);
+                install(draft, next);
               });
         });
   }
@@ -149,7 +184,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   public void compact(List<SeatRecord> records) {
     swap(
         () -> {
-          var started = new Compaction();
+          var started = new Compaction(++lastGeneration);
           compaction = started;
           background.execute(() -> draft(started, records));
         });
@@ -168,6 +203,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       thread.close();
     }
     replayNote.close();
+    bookmark.close();
     closeFile();
   }
 
@@ -225,6 +261,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
             file = LogFile.open(log);
           }
           file.append(records);
+          bookmark.move(generation, file.length());
         });
     if (compaction != null) {
       compaction.tail.addAll(records);
@@ -234,7 +271,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private void draft(Compaction started, List<SeatRecord> records) {
     try {
-      LogFile draft = LogFile.draft(folder, records);
+      LogFile draft = LogFile.draft(folder, records, started.generation);
       swap(() -> finish(started, draft));
     } catch (IOException e) {
       LOG.warn("Can't compact the seat's log; it keeps its longer form: {}", e.toString());
@@ -246,17 +283,19 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     if (started.equals(compaction)) {
       compaction = null;
       persist(() -> draft.append(started.tail));
-      install(draft);
+      install(draft, started.generation);
     } else {
       persist(draft::discard);
     }
   }
 
-  private void install(LogFile draft) {
+  private void install(LogFile draft, long drafted) {
     persist(
         () -> {
           closeFile();
           draft.install(log);
+          generation = drafted;
+          bookmark.move(generation, draft.length());
         });
   }
 

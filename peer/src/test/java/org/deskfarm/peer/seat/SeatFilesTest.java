@@ -82,7 +82,7 @@ class SeatFilesTest {
   void recordsAddedDuringACompactionFollowIt() throws Exception {
     var large = SeatRecord.newBuilder().setPart(ByteString.copyFrom(new byte[1 << 20])).build();
     int added = 0;
-    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, false)) {
       disk.load();
       disk.replace(records(1_000, 1_003));
       disk.compact(Collections.nCopies(20, large));
@@ -99,7 +99,7 @@ class SeatFilesTest {
 
   @Test
   void aRenameThatFailsForAWhileOnlyDelaysTheSync() throws Exception {
-    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, false)) {
       disk.load();
       Files.createDirectory(log());
       disk.replace(records(0, 2));
@@ -139,7 +139,7 @@ class SeatFilesTest {
     write(disk -> disk.append(record(3)));
     Files.write(log(), synced, StandardOpenOption.WRITE);
 
-    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, false)) {
       assertThat(disk.load().records()).hasSize(4);
       // Their sync had failed, and now the system drops them from its cache.
       Files.write(log(), Arrays.copyOf(synced, (int) Files.size(log())));
@@ -217,7 +217,7 @@ class SeatFilesTest {
             return 1;
           }
         };
-    try (var disk = new SeatFiles(folder, loop::add, false)) {
+    try (var disk = new SeatFiles(folder, noBookmark(), loop::add, false)) {
       disk.load();
       disk.replace(failing);
 
@@ -268,35 +268,41 @@ class SeatFilesTest {
     return fetched.get();
   }
 
+  /** Its folder can't be made. */
+  private Bookmark noBookmark() throws IOException {
+    Path file = Files.createTempFile(folder, "obstacle", "");
+    return new Bookmark(file.resolve("bookmark"), Hardware.ofThisPc());
+  }
+
   private Path log() {
     return folder.resolve("log");
   }
 
   private Contents load(boolean founder) throws IOException {
-    try (var disk = new SeatFiles(folder, Runnable::run, founder)) {
+    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, founder)) {
       return disk.load();
     }
   }
 
   private void write(Consumer<SeatDisk> writes) throws Exception {
-    try (var disk = new SeatFiles(folder, Runnable::run, false)) {
+    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, false)) {
       disk.load();
       writes.accept(disk);
       sync(disk);
     }
   }
 
-  private static void sync(SeatDisk disk) throws InterruptedException {
+  static void sync(SeatDisk disk) throws InterruptedException {
     var synced = new CountDownLatch(1);
     disk.sync(synced::countDown);
     synced.await();
   }
 
-  private static List<SeatRecord> records(int from, int to) {
+  static List<SeatRecord> records(int from, int to) {
     return IntStream.range(from, to).mapToObj(SeatFilesTest::record).toList();
   }
 
-  private static SeatRecord record(int number) {
+  static SeatRecord record(int number) {
     return SeatRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(number)).build();
   }
 }

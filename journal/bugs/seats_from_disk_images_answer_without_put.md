@@ -1,0 +1,21 @@
+# Seats from images of their disks answer without a put (narrowed, and open)
+
+**Found by** a model, as fixer of restores. A model, as tester of that fix, found the restores in place and of logs that 0.2.0 began.
+
+**How it showed.** Two seats of three were put back to images from before a put, while the third was off. They elected a leader, which answered without the put.
+
+**Cause.** Raft counts on a voter's memory, and these had forgotten.
+
+**Narrowed.** [The bookmark](../bookmark.md) now catches a backup that is written over the log, with or without its date; a log that an earlier release began;
+a restored folder on Windows; an image of a disk that has the folder but not the bookmark; and, on Linux, an image that is started on another PC.
+
+**Why the rest has no fix.** Take two offices. In the first, the images are made, everything is switched off, and a majority of the seats is switched on again. In the second, a put is acknowledged
+after the images are made, and the same majority is put back to them, on the same hardware, while every other PC that has or saw the put is off.
+Each process that runs has the same disk in both, and gets the same messages. Only the clock can differ, and the first office may have been dark for just as long.
+So they behave alike. Either the second answers without the put, or the first doesn't answer, and then no office could start in the morning until every seat was on:
+one PC that is broken, or whose owner is on holiday, would stop it. The same holds for any number of witnesses short of all.
+A counter that no image holds, as in a TPM, would tell the two apart. The peer's account can't count on one.
+
+The put isn't lost: the PCs that have it keep it, the restored seats give way to them, and `admin recover` takes it.
+
+**Tests.** `BookmarkTest` for what is caught. `BranchesTest.seatsFromDiskImagesGiveNoAnswerThatLacksAChange` is expected to fail.

@@ -1,0 +1,47 @@
+package org.deskfarm.peer.seat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * What an image of this PC's disk doesn't carry. Only Linux tells.
+ *
+ * @param boot changes whenever the system's cache of the disk is lost, if not more often
+ * @param networkCards their permanent addresses
+ */
+record Hardware(String boot, List<String> networkCards) {
+  static Hardware ofThisPc() {
+    String boot =
+        line(Path.of("/proc/sys/kernel/random/boot_id"))
+            .orElseGet(() -> UUID.randomUUID().toString());
+    try (Stream<Path> cards = Files.list(Path.of("/sys/class/net"))) {
+      return new Hardware(
+          boot,
+          cards
+              .filter(Hardware::isBuiltIn)
+              .flatMap(card -> line(card.resolve("address")).stream())
+              .toList());
+    } catch (IOException _) {
+      return new Hardware(boot, List.of());
+    }
+  }
+
+  /** Bridges have no device, and a wireless card may draw a new address for each network. */
+  private static boolean isBuiltIn(Path card) {
+    return Files.exists(card.resolve("device"))
+        && line(card.resolve("addr_assign_type")).equals(Optional.of("0"));
+  }
+
+  private static Optional<String> line(Path file) {
+    try {
+      return Optional.of(Files.readString(file).strip());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
