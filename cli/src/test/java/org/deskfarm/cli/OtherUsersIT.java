@@ -3,8 +3,6 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What one user's job can do to another user. */
@@ -66,13 +64,6 @@ final class OtherUsersIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "idle_policy_cannot_be_undone",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A mistyped `owner_idle_seconds=60000` has every desktop stand aside for 17 hours, so"
-              + " that no command can take it back.",
-      failsWith = "owner_idle_seconds.*but was: 0")
   void aWaitOfManyHoursForEveryPcIsRefused() throws Exception {
     assertThat(farm.refused("admin", "policy", "owner_idle_seconds=60000"))
         .contains("owner_idle_seconds");

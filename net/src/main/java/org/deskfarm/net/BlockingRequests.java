@@ -1,7 +1,6 @@
 package org.deskfarm.net;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -16,6 +15,10 @@ import org.deskfarm.format.wire.Request;
 
 /** A {@link Caller} for threads that may wait. */
 public final class BlockingRequests implements Requests {
+  private interface Answer {
+    Reply get() throws Unreachable;
+  }
+
   private final Loop loop;
   private final Caller caller;
   private final Directory directory;
@@ -32,20 +35,20 @@ public final class BlockingRequests implements Requests {
   @Override
   public Reply ask(Request.Builder request) throws Unreachable, InterruptedException {
     Request.Builder copy = request.clone();
-    Optional<Reply> answer =
+    Answer answer =
         await(
             loop,
             done ->
                 caller.ask(
                     copy,
                     patience.toMillis(),
-                    reply -> done.accept(Optional.of(reply)),
-                    () -> done.accept(Optional.empty())));
-    Reply reply =
-        answer.orElseThrow(
-            () ->
-                new Unreachable(
-                    "the coordinator did not answer within " + patience.toSeconds() + " s"));
+                    reply -> done.accept(() -> reply),
+                    why ->
+                        done.accept(
+                            () -> {
+                              throw new Unreachable(why);
+                            })));
+    Reply reply = answer.get();
     if (reply.hasRefusal()) {
       throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
     }

@@ -149,6 +149,7 @@ public final class Credentials {
     var renew = AccessRequest.newBuilder().setRenew(true);
     Credentials renewed =
         granted(key, requests.ask(Request.newBuilder().setAccess(renew)).getAccess());
+    renewed.requireToSucceed(this);
     renewed.requireBegun();
     if (!renewed.expires().isAfter(expires())) {
       throw new IOException(
@@ -156,6 +157,21 @@ public final class Credentials {
               .formatted(renewed.expires()));
     }
     return renewed;
+  }
+
+  /** It will overwrite the only copy of a certificate that works. */
+  private void requireToSucceed(Credentials old) throws IOException {
+    try {
+      X509Certificate issuer = certificates.getLast();
+      issuer.verify(authority.getPublicKey());
+      certificate.verify(issuer.getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the leader offered one that the cluster's authority doesn't back", e);
+    }
+    if (!identity.equals(old.identity)
+        || !certificate.getPublicKey().equals(old.certificate.getPublicKey())) {
+      throw new IOException("the leader offered one for another name or key");
+    }
   }
 
   /** What it shows in a handshake. */

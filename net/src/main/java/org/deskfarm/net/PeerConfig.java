@@ -8,6 +8,7 @@ import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.format.policy.Subnets;
 import org.deskfarm.format.wire.Contact;
@@ -101,6 +102,11 @@ public record PeerConfig(
   }
 
   public void write(Path folder) throws IOException {
+    write(folder, Map.of());
+  }
+
+  /** {@code others} are added, or take the place of this record's. */
+  public void write(Path folder, Map<String, String> others) throws IOException {
     PrivateFiles.write(
         folder.resolve(FILE),
         new Settings.Writer()
@@ -119,6 +125,7 @@ public record PeerConfig(
             .add("trunk_bits_per_second", trunkBitsPerSecond)
             .addContacts("peers", peers)
             .add("founder", founder)
+            .addAll(others)
             .toString());
   }
 

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -119,13 +121,17 @@ public final class Settings {
         file + ": " + key + " must be " + expected + ", not \"" + string(key) + "\"");
   }
 
-  /** The text of a settings file, with its lines in the order given. */
+  /** The text of a settings file, with its lines in the order given. A key's last value counts. */
   public static final class Writer {
-    private final StringBuilder text = new StringBuilder("version = " + VERSION + "\n");
+    private final Map<String, String> lines = new LinkedHashMap<>(Map.of("version", "" + VERSION));
 
     public Writer add(String key, Object value) {
-      String escaped = value.toString().replace("\\", "\\\\").replace("\n", "\\n");
-      text.append(key).append(" = ").append(escaped).append('\n');
+      lines.put(key, value.toString().replace("\\", "\\\\").replace("\n", "\\n"));
+      return this;
+    }
+
+    public Writer addAll(Map<String, String> settings) {
+      settings.forEach(this::add);
       return this;
     }
 
@@ -139,7 +145,9 @@ public final class Settings {
 
     @Override
     public String toString() {
-      return text.toString();
+      return lines.entrySet().stream()
+          .map(line -> line.getKey() + " = " + line.getValue() + "\n")
+          .collect(Collectors.joining());
     }
   }
 }

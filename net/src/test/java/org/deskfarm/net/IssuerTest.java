@@ -21,6 +21,7 @@ import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.WhoLeads;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +124,23 @@ class IssuerTest {
         .hasMessageContaining("clocks");
     assertThatThrownBy(() -> old.renewed(leaderOff(Duration.ofDays(800), old, keys)))
         .hasMessageContaining("clock");
+  }
+
+  @Test
+  void aRenewalThatWouldLockItsHolderOutIsRefused() throws Exception {
+    KeyPair keys = Keys.generate();
+    Instant soon = Instant.now().plusSeconds(600);
+    Credentials old = certified(new Identity(Role.PEER, "pc"), keys, 1, soon);
+    Credentials other = certified(new Identity(Role.PEER, "other"), keys, 1, soon);
+    Reply.Builder forged =
+        leaderOff(Duration.ZERO, old, keys).ask(Request.newBuilder()).toBuilder();
+    forged.getAccessBuilder().setIssuer(Authority.create().appoint().getCertificate());
+
+    assertThatThrownBy(() -> old.renewed(leaderOff(Duration.ZERO, old, Keys.generate())))
+        .hasMessageContaining("another name or key");
+    assertThatThrownBy(() -> old.renewed(leaderOff(Duration.ZERO, other, keys)))
+        .hasMessageContaining("another name or key");
+    assertThatThrownBy(() -> old.renewed(_ -> forged.build())).hasMessageContaining("doesn't back");
   }
 
   /** A leader that renews with a clock which is wrong by so much. */

@@ -5,9 +5,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.UnknownHostException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.core.env.Identity;
@@ -15,7 +15,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Subnet;
 import org.deskfarm.net.PeerConfig;
-import org.deskfarm.net.PrivateFiles;
+import org.deskfarm.net.Settings;
 import org.deskfarm.peer.Confinement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -28,6 +28,17 @@ final class PeerOptions {
   private static final long DISK_RESERVE_BYTES = 10_000_000_000L;
   private static final long PORT_BITS_PER_SECOND = 1_000_000_000L;
   private static final long TRUNK_BITS_PER_SECOND = 20_000_000_000L;
+
+  private static final List<String> SET_BY_HAND =
+      List.of(
+          "machine",
+          "disk_reserve_bytes",
+          "port_bits_per_second",
+          "trunk_bits_per_second",
+          "owner_idle_seconds",
+          "owner_command",
+          "serve_while_busy",
+          "memory_allowance_bytes");
 
   @Mixin final PeerFolder folder = new PeerFolder();
 
@@ -125,6 +136,9 @@ final class PeerOptions {
 
   void write(List<Contact> peers, boolean mayHoldSeat, boolean confined, boolean founder)
       throws IOException {
+    Map<String, String> others = setByHand();
+    others.put("owner", noOwner ? "none" : "desktop");
+    others.put("confine_jobs", "" + confined);
     new PeerConfig(
             contact(),
             listenHost,
@@ -138,11 +152,24 @@ final class PeerOptions {
             TRUNK_BITS_PER_SECOND,
             peers,
             founder)
-        .write(folder.path());
-    Path file = folder.path().resolve(PeerConfig.FILE);
-    String owner = noOwner ? "none" : "desktop";
-    PrivateFiles.write(
-        file, Files.readString(file) + "owner = " + owner + "\nconfine_jobs = " + confined + "\n");
+        .write(folder.path(), others);
+  }
+
+  /** What a former peer's file says that no option can, such as its owner's limits. */
+  private Map<String, String> setByHand() {
+    Map<String, String> kept = new LinkedHashMap<>();
+    try {
+      Settings former = Settings.read(folder.path().resolve(PeerConfig.FILE));
+      for (String key : SET_BY_HAND) {
+        if (former.has(key)) {
+          kept.put(key, former.string(key));
+        }
+      }
+      kept.remove("machine", former.string("name"));
+    } catch (IOException _) {
+      // There was no peer here, or joining again is how its damaged file is mended.
+    }
+    return kept;
   }
 
   /** Empty unless the settings just written leave this PC unable to run tasks. */

@@ -24,6 +24,7 @@ public final class StatusJson {
     json.addProperty("leader", status.getLeader());
     json.add("seats", JsonOption.strings(status.getSeatsList()));
     json.add("missing_seats", JsonOption.strings(StatusText.missingSeats(status)));
+    json.add("failing_seats", JsonOption.strings(status.getRetiringSeatsList()));
     json.add("standbys", JsonOption.strings(status.getStandbysList()));
     json.addProperty("repair_bytes", status.getRepairBytes());
     json.addProperty("repair_backlog", status.getRepairBacklog());

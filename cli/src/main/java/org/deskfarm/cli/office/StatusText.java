@@ -40,6 +40,11 @@ final class StatusText {
     table.row("leader", status.getLeader());
     table.row("seats", names(status.getSeatsList()));
     table.row("missing seats", names(missingSeats(status)));
+    if (status.getRetiringSeatsCount() > 0) {
+      table.row(
+          "failing seats",
+          names(status.getRetiringSeatsList()) + ": leaving, or the disk is full or failing");
+    }
     table.row("standbys", names(status.getStandbysList()));
     table.row(
         "jobs",

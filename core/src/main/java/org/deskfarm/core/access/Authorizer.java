@@ -7,6 +7,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -20,13 +21,13 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.seats.Replica.Objection;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.core.store.Departures;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Holder;
@@ -63,11 +64,20 @@ public final class Authorizer {
   private final FeatureLevel level;
   private final LoggedPolicy policy;
   private final Rollout rollout;
+
+  /** The peers whose revocation is on its way through the log. */
+  private final List<String> beingRevoked = new ArrayList<>();
+
   private long levelReviewAt;
   private boolean raising;
 
   public Authorizer(
-      Loop loop, Replica.Log log, SessionManager sessionManager, Notary notary, Books books) {
+      Loop loop,
+      Replica.Log log,
+      SessionManager sessionManager,
+      Notary notary,
+      Books books,
+      Rollout.Jobs jobs) {
     this.loop = loop;
     this.log = log;
     this.sessionManager = sessionManager;
@@ -76,7 +86,8 @@ public final class Authorizer {
     changes = books.changes();
     level = books.level();
     policy = books.policy();
-    rollout = new Rollout(loop, log, sessionManager, books.catalogue().departures().members());
+    rollout =
+        new Rollout(loop, log, sessionManager, jobs, books.catalogue().departures().members());
     sessionManager.announce(policy.current(), level.current());
     levelReviewAt = loop.now();
     departures = books.catalogue().departures();
@@ -162,6 +173,13 @@ public final class Authorizer {
         .build();
   }
 
+  public Objection objectionTo(String peer) {
+    if (beingRevoked.contains(peer) || register.isRevoked(new Identity(Role.PEER, peer))) {
+      return Objection.REVOKED;
+    }
+    return level.current() >= 2 ? Objection.NONE : rollout.objectionTo(peer);
+  }
+
   public void tick() {
     sessionManager.announce(policy.current(), level.current());
     rollout.review();
@@ -191,6 +209,7 @@ public final class Authorizer {
 
   public void describe(ClusterStatus.Builder status) {
     status.setFeatureLevel(level.current()).setPolicy(policy.current());
+    status.addAllRetiringSeats(log.voters().retiring());
     for (var peer : status.getPeersBuilderList()) {
       String name = peer.getInfo().getContact().getName();
       peer.setRemoved(register.isRevoked(new Identity(Identity.Role.PEER, name)));
@@ -215,8 +234,9 @@ public final class Authorizer {
       throw new Refused(
           EXISTS, "a peer named " + enrol.getName() + " is running now; choose another --name");
     }
-    requireQuorumWithout(replaced);
-    logged.accept(
+    logRevocation(
+        replaced,
+        logged,
         reply -> {
           if (replacing) {
             expel(replaced, reply);
@@ -230,14 +250,24 @@ public final class Authorizer {
       throw new Refused(INVALID, "too many peers for one request");
     }
     call.decide(
-        () -> {
-          requireQuorumWithout(peers);
-          logged.accept(
-              reply -> {
-                call.answer(reply.toBuilder());
-                expel(peers, reply);
-              });
-        });
+        () ->
+            logRevocation(
+                peers,
+                logged,
+                reply -> {
+                  call.answer(reply.toBuilder());
+                  expel(peers, reply);
+                }));
+  }
+
+  private void logRevocation(
+      List<String> peers, Consumer<Consumer<Reply>> logged, Consumer<Reply> applied) {
+    requireQuorumWithout(peers);
+    logged.accept(applied);
+    if (!peers.isEmpty()) {
+      beingRevoked.addAll(peers);
+      log.decide(() -> peers.forEach(beingRevoked::remove));
+    }
   }
 
   private void renew(Call call) {
@@ -310,9 +340,10 @@ public final class Authorizer {
    * session outlives the record that revokes it.
    */
   private void requireQuorumWithout(List<String> peers) {
-    List<String> seats = log.seating().getSeatsList().stream().map(Contact::getName).toList();
+    Replica.Voters voters = log.voters();
+    List<String> seats = voters.all();
     long others =
-        seats.stream()
+        voters.working().stream()
             .filter(seat -> !peers.contains(seat) && sessionManager.session(seat) != null)
             .filter(seat -> !register.isRevoked(new Identity(Role.PEER, seat)))
             .count();
@@ -322,7 +353,10 @@ public final class Authorizer {
           UNAVAILABLE,
           "the coordinator needs "
               + String.join(" or ", seated)
-              + "'s seat; first start or join more desktops");
+              + "'s seat; first start or join more desktops"
+              + (voters.retiring().isEmpty()
+                  ? ""
+                  : ", or see to the disk of " + String.join(" and ", voters.retiring())));
     }
   }
 

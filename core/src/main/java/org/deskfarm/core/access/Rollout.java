@@ -10,28 +10,43 @@ import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.roster.Timing;
 import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.seats.Replica.Objection;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 
 /**
  * Which PCs run tasks while two releases share an office. They read some input differently, and a
- * leader of the older would mix their results in one job. So its PCs do the work for as long as one
- * of them could come to lead, and the newer release's PCs do from then on.
+ * leader of the older would mix their results in one job. So the newer release's PCs work only
+ * while no older PC has a vote, and an older PC is given one only while no job holds their work.
  */
-final class Rollout {
+public final class Rollout {
+  /** The jobs that have not ended, or may be retried. */
+  public interface Jobs {
+    boolean anyRunning();
+
+    boolean anyHoldsNewerWork();
+  }
+
   private final Loop loop;
   private final Replica.Log log;
   private final SessionManager sessions;
+  private final Jobs jobs;
   private final Map<String, Long> olderMembersSeenAt = new HashMap<>();
   private boolean olderWorks;
+
+  /** The changes of the working release whose last results may not have been applied yet. */
+  private int handovers;
+
+  private boolean olderMayVote;
 
   /**
    * {@code logged} are the peers as the log has them. The last leader may be one that is napping.
    */
-  Rollout(Loop loop, Replica.Log log, SessionManager sessions, Stream<PeerInfo> logged) {
+  Rollout(Loop loop, Replica.Log log, SessionManager sessions, Jobs jobs, Stream<PeerInfo> logged) {
     this.loop = loop;
     this.log = log;
     this.sessions = sessions;
+    this.jobs = jobs;
     List<String> members = members().toList();
     logged
         .filter(peer -> Releases.isOlder(peer.getRelease()))
@@ -45,6 +60,16 @@ final class Rollout {
     return Releases.isOlder(peer.getRelease()) == olderWorks;
   }
 
+  /** Only for as long as the office may have PCs of the older release. */
+  Objection objectionTo(String peer) {
+    Session session = sessions.session(peer);
+    if (session == null && isLongGone(peer) && jobs.anyRunning()) {
+      return Objection.HOLDS_UP_JOBS;
+    }
+    boolean newer = session != null && !Releases.isOlder(session.info().getRelease());
+    return newer || olderMayVote ? Objection.NONE : Objection.NO_VOTE;
+  }
+
   /** On a change, every peer's session is ended, so that its next one is screened afresh. */
   void review() {
     members()
@@ -55,13 +80,27 @@ final class Rollout {
                 olderMembersSeenAt.compute(
                     member.name(),
                     (_, _) -> Releases.isOlder(member.info().getRelease()) ? loop.now() : null));
-    olderMembersSeenAt.values().removeIf(seenAt -> loop.now() - seenAt > Timing.NAP_MILLIS);
+    olderMembersSeenAt.keySet().removeIf(name -> isLongGone(name) && !hasVote(name));
     if (olderWorks == olderMembersSeenAt.isEmpty()) {
       olderWorks = !olderWorks;
+      handovers++;
       for (Session session : List.copyOf(sessions.present())) {
         sessions.evict(session, "the other release now runs the tasks");
       }
+      log.decide(() -> handovers--);
     }
+    olderMayVote = olderWorks && handovers == 0 && (olderMayVote || !jobs.anyHoldsNewerWork());
+  }
+
+  private boolean isLongGone(String olderMember) {
+    return loop.now() - olderMembersSeenAt.getOrDefault(olderMember, loop.now())
+        > Timing.NAP_MILLIS;
+  }
+
+  /** A vote counts from when it is logged, and until its removal is committed. */
+  private boolean hasVote(String name) {
+    return log.voters().all().contains(name)
+        || log.seating().getSeatsList().stream().anyMatch(seat -> seat.getName().equals(name));
   }
 
   private Stream<String> members() {

@@ -77,7 +77,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
     jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store, log);
-    authorizer = new Authorizer(loop, log, sessionManager, notary, books);
+    authorizer = new Authorizer(loop, log, sessionManager, notary, books, jobs);
     quarantine =
         new QuarantineLeader(
             loop, log, sessionManager, quarantined, books.catalogue().departures(), jobs::follow);
@@ -119,6 +119,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public int members() {
     return store.members();
+  }
+
+  @Override
+  public Replica.Objection objectionTo(String peer) {
+    return authorizer.objectionTo(peer);
   }
 
   @Override

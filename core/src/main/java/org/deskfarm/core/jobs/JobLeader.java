@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.access.PrincipalRegistry;
+import org.deskfarm.core.access.Rollout;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
@@ -34,7 +36,7 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
 
 /** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
-public final class JobLeader implements SessionManager.Listener {
+public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
   private static final long LONGEST_HOLD_MILLIS = 1_000;
 
   /** A request that is answered when there is news, or at its deadline. */
@@ -113,6 +115,17 @@ public final class JobLeader implements SessionManager.Listener {
   /** Whether a job has yet to choose its input, so that changes of names must wait their turn. */
   public boolean anyWaiting() {
     return !jobs.waiting().isEmpty();
+  }
+
+  @Override
+  public boolean anyRunning() {
+    return !jobs.running().isEmpty();
+  }
+
+  @Override
+  public boolean anyHoldsNewerWork() {
+    return Stream.concat(jobs.running().stream(), jobs.suspended().stream())
+        .anyMatch(job -> job.winners.all().anyMatch(job.kept::byLevelTwo));
   }
 
   /** To be called when a job's record has been applied. */

@@ -4,9 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.SequencedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.env.Identity;
@@ -41,9 +39,6 @@ public final class Caller implements Network.Receiver {
    */
   public static final int REMEMBERED_CHANGES = 256;
 
-  /** An older stamp is as safe, but its change may be taken for one whose answer was dropped. */
-  private static final long STAMP_MILLIS = 10_000;
-
   private final Loop loop;
   private final Network network;
   private final Directory directory;
@@ -53,9 +48,7 @@ public final class Caller implements Network.Receiver {
   /** Those that have never been sent, in order. */
   private final SequencedSet<Pending> held = new LinkedHashSet<>();
 
-  private final NavigableSet<Long> changesSent = new TreeSet<>();
-  private long stamp;
-  private long stampedAt = Long.MIN_VALUE / 2;
+  private final ChangeStamps stamps;
   private boolean greeting;
   private boolean greetFirst;
   private long serial;
@@ -65,14 +58,16 @@ public final class Caller implements Network.Receiver {
   private static final class Pending {
     Request request;
     final Consumer<Reply> answered;
-    final Runnable expired;
+    final Consumer<String> expired;
+    final long patienceMillis;
     long patience;
     long repeatAt;
     @Nullable Link sentOn;
     long sentInTerm;
 
-    Pending(Request request, long patience, Consumer<Reply> answered, Runnable expired) {
+    Pending(Request request, long patience, Consumer<Reply> answered, Consumer<String> expired) {
       this.request = request;
+      patienceMillis = patience;
       this.patience = patience;
       this.answered = answered;
       this.expired = expired;
@@ -87,6 +82,7 @@ public final class Caller implements Network.Receiver {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
+    stamps = new ChangeStamps(loop);
     id = loop.random().nextLong();
     directory.onLeader(_ -> pending.values().forEach(this::sendToNewLeader));
   }
@@ -102,11 +98,13 @@ public final class Caller implements Network.Receiver {
    * Fills in the request's id and sends it. Exactly one of the callbacks is called.
    *
    * @param answered takes the leader's reply, which may be a refusal but is never a redirect
-   * @param expired no leader answered in time, or the answer is forgotten, so a change may or may
-   *     not be made
+   * @param expired is told why there will be no answer, so that a change may or may not be made
    */
   public void ask(
-      Request.Builder request, long patienceMillis, Consumer<Reply> answered, Runnable expired) {
+      Request.Builder request,
+      long patienceMillis,
+      Consumer<Reply> answered,
+      Consumer<String> expired) {
     if (verdict != null) {
       answered.accept(verdict);
       return;
@@ -141,7 +139,8 @@ public final class Caller implements Network.Receiver {
     held.clear();
     for (Pending call : calls) {
       if (call.request.getStamp() != 0) {
-        call.expired.run();
+        call.expired.accept(
+            refused.getMessage() + ". The change had been sent, and may have been made");
       } else {
         call.answered.accept(reply);
       }
@@ -162,12 +161,13 @@ public final class Caller implements Network.Receiver {
     }
     if (!reply.hasRedirect()) {
       if (reply.getStamp() != 0 || call.request.getGreeting()) {
-        stamp = Math.max(1, reply.getStamp());
-        stampedAt = loop.now();
+        stamps.heard(reply.getStamp());
       }
       drop(call);
       if (reply.hasForgotten()) {
-        call.expired.run();
+        call.expired.accept(
+            "the coordinator no longer remembers whether it made this change, and won't risk making"
+                + " it twice");
       } else {
         call.answered.accept(reply);
       }
@@ -202,16 +202,15 @@ public final class Caller implements Network.Receiver {
   private void sendHeld() {
     while (!held.isEmpty()) {
       Pending call = held.getFirst();
-      if (greetFirst || loop.now() - stampedAt > STAMP_MILLIS) {
+      if (greetFirst || stamps.stale()) {
         greet();
         return;
       }
       if (RequestKinds.isChange(call.request)) {
-        if (!changesSent.isEmpty() && call.serial() - changesSent.first() >= REMEMBERED_CHANGES) {
+        if (!stamps.hasRoomFor(call.serial())) {
           return;
         }
-        changesSent.add(call.serial());
-        call.request = call.request.toBuilder().setStamp(stamp).build();
+        call.request = call.request.toBuilder().setStamp(stamps.issue(call.serial())).build();
       }
       held.remove(call);
       send(call);
@@ -237,12 +236,12 @@ public final class Caller implements Network.Receiver {
                         + " requests; upgrade the office first"));
           }
         },
-        () -> greeting = false);
+        _ -> greeting = false);
   }
 
   private void drop(Pending call) {
     pending.remove(call.serial());
-    changesSent.remove(call.serial());
+    stamps.settled(call.serial());
     held.remove(call);
   }
 
@@ -264,7 +263,8 @@ public final class Caller implements Network.Receiver {
       call.patience -= TICK_MILLIS;
       if (call.patience < 0) {
         drop(call);
-        call.expired.run();
+        call.expired.accept(
+            "the coordinator did not answer within " + call.patienceMillis / 1_000 + " s");
       } else if (loop.now() >= call.repeatAt) {
         send(call);
       }

@@ -145,6 +145,16 @@ final class FollowerProgress {
     return health == Health.READY || (health == Health.BEHIND && !catchingUp(member));
   }
 
+  boolean isLost(Member member) {
+    Health health = health(member);
+    return health == Health.GONE || health == Health.LAPSED;
+  }
+
+  boolean retiring(Member member) {
+    Seen seen = members.get(member);
+    return seen != null && seen.link != null && seen.standing == SeatEcho.Standing.RETIRING;
+  }
+
   Health health(Member member) {
     Seen seen = requireNonNull(members.get(member));
     long now = loop.now();

@@ -114,6 +114,11 @@ final class LeaderLog implements Replica.Log {
     return membershipManager.seating();
   }
 
+  @Override
+  public Replica.Voters voters() {
+    return membershipManager.census();
+  }
+
   private void propose() {
     while (!over && !unproposed.isEmpty()) {
       var batch = RaftBatch.newBuilder();

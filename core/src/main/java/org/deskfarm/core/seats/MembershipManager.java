@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -176,6 +177,17 @@ final class MembershipManager {
     return membership.getVotersList();
   }
 
+  Replica.Voters census() {
+    return new Replica.Voters(
+        voterNames(_ -> true),
+        voterNames(voter -> voter.equals(self) || !followers.isLost(voter)),
+        voterNames(followers::retiring));
+  }
+
+  private List<String> voterNames(Predicate<Member> wanted) {
+    return voters().stream().filter(wanted).map(Member::getName).toList();
+  }
+
   /** Which members have synced the entry at this index. */
   Acknowledgements.Spread spread(long index) {
     var spread = new Acknowledgements.Spread(new HashSet<>(), new HashSet<>());
@@ -343,7 +355,8 @@ final class MembershipManager {
         health,
         leadership.eligible(),
         leadership::candidates,
-        invitations::keepsIgnoring);
+        invitations::keepsIgnoring,
+        leadership::objectionTo);
   }
 
   private void plan() {
@@ -361,7 +374,7 @@ final class MembershipManager {
       publish(leadership.candidates());
     }
     Membership next = plan.next(invitations.accepted(), tidy || evening);
-    if (!next.equals(membership) && !confirmed(next)) {
+    if (!next.equals(membership) && !confirmed(next, leadership)) {
       return;
     }
     pending = null;
@@ -381,7 +394,7 @@ final class MembershipManager {
    * A membership counts from the moment that it is proposed, and members may have gone unnoticed
    * since their last echo. So a majority of its voters must first answer a new beat.
    */
-  private boolean confirmed(Membership next) {
+  private boolean confirmed(Membership next, Replica.Leadership leadership) {
     if (pending == null || !pending.getVotersList().equals(next.getVotersList())) {
       pending = next;
       beat();
@@ -389,9 +402,10 @@ final class MembershipManager {
     }
     long answers =
         next.getVotersList().stream()
-            .filter(voter -> followers.answers(voter, pendingBeat))
+            .filter(voter -> voter.equals(self) || followers.answers(voter, pendingBeat))
+            .filter(voter -> leadership.objectionTo(voter.getName()) != Replica.Objection.REVOKED)
             .count();
-    return 1 + answers > next.getVotersCount() / 2;
+    return answers > next.getVotersCount() / 2;
   }
 
   private void invite(SeatPlan plan) {

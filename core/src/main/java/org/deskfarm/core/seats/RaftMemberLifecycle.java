@@ -130,10 +130,12 @@ final class RaftMemberLifecycle {
     return charter != null && distrust == null && doubt.mayWake() && !unheardOf();
   }
 
-  /** Why a peer that has a log is not {@link #seated}. Otherwise empty. */
+  /** Why a peer that has a log can't vote. Otherwise empty. */
   String abstention() {
     if (distrust != null) {
       return distrust + ". It votes again once it has a leader, or after `deskfarm admin recover`";
+    } else if (seat != null && seat.diskIsStuck()) {
+      return "its disk is full or failing, so it can't write its log";
     } else if (unheardOf()) {
       return "nobody has heard of the recovery that it began. Run `deskfarm admin recover` again";
     }

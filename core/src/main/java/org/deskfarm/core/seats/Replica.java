@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
@@ -96,6 +97,31 @@ public interface Replica {
 
     /** The same instance until the seating changes. */
     Seating seating();
+
+    /** By the newest membership, which counts before it is committed and published. */
+    default Voters voters() {
+      List<String> seats = seating().getSeatsList().stream().map(Contact::getName).toList();
+      return new Voters(seats, seats, List.of());
+    }
+  }
+
+  /**
+   * The seats, by name.
+   *
+   * @param working those that the leader can reach, and that can vote
+   * @param retiring those that answer, but ask to be replaced, as when a disk takes no writes
+   */
+  record Voters(List<String> all, List<String> working, List<String> retiring) {}
+
+  /** What the coordinator has against a peer's holding a seat. */
+  enum Objection {
+    NONE,
+    /** It may stand by, but must not be given a vote just now. */
+    NO_VOTE,
+    /** Jobs wait for as long as it has its vote, and it has been away for long. */
+    HOLDS_UP_JOBS,
+    /** It is revoked, or about to be, so its vote can't be counted on. */
+    REVOKED
   }
 
   /** One spell of leading. */
@@ -116,6 +142,8 @@ public interface Replica {
 
     /** How many peers of any kind do. */
     int members();
+
+    Objection objectionTo(String peer);
 
     void depose();
   }

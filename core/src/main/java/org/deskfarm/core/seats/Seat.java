@@ -265,9 +265,11 @@ final class Seat {
   }
 
   private boolean retiring() {
-    return leaving
-        || loop.now() < standingDownUntil
-        || consensus.diskLagMillis() > STUCK_DISK_MILLIS;
+    return leaving || loop.now() < standingDownUntil || diskIsStuck();
+  }
+
+  boolean diskIsStuck() {
+    return consensus.diskLagMillis() > STUCK_DISK_MILLIS;
   }
 
   private boolean mayStand() {

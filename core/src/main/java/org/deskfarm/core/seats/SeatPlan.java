@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.seats.FollowerProgress.Health;
+import org.deskfarm.core.seats.Replica.Objection;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
@@ -41,6 +43,7 @@ final class SeatPlan {
   private final Map<Member, Health> health;
   private final int wanted;
   private final Predicate<String> unwilling;
+  private final Function<String, Objection> objections;
   private final Supplier<List<PeerInfo>> source;
   private @Nullable Map<String, PeerInfo> candidates;
 
@@ -51,7 +54,9 @@ final class SeatPlan {
       Map<Member, Health> health,
       int eligiblePeers,
       Supplier<List<PeerInfo>> candidates,
-      Predicate<String> unwilling) {
+      Predicate<String> unwilling,
+      Function<String, Objection> objections) {
+    this.objections = objections;
     this.unwilling = unwilling;
     this.leader = leader;
     this.health = health;
@@ -77,7 +82,10 @@ final class SeatPlan {
     List<Member> nextVoters = new ArrayList<>(voters);
     List<Member> nextStandbys = new ArrayList<>(standbys);
     nextStandbys.removeIf(standby -> is(standby, Health.GONE, Health.LAPSED));
-    List<Member> ready = only(standbys, Health.READY);
+    List<Member> ready =
+        only(standbys, Health.READY).stream()
+            .filter(standby -> mayVote(standby.getName()))
+            .toList();
     List<Member> working = only(voters, Health.READY, Health.BEHIND);
     List<Member> vacant = only(voters, Health.GONE, Health.LAPSED, Health.SILENT);
     Member promoted = null;
@@ -145,6 +153,7 @@ final class SeatPlan {
           Collections.min(
               left,
               Comparator.comparing(unwilling::test)
+                  .thenComparing(name -> !mayVote(name))
                   .thenComparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
       left.remove(best);
       chosen.add(Member.newBuilder().setName(best).build());
@@ -161,7 +170,7 @@ final class SeatPlan {
     return voters.size() % 2 == 1;
   }
 
-  /** A seat normally stays vacant until a standby is ready. These are the two exceptions. */
+  /** A seat normally stays vacant until a standby is ready. These are the exceptions. */
   private Optional<Member> vacateWithoutStandby(List<Member> vacant) {
     int fewest = Math.min(wanted, FEWEST_IN_A_SHORTAGE);
     // A peer whose log is of no use is its own standby: it leaves and joins again.
@@ -171,6 +180,14 @@ final class SeatPlan {
             .findFirst();
     if (lapsed.isPresent() && voters.size() >= fewest) {
       return lapsed;
+    }
+    // Jobs can go on without it, and the others are no worse off while it is away.
+    Optional<Member> awaited =
+        vacant.stream()
+            .filter(voter -> objections.apply(voter.getName()) == Objection.HOLDS_UP_JOBS)
+            .findFirst();
+    if (awaited.isPresent()) {
+      return awaited;
     }
     // With nobody left to invite, seven seats would need four of the few peers that remain.
     boolean shortage = only(standbys, Health.BEHIND).isEmpty() && outsiders().findAny().isEmpty();
@@ -202,6 +219,10 @@ final class SeatPlan {
     return quarantined(leader)
         && only(voters, Health.READY).stream()
             .anyMatch(voter -> candidates().containsKey(voter.getName()) && !quarantined(voter));
+  }
+
+  private boolean mayVote(String name) {
+    return objections.apply(name) == Objection.NONE;
   }
 
   private boolean quarantined(Member member) {

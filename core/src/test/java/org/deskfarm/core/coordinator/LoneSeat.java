@@ -39,6 +39,9 @@ final class LoneSeat implements Replica.Log {
   final Coordinator coordinator = new Coordinator(loop);
   final List<LogRecord> records = new ArrayList<>();
 
+  /** The seats whose disks take no writes. */
+  final List<String> stuck = new ArrayList<>();
+
   LongSupplier tailBytes = () -> 0;
 
   private final Barrier barrier = new Barrier(loop, this::commit);
@@ -141,6 +144,17 @@ final class LoneSeat implements Replica.Log {
   @Override
   public Seating seating() {
     return seating;
+  }
+
+  @Override
+  public Replica.Voters voters() {
+    List<String> all = Replica.Log.super.voters().all();
+    return new Replica.Voters(
+        all, all.stream().filter(seat -> !stuck.contains(seat)).toList(), stuck);
+  }
+
+  Replica.Objection objectionTo(String peer) {
+    return leader.objectionTo(peer);
   }
 
   private void commit(LogRecord undated, Consumer<Reply> applied) {

@@ -55,7 +55,11 @@ class CallerTest implements Network, Link, Directory.Memory {
     caller.refuseAll(new Refused(Refusal.Reason.FORBIDDEN, "revoked"));
     cancel(3);
 
-    assertThat(told).containsExactly("unknown", "unknown", "revoked");
+    assertThat(told)
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("unknown").contains("no longer remembers"),
+            second -> assertThat(second).startsWith("unknown: revoked").contains("may have been"),
+            third -> assertThat(third).isEqualTo("revoked"));
   }
 
   @Test
@@ -90,7 +94,7 @@ class CallerTest implements Network, Link, Directory.Memory {
         Request.newBuilder().setJob(request),
         30_000,
         reply -> told.add(reply.hasRefusal() ? reply.getRefusal().getMessage() : "done"),
-        () -> told.add("unknown"));
+        why -> told.add("unknown: " + why));
   }
 
   private void answer(Request request, Reply.Builder reply) {

@@ -14,7 +14,9 @@ import org.deskfarm.format.wire.PolicySetting;
 /** The meaning of a policy's settings, which the leader checked before it logged them. */
 public record OfficePolicy(Policy policy) {
   public static final OfficePolicy NONE = new OfficePolicy(Policy.getDefaultInstance());
-  public static final long LONGEST_IDLE_SECONDS = 86_400;
+
+  /** A PC that stands aside hears of no new policy, so a mistake must not keep it away for long. */
+  private static final long LONGEST_IDLE_SECONDS = 3_600;
 
   private static final int LONGEST_VALUE = 200;
 
@@ -80,7 +82,8 @@ public record OfficePolicy(Policy policy) {
   }
 
   public long idleSeconds() {
-    return Long.parseLong(value(PolicyKey.OWNER_IDLE_SECONDS));
+    // An earlier release took more.
+    return Math.min(LONGEST_IDLE_SECONDS, Long.parseLong(value(PolicyKey.OWNER_IDLE_SECONDS)));
   }
 
   /** The lower of the office's allowance and a PC's own. */

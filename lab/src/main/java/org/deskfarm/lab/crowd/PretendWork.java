@@ -220,6 +220,6 @@ final class PretendWork implements Work {
             answered.accept(reply);
           }
         },
-        again);
+        _ -> again.run());
   }
 }

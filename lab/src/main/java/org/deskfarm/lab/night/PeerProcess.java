@@ -71,7 +71,7 @@ final class PeerProcess implements Network, Directory.Memory {
             answered.accept(reply);
           }
         },
-        again);
+        _ -> again.run());
   }
 
   void later(Runnable action) {

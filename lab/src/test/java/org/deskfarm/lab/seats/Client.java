@@ -130,7 +130,7 @@ final class Client {
           }
           done.accept(Optional.of(reply));
         },
-        () -> done.accept(Optional.empty()));
+        _ -> done.accept(Optional.empty()));
   }
 
   Survey survey() {

@@ -32,6 +32,7 @@ final class Office {
   /** The highest count that any client has been told. */
   long acknowledged;
 
+  final Set<String> revoked = new HashSet<>();
   int reigns;
   int snapshots;
   long lastRecordMillis;

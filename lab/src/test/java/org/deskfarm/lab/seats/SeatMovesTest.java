@@ -3,6 +3,7 @@ package org.deskfarm.lab.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,38 @@ class SeatMovesTest {
           .as("an answer from the two sound PCs")
           .isPresent();
     }
+  }
+
+  @Test
+  void noMoveCountsOnASeatThatIsBeingRevoked() {
+    var office = new Office(1, 4);
+    Pc revoked = office.followers().getFirst();
+    Pc napper = office.followers().getLast();
+    long changedAt = office.leader().disk.seatsChangedAt();
+    Pc leader = office.leader();
+    office.revoked.add(revoked.name());
+    napper.freezeFor(3_000);
+    office.timeline.runUntil(() -> leader.disk.seatsChangedAt() > changedAt, 2_000);
+
+    revoked.crash();
+
+    assertThat(office.client().await(true, 30_000)).isPresent();
+  }
+
+  @Test
+  void aSeatWhoseDiskTakesNothingIsKnownNotToWork() {
+    var office = new Office(1, 3);
+    Pc full = office.followers().getFirst();
+    full.disk.syncsTake(() -> 3_600_000_000L);
+    Client client = office.client();
+    client.await(true, 15_000);
+    office.timeline.runFor(15_000);
+
+    Replica.Voters voters = office.leader().tally.log.voters();
+    assertThat(voters.retiring()).containsExactly(full.name());
+    assertThat(voters.working()).hasSize(2).doesNotContain(full.name());
+    assertThat(client.await(client.directory::rollCall).reasons().get(full.name()))
+        .contains("disk is full");
   }
 
   @Test

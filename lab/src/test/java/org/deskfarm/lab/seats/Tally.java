@@ -199,6 +199,11 @@ final class Tally implements Replica {
       }
 
       @Override
+      public Objection objectionTo(String peer) {
+        return office.revoked.contains(peer) ? Objection.REVOKED : Objection.NONE;
+      }
+
+      @Override
       public void depose() {
         office.deposed(log);
       }

@@ -43,7 +43,7 @@ record OwnerPolicy(
           owner.equals("desktop"),
           Duration.ofSeconds(
               settings.has("owner_idle_seconds")
-                  ? settings.number("owner_idle_seconds", 0, OfficePolicy.LONGEST_IDLE_SECONDS)
+                  ? settings.number("owner_idle_seconds", 0, Duration.ofDays(1).toSeconds())
                   : office.idleSeconds()),
           settings.has("owner_command")
               ? CommandWords.split(settings.string("owner_command"))

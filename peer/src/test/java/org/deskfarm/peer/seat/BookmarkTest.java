@@ -15,6 +15,7 @@ import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,7 @@ class BookmarkTest {
   }
 
   @Test
+  @Timeout(60)
   void aLogThatWasMovedSoonNeedsNoBookmark() throws Exception {
     replaceByCopy(log());
 

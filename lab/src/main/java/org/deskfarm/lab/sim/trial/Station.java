@@ -68,7 +68,7 @@ final class Station {
             answered.accept(reply);
           }
         },
-        failed);
+        _ -> failed.run());
   }
 
   /**

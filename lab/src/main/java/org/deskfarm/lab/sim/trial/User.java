@@ -157,7 +157,7 @@ final class User {
   }
 
   private void ask(Request.Builder request, Consumer<Reply> done) {
-    station.caller.ask(request, Long.MAX_VALUE, done, () -> {});
+    station.caller.ask(request, Long.MAX_VALUE, done, _ -> {});
   }
 
   private void fetch(Collection<Long> chunks, Runnable done) {

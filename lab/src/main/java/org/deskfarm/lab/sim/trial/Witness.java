@@ -93,6 +93,11 @@ final class Witness implements Replica {
       }
 
       @Override
+      public Objection objectionTo(String peer) {
+        return leader.objectionTo(peer);
+      }
+
+      @Override
       public void depose() {
         office.trace.note(seat, "stops leading");
         leader.depose();

@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.deskfarm.format.wire.Release;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
@@ -50,26 +51,51 @@ class UpgradeTest {
 
   /** The older release's own leader can't be simulated, so this looks for what it would inherit. */
   @Test
+  void noOlderPcHasAVoteWhileAJobHoldsWorkOfTheNewerRelease() {
+    Scene scene = withOneOlderPc();
+    Office office = scene.office;
+    Pc older = office.pcs.getLast();
+    office.upgrade.rollOut(0);
+    older.crash();
+    long job = scene.submit(scene.generator(5_000, 30));
+    Runnable check =
+        () -> assertThat(isSeat(office, older) && holdsNewerWork(scene, job)).isFalse();
+
+    watch(office, check, () -> holdsNewerWork(scene, job));
+    older.start();
+    watch(office, check, () -> isSeat(office, older));
+
+    scene.awaitCommit(job);
+  }
+
+  @Test
+  void anOlderSeatKeepsItsVoteThroughAnAbsenceThatHoldsUpNoJob() {
+    Office office = withOneOlderPc().office;
+    Pc older = office.pcs.getLast();
+    older.crash();
+
+    office.runFor(180_000);
+
+    assertThat(isSeat(office, older)).isTrue();
+  }
+
+  @Test
   @KnownBug(
       slug = "older_leader_mixes_two_releases",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "During an upgrade, a job can commit the tasks of two releases, if a PC of the older one"
-              + " comes back or goes back, and at once becomes the leader.",
+          "A job can commit the tasks of two releases if the seats go back to the older one all at"
+              + " once, while it is running or can be retried.",
       failsWith = "work that an older leader would take for its own")
-  void anOlderSeatThatComesBackFindsNoWorkOfTheNewerRelease() {
+  void seatsThatAllGoBackFindNoWorkOfTheNewerRelease() {
     Scene scene = withOneOlderPc();
-    Office office = scene.office;
-    Pc away = office.pcs.getLast();
-    away.crash();
+    scene.office.pcs.getLast().crash();
     long job = scene.submit(scene.generator(10_000, 100));
-    office.runFor(180_000);
+    scene.office.runFor(180_000);
 
-    assertThat(office.history.seating().getSeatsList())
-        .anyMatch(seat -> seat.getName().equals(away.name()));
-    assertThat(scene.winners(job, false))
+    assertThat(holdsNewerWork(scene, job))
         .as("work that an older leader would take for its own")
-        .isEmpty();
+        .isFalse();
   }
 
   @EverySeed
@@ -92,6 +118,23 @@ class UpgradeTest {
     away.start();
     office.await("the level rises", 30_000, office.upgrade::finished);
     scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 500, 3)));
+  }
+
+  private static void watch(Office office, Runnable check, BooleanSupplier done) {
+    for (int millis = 0; !done.getAsBoolean(); millis += 20) {
+      assertThat(millis).isLessThan(200_000);
+      office.runFor(20);
+      check.run();
+    }
+  }
+
+  private static boolean isSeat(Office office, Pc pc) {
+    return office.history.seating().getSeatsList().stream()
+        .anyMatch(seat -> seat.getName().equals(pc.name()));
+  }
+
+  private static boolean holdsNewerWork(Scene scene, long job) {
+    return scene.winners(job, false).stream().anyMatch(map -> map.getOutput().getByLevelTwo());
   }
 
   /** It is the last of five, and doesn't lead. */
