@@ -225,6 +225,8 @@ final class MembershipManager {
   void echoed(Link link, Member member, SeatMessage message) {
     SeatEcho.Standing standing = message.getEcho().getStanding();
     if (standing == SeatEcho.Standing.DORMANT && others().contains(member)) {
+      // It may be back at another address.
+      seatingStale = true;
       readmissions.asked(link, member, message);
     }
     reachability.echoed(member, message.getEcho());
