@@ -136,7 +136,7 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
   }
 
   public void tick() {
-    context.paceTrunk(!jobs.running().isEmpty());
+    context.paceTrunk();
     scheduler.tick();
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());

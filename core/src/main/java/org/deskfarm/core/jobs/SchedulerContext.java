@@ -77,10 +77,10 @@ final class SchedulerContext {
     return 1 << Math.min(number, FLOOR_BITS - 1);
   }
 
-  /** Shares the trunk out afresh. While jobs run, repair's share must cover its own headers. */
-  void paceTrunk(boolean jobsRun) {
+  /** Shares the trunk out afresh. */
+  void paceTrunk() {
     trunk.tick(now());
-    store.trunkCarries(trunk.bytesPerSecond() / (jobsRun ? 1 : Trunk.PAYLOAD_SHARE));
+    store.trunkCarries(trunk.bytesPerSecond());
     trunk.floors().forEach(floor -> sessionManager.allowTrunk(floor, trunk.allowance(floor)));
   }
 
