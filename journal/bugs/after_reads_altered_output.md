@@ -6,8 +6,8 @@
 
 **Cause.** `Admission` asked only which job the folder began with, though the catalogue also knows whether its files have changed.
 
-**Fix.** It asks both. The exception is a reader of a later output that lies inside the earlier one.
+**Fix.** It asks both. The exception is a reader of a later output that lies inside the earlier one. The check now also covers stored files that the submit ships, where the tester had seen another job's replacement taken in silence.
 
-**Test.** `JobsTest.aFollowerIsRefusedAnOutputWhoseFilesHaveChanged`, and `anOutputInsideAnEarlierOneMayBeFollowed` for the exception.
+**Test.** `JobsTest.aFollowerIsRefusedAnOutputWhoseFilesHaveChanged`, and `anOutputInsideAnEarlierOneMayBeFollowed` for the exception. `aFollowerMayNotShipAnotherJobsReplacementOfAnOutput` has the shipped files.
 
 **Cost.** Any change to the folder counts, even a note beside the parts, or a part that was moved back. `--current-input` settles it.

@@ -11,8 +11,6 @@ import java.util.List;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.net.PeerConfig;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,14 +69,6 @@ final class CrampedPcsIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "small_job_waits_behind_memory_allowance",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "On PCs with memory for fewer tasks than they have slots, a small job of high priority"
-              + " waits until a big job's tasks end.",
-      failsWith = "the small job has ended",
-      seconds = 180)
   void aSmallJobGetsMemoryAsWellAsASlot() throws Exception {
     try (var office = new Rollout(Deskfarm.LAUNCHER, folder)) {
       office.ok(office.withPlace("a", "cluster", "init", "admin"));

@@ -89,16 +89,12 @@ public final class Peer implements Closeable {
       log.warn(Confinement.UNAVAILABLE);
     }
     int slots = launcher.isEmpty() ? 0 : Math.min(config.slots(), limits.slots());
-    var own = new Allowances(slots, limits.memoryBytes(), config.diskAllowanceBytes());
+    var own =
+        new Allowances(slots, slots == 0 ? 0 : limits.memoryBytes(), config.diskAllowanceBytes());
     var policy = new PolicyFollower(folder, own, limits.owned());
     Allowances allowed = policy.allowed();
     storage.allow(allowed.diskBytes());
-    workers =
-        new Workers(
-            launcher.orElse(Launcher.NONE),
-            folder.resolve("workers"),
-            slots,
-            allowed.memoryBytes());
+    workers = new Workers(launcher.orElse(Launcher.NONE), folder.resolve("workers"), slots);
 
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);
@@ -115,9 +111,15 @@ public final class Peer implements Closeable {
             folder.resolve("scratch"));
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
-    var started =
-        new Node(describe(config, allowed.slots(), storage.diskId()), directory, caller, ports);
-    started.followPolicy(policy.version(), policy::hear);
+    var started = new Node(describe(config, allowed, storage.diskId()), directory, caller, ports);
+    started.followPolicy(
+        policy.version(),
+        (heard, missed) -> {
+          policy.hear(heard);
+          if (missed) {
+            policy.allowNow((was, now) -> obey(started, was, now));
+          }
+        });
     transport.listen(config.listenHost(), config.contact().getPort());
     loop.execute(
         () -> {
@@ -213,11 +215,7 @@ public final class Peer implements Closeable {
   private void obey(Node running, Allowances was, Allowances now) {
     storage.allow(now.diskBytes());
     if (now.slots() != was.slots() || now.memoryBytes() != was.memoryBytes()) {
-      loop.execute(
-          () -> {
-            workers.allowMemory(now.memoryBytes());
-            running.resetSlots(now.slots());
-          });
+      loop.execute(() -> running.resetSlots(now.slots(), now.memoryBytes()));
     }
   }
 
@@ -228,14 +226,15 @@ public final class Peer implements Closeable {
     }
   }
 
-  private static PeerInfo describe(PeerConfig config, int slots, long disk) {
+  private static PeerInfo describe(PeerConfig config, Allowances allowed, long disk) {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
         .setDisk(disk)
         .setRelease(Releases.own())
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
-        .setSlots(slots)
+        .setSlots(allowed.slots())
+        .setTaskMemoryBytes(allowed.memoryBytes())
         .setMemoryBytes(Runtime.getRuntime().maxMemory())
         .setMayHoldSeat(config.mayHoldSeat())
         .setPortBitsPerSecond(config.portBitsPerSecond())

@@ -30,7 +30,7 @@ final class PolicyFollower {
   private final Allowances own;
   private final boolean owned;
   private OfficePolicy followed;
-  private Allowances allowed;
+  private volatile Allowances allowed;
   private volatile OfficePolicy heard;
 
   /** Working hours hold only for a PC that is {@code owned}. */
@@ -63,7 +63,9 @@ final class PolicyFollower {
         Thread.sleep(INTERVAL);
         if (!heard.equals(followed) || !allowancesUnder(followed).equals(allowed)) {
           Thread.sleep(OfficePolicy.turnMillis(office.peers(), ThreadLocalRandom.current()));
-          follow(heard, obey);
+          OfficePolicy policy = heard;
+          allowNow(obey);
+          keep(policy);
         }
       }
     } catch (InterruptedException _) {
@@ -71,13 +73,17 @@ final class PolicyFollower {
     }
   }
 
-  private void follow(OfficePolicy policy, BiConsumer<Allowances, Allowances> obey) {
-    Allowances next = allowancesUnder(policy);
+  /** For a PC that was away when the policy changed, and must not start what that forbids. */
+  synchronized void allowNow(BiConsumer<Allowances, Allowances> obey) {
+    Allowances next = allowancesUnder(heard);
     if (!next.equals(allowed)) {
       log.info("The office's policy now leaves this PC {}", next);
       obey.accept(allowed, next);
       allowed = next;
     }
+  }
+
+  private void keep(OfficePolicy policy) {
     if (!policy.equals(followed)) {
       followed = policy;
       try {

@@ -65,6 +65,7 @@ final class Admission {
     try {
       String output = storage.spelling(Paths.tidy(typed.getOutput()));
       typed.getReadMap().forEach(this::checkUnchanged);
+      checkOutputsOfEarlier(typed, typed.getReadMap().keySet(), Long.MAX_VALUE);
       return admit(typed.toBuilder().setOutput(output).clearRead().build(), user, slots);
     } catch (Refused refused) {
       return refuse(typed, refused);
@@ -151,7 +152,7 @@ final class Admission {
   }
 
   private Selection.Input select(SubmitJob job, long submittedMillis) {
-    checkOutputsOfEarlier(job, submittedMillis);
+    checkOutputsOfEarlier(job, job.getInputsList(), submittedMillis);
     Selection.Input input = storage.select(job.getInputsList());
     checkApart(job, input.named());
     checkOptionsAreUsed(job, input.files());
@@ -243,7 +244,7 @@ final class Admission {
    * A job that follows others means the versions that they wrote, and those that they followed. Of
    * these, one that had ended before the submit may have had its output removed.
    */
-  private void checkOutputsOfEarlier(SubmitJob job, long submittedMillis) {
+  private void checkOutputsOfEarlier(SubmitJob job, Collection<String> read, long submittedMillis) {
     Collection<JobHistory> chain =
         jobs.histories().chainOf(job.getCurrentInput() ? List.of() : job.getAfterList());
     Set<Long> writers = new HashSet<>(job.getAfterList());
@@ -255,8 +256,8 @@ final class Admission {
               && earlier.endedAt() < submittedMillis
               && !storage.exists(output);
       if (!pruned
-          && job.getInputsList().stream()
-              .anyMatch(typed -> readsOther(typed, output, chain, writers))) {
+          && earlier.state() == JobState.COMMITTED
+          && read.stream().anyMatch(typed -> readsOther(typed, output, chain, writers))) {
         throw new Refused(
             Reason.INVALID,
             "%s is no longer what job %d wrote; add --current-input to read it as it is"

@@ -12,6 +12,7 @@ final class Attempt {
 
   final long id;
   final long job;
+  final long memory;
   final TaskName task;
   final long startedAt;
 
@@ -47,9 +48,11 @@ final class Attempt {
 
   private long movedBytes;
 
-  Attempt(long id, long job, TaskName task, WorkerState worker, long replaces, long now) {
+  Attempt(
+      long id, long job, long memory, TaskName task, WorkerState worker, long replaces, long now) {
     this.id = id;
     this.job = job;
+    this.memory = memory;
     this.task = task;
     this.worker = worker;
     this.replaces = replaces;

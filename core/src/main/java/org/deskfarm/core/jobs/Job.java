@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.node.TaskMemory;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.InputAgreement;
@@ -103,6 +104,11 @@ final class Job {
 
   long id() {
     return history.id();
+  }
+
+  /** What each of its tasks takes of a PC's allowance. */
+  long taskMemory() {
+    return TaskMemory.need(spec.getProgram());
   }
 
   /** The newest lease, if the leader with this mark opened it; otherwise 0. */

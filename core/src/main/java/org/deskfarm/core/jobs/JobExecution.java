@@ -461,7 +461,8 @@ final class JobExecution implements Winners.Listener {
   }
 
   private Attempt enter(long id, TaskName task, WorkerState worker, long replaces) {
-    var attempt = new Attempt(id, job.id(), task, worker, replaces, context.now());
+    var attempt =
+        new Attempt(id, job.id(), job.taskMemory(), task, worker, replaces, context.now());
     attempts.put(id, attempt);
     worker.attempts.add(attempt);
     planner.started(attempt);

@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.deskfarm.core.node.TaskMemory;
 import org.deskfarm.core.store.ObjectLocations;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.Chunk;
@@ -36,6 +37,9 @@ final class JobStatusView {
   static String obstacle(JobExecution run, SchedulerContext context) {
     if (context.workers().isEmpty()) {
       return "no PC that is present has a slot for tasks";
+    } else if (context.crews.of(run.job).isEmpty()) {
+      return "its tasks may need %d MB, and only PCs that are away or have no slots allow that much"
+          .formatted(TaskMemory.megabytes(run.job.taskMemory()));
     }
     List<String> holders = run.losses.awaitedHolders(context.now());
     if (!holders.isEmpty()

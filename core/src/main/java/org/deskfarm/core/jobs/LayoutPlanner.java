@@ -23,7 +23,8 @@ final class LayoutPlanner {
     var layout = ShuffleLayout.newBuilder().addAllBoundaries(boundaries);
     Map<String, List<WorkerState>> byFloor = new TreeMap<>();
     context
-        .workers()
+        .crews
+        .of(job)
         .forEach(
             worker ->
                 byFloor

@@ -89,7 +89,7 @@ final class Planner {
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
     bands = new Bands(job, context);
-    bands.review(context.workers());
+    bands.review(context.crews.of(job));
     sizer = new MapSizer(job, context);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
@@ -111,7 +111,7 @@ final class Planner {
 
   /** The layout to log, once any sample is in and the peers that will work are known. */
   @Nullable ShuffleLayout dueLayout() {
-    if (job.shuffle.laidOut() || context.workers().isEmpty() || !sampler.finished()) {
+    if (job.shuffle.laidOut() || context.crews.of(job).isEmpty() || !sampler.finished()) {
       return null;
     }
     sampler.expansion().ifPresent(sizer::sampled);
@@ -123,7 +123,7 @@ final class Planner {
 
   void laidOut() {
     backlog = new Backlog(job);
-    bands.review(context.workers());
+    bands.review(context.crews.of(job));
     homes.invalidate();
     homes.review(false);
   }
@@ -400,7 +400,7 @@ final class Planner {
   /** Looks again at which outputs must be made again, and who is late. */
   void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
     long now = context.now();
-    Set<WorkerState> fit = new LinkedHashSet<>(context.workers());
+    Set<WorkerState> fit = new LinkedHashSet<>(context.crews.of(job));
     fit.removeIf(worker -> !trusted(worker, now));
     bands.review(fit);
     if (!job.shuffle.laidOut()) {
@@ -442,7 +442,7 @@ final class Planner {
                     && !each.reported
                     && !doubled(each.task),
             excused,
-            context.workers().size(),
+            context.crews.of(job).size(),
             now));
     costs.offer(
         Stream.concat(reruns.stream(), stragglers.stream().map(late -> late.task)).toList());
@@ -505,7 +505,7 @@ final class Planner {
   /** When every peer is banned, the fault is not theirs. */
   private boolean trusted(WorkerState worker, long now) {
     return !blocklist.banned(worker.name(), now)
-        || context.workers().stream().allMatch(any -> blocklist.banned(any.name(), now));
+        || context.crews.of(job).stream().allMatch(any -> blocklist.banned(any.name(), now));
   }
 
   private @Nullable TaskName map(WorkerState worker, Search search, long now) {

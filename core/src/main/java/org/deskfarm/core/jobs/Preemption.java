@@ -1,15 +1,20 @@
 package org.deskfarm.core.jobs;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.format.wire.Stage;
 
 /**
- * Takes slots back for a job that has less than its share. While it waits it earns credit, in
- * proportion to the slots that it is owed, and it spends that on the work that it throws away. So
- * young attempts go first and at once, and an hour's work only after a long wait.
+ * Takes slots and memory back for a job that has less than its share. While it waits it earns
+ * credit, in proportion to the slots that it is owed, and it spends that on the work that it throws
+ * away. So young attempts go first and at once, and an hour's work only after a long wait.
  */
 final class Preemption {
   /** Starts a task of the job on a peer that is about to have a free slot, if it has one for it. */
@@ -20,13 +25,23 @@ final class Preemption {
   /** The work that may be thrown away for each second that one slot is owed. */
   private static final int CREDIT_RATE = 20;
 
-  /** An attempt that will end this soon is left to end. */
+  /**
+   * An attempt that will end this soon is left to end, if it is a slot that lacks. Memory might
+   * never come free all at once.
+   */
   private static final long SOON_MILLIS = 1_000;
 
   /** A job that has no task for so many peers is held up by something else. */
   private static final int MOST_REFUSALS = 50;
 
   private record Victim(JobExecution run, Attempt attempt, long lostMillis) {}
+
+  private record Victims(List<Victim> cheapestFirst, Map<WorkerState, List<Victim>> left) {
+    /** Those that are left on this one's peer. */
+    List<Victim> beside(Victim victim) {
+      return requireNonNull(left.get(victim.attempt.worker));
+    }
+  }
 
   private final Map<JobExecution, Long> credits = new HashMap<>();
 
@@ -35,7 +50,7 @@ final class Preemption {
     Map<JobExecution, Long> earlier = Map.copyOf(credits);
     credits.clear();
 
-    List<Victim> victims = null;
+    Victims victims = null;
     for (JobExecution claimant : runs) {
       long surplus = runs.stream().mapToLong(other -> surplus(other, claimant)).sum();
       long owed = surplus > 0 && claimant.hasWork() ? claimant.planner.waitingTasks() : 0;
@@ -47,32 +62,55 @@ final class Preemption {
         long credit =
             earlier.getOrDefault(claimant, 0L)
                 + CREDIT_RATE * Math.min(owed, surplus) * sinceMillis;
-        credits.put(claimant, claim(claimant, credit, victims, dealer));
+        credits.put(claimant, claim(claimant, credit, victims, dealer, now));
       }
     }
   }
 
   /** Returns the credit that is left. */
   private static long claim(
-      JobExecution claimant, long credit, List<Victim> victims, Dealer dealer) {
+      JobExecution claimant, long credit, Victims victims, Dealer dealer, long now) {
     int refusals = 0;
-    for (var each = victims.iterator(); each.hasNext() && refusals < MOST_REFUSALS; ) {
-      Victim victim = each.next();
-      if (surplus(victim.run, claimant) == 0) {
+    boolean saving = false;
+    for (Victim first : victims.cheapestFirst()) {
+      if (refusals == MOST_REFUSALS) {
+        break;
+      } else if (surplus(first.run, claimant) == 0 || !victims.beside(first).contains(first)) {
         continue;
-      } else if (victim.lostMillis > credit) {
+      } else if (first.lostMillis > credit) {
         return credit;
       }
-
-      if (dealer.deal(claimant, victim.attempt.worker)) {
-        victim.run.preempt(victim.attempt);
-        credit -= victim.lostMillis;
-        each.remove();
+      List<Victim> room = makeRoom(claimant, victims.beside(first), now);
+      long cost = room.stream().mapToLong(Victim::lostMillis).sum();
+      if (room.isEmpty() || cost > credit) {
+        saving |= cost > credit;
+      } else if (dealer.deal(claimant, first.attempt.worker)) {
+        room.forEach(victim -> victim.run.preempt(victim.attempt));
+        victims.beside(first).removeAll(room);
+        credit -= cost;
       } else {
         refusals++;
       }
     }
-    return 0;
+    return saving ? credit : 0;
+  }
+
+  /**
+   * Those of one peer's attempts that must go for a task to have both a slot and memory. None if it
+   * has them already, or can't get them.
+   */
+  private static List<Victim> makeRoom(JobExecution claimant, List<Victim> candidates, long now) {
+    WorkerState worker = candidates.getFirst().attempt.worker;
+    long memory = claimant.job.taskMemory();
+    List<Victim> room = new ArrayList<>();
+    var next = candidates.stream().filter(victim -> surplus(victim.run, claimant) > 0).iterator();
+    while (!worker.hasRoom(memory, 1, room.stream().map(Victim::attempt).toList(), now)) {
+      if (!next.hasNext() || !worker.everFits(memory)) {
+        return List.of();
+      }
+      room.add(next.next());
+    }
+    return room;
   }
 
   /** The slots that {@code holder} would give up to {@code claimant}. */
@@ -83,21 +121,26 @@ final class Preemption {
         : rank > 0 ? 0 : Math.max(0, (holder.demand() - claimant.demand()) / 2);
   }
 
-  /** The cheapest first. */
-  private static List<Victim> victims(List<JobExecution> runs, long now) {
+  private static Victims victims(List<JobExecution> runs, long now) {
+    long mostMemory = runs.stream().mapToLong(run -> run.job.taskMemory()).max().orElse(0);
     List<Victim> victims = new ArrayList<>();
     for (JobExecution run : runs) {
       for (Attempt attempt : run.attempts()) {
         if (attempt.needsSlot(now)
             && !attempt.reported
-            && attempt.worker.load(now) >= attempt.worker.slots()
+            && !(attempt.worker.everFits(mostMemory) && attempt.worker.hasRoom(mostMemory, now))
             && !attempt.worker.session.quiet(now)
-            && run.planner.millisLeft(attempt) > SOON_MILLIS) {
-          victims.add(new Victim(run, attempt, now - attempt.startedAt));
+            && (attempt.worker.load(now) < attempt.worker.slots()
+                || run.planner.millisLeft(attempt) > SOON_MILLIS)) {
+          long worked = attempt.stage == Stage.QUEUED ? attempt.stageSince : now;
+          victims.add(new Victim(run, attempt, worked - attempt.startedAt));
         }
       }
     }
     victims.sort(Comparator.comparingLong(Victim::lostMillis));
-    return victims;
+    return new Victims(
+        victims,
+        victims.stream()
+            .collect(groupingBy(each -> each.attempt.worker, toCollection(ArrayList::new))));
   }
 }

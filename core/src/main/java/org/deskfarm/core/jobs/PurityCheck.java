@@ -168,8 +168,8 @@ final class PurityCheck {
   /** Once every PC has failed, one word against the map is enough. With none, all try again. */
   private void reviewFailures(int split) {
     Map<String, Boolean> failed = failures.getOrDefault(split, Map.of());
-    if (!context.workers().isEmpty()
-        && context.workers().stream().allMatch(any -> failed.containsKey(any.name()))) {
+    if (!context.crews.of(job).isEmpty()
+        && context.crews.of(job).stream().allMatch(any -> failed.containsKey(any.name()))) {
       failures.remove(split);
       if (failed.containsValue(true)) {
         differing = job.splits.path(split);

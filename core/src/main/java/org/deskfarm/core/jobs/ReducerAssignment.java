@@ -320,7 +320,7 @@ final class ReducerAssignment {
         }
         long bytes = sizes.bytes(queue.getLast());
         boolean behind =
-            ((worker.load(now) >= worker.slots()
+            ((!worker.hasRoom(job.taskMemory(), now)
                         && (slow || (bytes < QUICK_BYTES && !working(worker))))
                     || queue.size() > worker.slots())
                 && !fetching(worker);

@@ -201,6 +201,7 @@ final class Scheduler {
       beginJobs();
     }
     vainLooks = 0;
+    context.crews.invalidate();
     if (!runs.isEmpty() && adopted()) {
       context.loop.execute(this::survey);
     }
@@ -327,11 +328,13 @@ final class Scheduler {
     List<WorkerState> open = new ArrayList<>(workers);
     while (!open.isEmpty()) {
       open.removeIf(
-          worker -> worker.load(now) >= depth * worker.slots() || !deal(worker, hungry, searches));
+          worker ->
+              worker.load(now) >= depth * worker.slots() || !deal(worker, hungry, searches, depth));
     }
   }
 
-  private boolean deal(WorkerState worker, List<JobExecution> hungry, List<Search> searches) {
+  private boolean deal(
+      WorkerState worker, List<JobExecution> hungry, List<Search> searches, int depth) {
     if (work >= WORK_PER_PASS) {
       stir(worker);
       return false;
@@ -347,6 +350,7 @@ final class Scheduler {
         hungry.stream().filter(run -> run.planner.yielding() && (isOwed || yielded == 0));
     Stream<JobExecution> others = hungry.stream().filter(run -> !run.planner.yielding());
     if ((isOwed ? Stream.concat(yielding, others) : Stream.concat(others, yielding))
+        .filter(run -> worker.hasRoom(run.job.taskMemory(), depth, List.of(), context.now()))
         .noneMatch(run -> deal(worker, run, searches))) {
       return false;
     }
@@ -355,6 +359,9 @@ final class Scheduler {
   }
 
   private boolean deal(WorkerState worker, JobExecution run, List<Search> searches) {
+    if (!context.crews.of(run.job).contains(worker)) {
+      return false;
+    }
     for (Search search : searches) {
       boolean rationed = search == Search.ANYWHERE;
       if (rationed && vainLooks >= VAIN_LOOKS_PER_TICK) {

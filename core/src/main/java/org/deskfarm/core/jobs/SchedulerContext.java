@@ -29,6 +29,7 @@ final class SchedulerContext {
   final AttemptTimeline attemptTimeline;
   final Trunk trunk;
   final JobRecordBatcher records;
+  final Crews crews;
 
   /** Tells this leader's leases from those of the leaders before it. */
   final long mark;
@@ -48,6 +49,7 @@ final class SchedulerContext {
     this.sessionManager = sessionManager;
     this.store = store;
     this.log = log;
+    crews = new Crews(working, store);
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
     trunk = new Trunk(loop.now());
@@ -110,6 +112,7 @@ final class SchedulerContext {
       if (!store.spared(session)) {
         working.add(worker);
       }
+      crews.invalidate();
       slots += session.info().getSlots();
     }
   }
@@ -117,6 +120,7 @@ final class SchedulerContext {
   @Nullable WorkerState leave(Session session) {
     WorkerState worker = workers.remove(session);
     working.remove(worker);
+    crews.invalidate();
     changedAt = worker == null ? changedAt : now();
     slots -= worker == null ? 0 : worker.slots();
     return worker;

@@ -63,7 +63,7 @@ final class TaskCosts {
       return false;
     }
     int cost = cost(worker, task);
-    return cost == 0 || context.workers().stream().allMatch(any -> cost(any, task) >= cost);
+    return cost == 0 || context.crews.of(job).stream().allMatch(any -> cost(any, task) >= cost);
   }
 
   boolean waitsForWarmer(WorkerState worker, TaskName task) {
@@ -91,7 +91,7 @@ final class TaskCosts {
   private boolean anyIdle(Set<String> peers) {
     long now = context.now();
     return context.workers().stream()
-        .anyMatch(worker -> worker.load(now) < worker.slots() && peers.contains(worker.name()));
+        .anyMatch(worker -> worker.hasRoom(job.taskMemory(), now) && peers.contains(worker.name()));
   }
 
   private int cost(WorkerState worker, TaskName task) {

@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.node.TaskMemory;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.JobOrder;
 
@@ -30,6 +31,31 @@ final class WorkerState {
       load += attempt.needsSlot(now) ? 1 : 0;
     }
     return load;
+  }
+
+  boolean everFits(long memory) {
+    return memory <= TaskMemory.allowance(session.info());
+  }
+
+  /** Whether a task that needs this much memory could start at once. */
+  boolean hasRoom(long memory, long now) {
+    return hasRoom(memory, 1, List.of(), now);
+  }
+
+  /**
+   * The same if each slot may have {@code depth} tasks, and some attempts make way. A task that can
+   * never fit takes no memory, since it is refused.
+   */
+  boolean hasRoom(long memory, int depth, List<Attempt> leaving, long now) {
+    int load = 0;
+    long wanted = everFits(memory) ? memory : 0;
+    for (Attempt attempt : attempts) {
+      if (attempt.needsSlot(now) && !leaving.contains(attempt)) {
+        load++;
+        wanted += everFits(attempt.memory) ? attempt.memory : 0;
+      }
+    }
+    return load < depth * slots() && everFits(wanted / depth);
   }
 
   void order(JobOrder.Builder order) {

@@ -1,7 +1,6 @@
 package org.deskfarm.core.node;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.deskfarm.core.access.Releases;
 import org.deskfarm.core.coordinator.Coordinator;
@@ -73,14 +72,20 @@ public final class Node implements Network.Receiver {
     return sessionClient.busy() || seats.seated();
   }
 
+  /** Is called on the loop, before any task that came with the policy can have a slot. */
+  public interface PolicyListener {
+    /** {@code missed}: the policy changed while this peer had no session. */
+    void hear(Policy policy, boolean missed);
+  }
+
   /** The listener hears the office's policy whenever that isn't the version last heard. */
-  public void followPolicy(long version, Consumer<Policy> listener) {
+  public void followPolicy(long version, PolicyListener listener) {
     sessionClient.followPolicy(version, listener);
   }
 
   /** Stops its attempts, which run again elsewhere, and offers this many slots from now on. */
-  public void resetSlots(int slots) {
-    sessionClient.resetSlots(slots);
+  public void resetSlots(int slots, long memoryBytes) {
+    sessionClient.resetSlots(slots, memoryBytes);
   }
 
   public void tell(StoreEvent event) {

@@ -1,6 +1,5 @@
 package org.deskfarm.core.node;
 
-import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
@@ -12,7 +11,6 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Orders;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,7 @@ public final class SessionClient implements Network.Receiver {
 
   private PeerInfo self;
   private long policyVersion;
-  private Consumer<Policy> policyListener = _ -> {};
+  private Node.PolicyListener policyListener = (_, _) -> {};
   private @Nullable Link link;
   private Report.Builder report = Report.newBuilder();
   private long session;
@@ -64,7 +62,9 @@ public final class SessionClient implements Network.Receiver {
     this.directory = directory;
     this.self = self;
     this.storage = storage;
-    taskSlots = new TaskSlots(self.getSlots(), loop::now, work, this::flushSoon);
+    taskSlots =
+        new TaskSlots(
+            self.getSlots(), TaskMemory.allowance(self), loop::now, work, this::flushSoon);
     boot = loop.random().nextLong();
   }
 
@@ -73,15 +73,15 @@ public final class SessionClient implements Network.Receiver {
     tick();
   }
 
-  void followPolicy(long version, Consumer<Policy> listener) {
+  void followPolicy(long version, Node.PolicyListener listener) {
     policyVersion = version;
     policyListener = listener;
   }
 
   /** The next session starts from the whole truth, so the leader needs no other word of it. */
-  void resetSlots(int slots) {
-    self = self.toBuilder().setSlots(slots).build();
-    taskSlots.reset(offeredSlots());
+  void resetSlots(int slots, long memoryBytes) {
+    self = self.toBuilder().setSlots(slots).setTaskMemoryBytes(memoryBytes).build();
+    taskSlots.reset(offeredSlots(), memoryBytes);
     open();
   }
 
@@ -140,14 +140,14 @@ public final class SessionClient implements Network.Receiver {
       open();
     } else if (leaderIsOlder != (orders.getFeatureLevel() == 0)) {
       leaderIsOlder = !leaderIsOlder;
-      resetSlots(self.getSlots());
+      resetSlots(self.getSlots(), TaskMemory.allowance(self));
     } else if (orders.getNumber() == nextOrders) {
       storage.officeIsAt(orders.getFeatureLevel());
       nextOrders++;
       heardAt = loop.now();
       if (orders.hasPolicy()) {
         policyVersion = orders.getPolicy().getVersion();
-        policyListener.accept(orders.getPolicy());
+        policyListener.hear(orders.getPolicy(), orders.getNumber() == 0);
       }
       boolean wasBusy = taskSlots.busy();
       storage.limitTrunk(orders.getTrunkAllowance());

@@ -18,11 +18,12 @@ import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.TaskFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A peer's attempts: which of them have its slots, and what the leader has yet to hear. Attempts
- * outlive sessions, and a result is kept until some leader retires it.
+ * A peer's attempts: which of them have its slots and memory, and what the leader has yet to hear.
+ * Attempts outlive sessions, and a result is kept until some leader retires it.
  */
 public final class TaskSlots {
   private final LongSupplier clock;
@@ -37,18 +38,23 @@ public final class TaskSlots {
 
   private int slots;
   private int freeSlots;
+  private long memoryAllowance;
+  private long memoryInUse;
 
   /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
-  TaskSlots(int slots, LongSupplier clock, Work work, Runnable news) {
+  TaskSlots(int slots, long memoryAllowance, LongSupplier clock, Work work, Runnable news) {
     this.clock = clock;
     this.work = work;
     this.news = news;
     this.slots = slots;
     freeSlots = slots;
+    this.memoryAllowance = memoryAllowance;
   }
 
-  /** Stops every attempt, and has this many slots from now on. */
-  void reset(int count) {
+  /** Stops every attempt, and has this many slots and this much memory from now on. */
+  void reset(int count, long memoryAllowance) {
+    // No queued attempt may start in the place of one that is stopped.
+    this.memoryAllowance = -1;
     List.copyOf(tickets.keySet()).forEach(this::retire);
     // The leader sends a peer without slots no orders about jobs, not even to forget them.
     if (count == 0) {
@@ -56,6 +62,7 @@ public final class TaskSlots {
     }
     freeSlots += count - slots;
     slots = count;
+    this.memoryAllowance = memoryAllowance;
   }
 
   boolean busy() {
@@ -106,7 +113,17 @@ public final class TaskSlots {
     }
     var ticket = new Ticket(order);
     tickets.put(order.getTask().getAttempt(), ticket);
-    work.start(order, ticket);
+    if (ticket.memory <= memoryAllowance) {
+      work.start(order, ticket);
+    } else {
+      var refusal = AttemptDone.newBuilder();
+      refusal
+          .getResultBuilder()
+          .getFailureBuilder()
+          .setBlame(TaskFailure.Blame.HOST)
+          .setMessage(TaskMemory.objection(ticket.memory, memoryAllowance));
+      ticket.close(refusal);
+    }
   }
 
   private void retire(long attempt) {
@@ -114,6 +131,7 @@ public final class TaskSlots {
     if (ticket != null) {
       unreported.remove(ticket);
       work.stop(attempt);
+      grantSlots();
     }
   }
 
@@ -131,10 +149,12 @@ public final class TaskSlots {
               .filter(ticket -> ticket.progress.getStage() == Stage.QUEUED && ticket.result == null)
               .max(Comparator.comparingInt(ticket -> ticket.priority))
               .orElse(null);
-      if (next == null) {
+      // A smaller task doesn't overtake, or a large one might never start.
+      if (next == null || memoryInUse + next.memory > memoryAllowance) {
         return;
       }
       freeSlots--;
+      memoryInUse += next.memory;
       next.hasSlot = true;
       next.enter(Stage.COMPUTING);
       next.compute.run();
@@ -144,6 +164,7 @@ public final class TaskSlots {
   /** How the doing side tells of one attempt. To be called on the loop. */
   public final class Ticket {
     private final int priority;
+    private final long memory;
     private final AttemptProgress.Builder progress;
     private Runnable compute = () -> {};
     private boolean hasSlot;
@@ -153,6 +174,7 @@ public final class TaskSlots {
 
     private Ticket(StartAttempt order) {
       priority = order.getPriority();
+      memory = TaskMemory.need(order.getTask().getProgram());
       progress =
           AttemptProgress.newBuilder()
               .setAttempt(order.getTask().getAttempt())
@@ -227,6 +249,7 @@ public final class TaskSlots {
       if (hasSlot) {
         hasSlot = false;
         freeSlots++;
+        memoryInUse -= memory;
         grantSlots();
       }
     }

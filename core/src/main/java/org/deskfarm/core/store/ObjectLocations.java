@@ -39,6 +39,9 @@ public interface ObjectLocations {
   /** Those of the peers that the log has as present. */
   int loggedSlots();
 
+  /** The largest memory allowance of a peer that may be given tasks, present or away. */
+  long mostTaskMemory();
+
   /** What the smallest seat has left for the {@linkplain Footprint#ofWork work of jobs}. */
   long memoryForJobs();
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.node.TaskMemory;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
@@ -303,6 +304,18 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         .filter(peer -> !peer.away && !peer.lost)
         .mapToInt(peer -> peer.info.getSlots())
         .sum();
+  }
+
+  @Override
+  public long mostTaskMemory() {
+    long most = 0;
+    for (Peer peer : catalogue.peers.all()) {
+      Session session = sessionManager.session(peer.name());
+      if (peer.stays() && (session == null ? !peer.lost : !spared(session))) {
+        most = Math.max(most, TaskMemory.allowance(session == null ? peer.info : session.info()));
+      }
+    }
+    return most;
   }
 
   @Override

@@ -89,6 +89,18 @@ class JobsTest {
   }
 
   @Test
+  void aFollowerMayNotShipAnotherJobsReplacementOfAnOutput() {
+    long meant = finish(submitted(seat, job("/a")));
+    long other = finish(submitted(seat, job("/a").setReplace(true)));
+    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/a/_SUCCESS"));
+    long version = OpenedVersion.of(seat.have(ANN, store(open)).getStore().getOpened());
+
+    assertThat(refusal(job("/c").putRead("/a/_SUCCESS", version).addAfter(meant)))
+        .startsWith("/a is no longer what job " + meant);
+    submitted(seat, job("/c").putRead("/a/_SUCCESS", version).addAfter(other));
+  }
+
+  @Test
   void anOutputInsideAnEarlierOneMayBeFollowed() {
     long outer = finish(submitted(seat, job("/a")));
     long inner = finish(submitted(seat, job("/a/totals").addAfter(outer)));

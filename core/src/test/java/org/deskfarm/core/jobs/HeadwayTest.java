@@ -33,7 +33,7 @@ class HeadwayTest {
   }
 
   private static Attempt attempt(long startedAt, Stage stage) {
-    var attempt = new Attempt(1, 1, Tasks.reduce(0), null, 0, startedAt);
+    var attempt = new Attempt(1, 1, 0, Tasks.reduce(0), null, 0, startedAt);
     attempt.update(AttemptProgress.newBuilder().setStage(stage).build(), startedAt);
     return attempt;
   }

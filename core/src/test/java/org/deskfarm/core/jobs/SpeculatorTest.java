@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class SpeculatorTest {
   private final Speculator speculator = new Speculator(null, _ -> 0);
-  private final Attempt attempt = new Attempt(1, 1, Tasks.reduce(0), null, 0, 0);
+  private final Attempt attempt = new Attempt(1, 1, 0, Tasks.reduce(0), null, 0, 0);
 
   @Test
   void anAttemptThatAdvancesIsExpectedToKeepItsPace() {

@@ -11,7 +11,7 @@ class TaskDurationsTest {
   private static final TaskTimes QUICK = TaskTimes.newBuilder().setRunMillis(300).build();
 
   private final TaskDurations pace = new TaskDurations();
-  private final Attempt fetching = new Attempt(1, 1, Tasks.reduce(0), null, 0, 0);
+  private final Attempt fetching = new Attempt(1, 1, 0, Tasks.reduce(0), null, 0, 0);
 
   @Test
   void aTransferThatStandsStillIsLateEvenBeforeAnyTaskHasFinished() {

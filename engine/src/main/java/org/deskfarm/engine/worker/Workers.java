@@ -50,20 +50,17 @@ public final class Workers implements AutoCloseable {
   private final Launcher launcher;
   private final WorkerPool pool;
   private final Habits habits = new Habits();
-  private volatile MemoryAllowance allowance;
 
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
   private volatile long suspectJob = -1;
 
   /** The folder is for workers alone: whatever an earlier run left there is deleted. */
-  public Workers(Launcher launcher, Path folder, int slots, long memoryAllowanceBytes) {
-    this(launcher, folder, slots, memoryAllowanceBytes, IDLE_LIMIT);
+  public Workers(Launcher launcher, Path folder, int slots) {
+    this(launcher, folder, slots, IDLE_LIMIT);
   }
 
-  Workers(
-      Launcher launcher, Path folder, int slots, long memoryAllowanceBytes, Duration idleLimit) {
+  Workers(Launcher launcher, Path folder, int slots, Duration idleLimit) {
     this.launcher = launcher;
-    allowance = new MemoryAllowance(memoryAllowanceBytes);
     Folders.delete(folder);
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
   }
@@ -71,11 +68,6 @@ public final class Workers implements AutoCloseable {
   /** Where in the peer's scratch space a task can write. */
   public Path partOf(Path scratch, Task task) {
     return launcher.partOf(scratch, Tenant.of(task, launcher).owner());
-  }
-
-  /** For the tasks that start from now on. Those that run don't count against it: stop them. */
-  public void allowMemory(long bytes) {
-    allowance = new MemoryAllowance(bytes);
   }
 
   /**
@@ -86,11 +78,6 @@ public final class Workers implements AutoCloseable {
    */
   public TaskResult run(Workload workload, Listener listener) throws InterruptedException {
     Task task = workload.getTask();
-    MemoryAllowance memory = allowance;
-    if (!memory.everFits(task.getProgram())) {
-      return failure(Blame.HOST, memory.objection(task.getProgram()), "");
-    }
-    memory.take(task.getProgram());
     try {
       WorkerReport first = runIn(pool.acquire(task, runsAlone(task)), workload, listener);
       if (first == null) {
@@ -103,8 +90,6 @@ public final class Workers implements AutoCloseable {
     } catch (IOException e) {
       Blame blame = pool.isClosed() ? Blame.NOBODY : Blame.HOST;
       return failure(blame, "A worker could not be started: " + e.getMessage(), "");
-    } finally {
-      memory.giveBack(task.getProgram());
     }
   }
 

@@ -159,7 +159,7 @@ class IsolationTest {
           starts.incrementAndGet();
           return command.start();
         };
-    workers = new Workers(counting, folder.resolve("workers"), 2, Long.MAX_VALUE);
+    workers = new Workers(counting, folder.resolve("workers"), 2);
   }
 
   @AfterEach

@@ -42,7 +42,7 @@ class ScriptFoldersTest {
   void start() throws IOException {
     workloads = new LocalWorkloads(folder);
     shipment = new Shipment(folder, 4 << 20);
-    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, Long.MAX_VALUE);
+    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2);
   }
 
   @AfterEach
@@ -105,7 +105,7 @@ class ScriptFoldersTest {
             new Platform.Enclosure(folder.resolve("peer"), List.of(), List.of(scratch, others)));
     assumeTrue(launcher.isPresent(), "this kernel has Landlock");
     workers.close();
-    workers = new Workers(launcher.orElseThrow(), others, 2, Long.MAX_VALUE);
+    workers = new Workers(launcher.orElseThrow(), others, 2);
 
     for (int job = 1; job <= 2; job++) {
       Workload.Builder workload =

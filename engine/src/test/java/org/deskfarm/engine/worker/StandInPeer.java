@@ -11,8 +11,7 @@ final class StandInPeer {
 
   public static void main(String[] arguments) throws Exception {
     Path file = Path.of(arguments[0]);
-    try (Workers workers =
-        new Workers(Launcher.PLAIN, file.resolveSibling("stand-in"), 1, Long.MAX_VALUE)) {
+    try (Workers workers = new Workers(Launcher.PLAIN, file.resolveSibling("stand-in"), 1)) {
       var result =
           workers.run(
               Workload.parseFrom(Files.readAllBytes(file)),

@@ -62,7 +62,7 @@ class WorkersTest {
     workloads = new LocalWorkloads(folder);
     shipment =
         new Shipment(folder, 1000).add("job.jar", jar(Antics.class)).add("rates.txt", bytes("4%"));
-    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, Long.MAX_VALUE);
+    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2);
   }
 
   @AfterEach
@@ -87,25 +87,8 @@ class WorkersTest {
   }
 
   @Test
-  void tasksKeepToTheMemoryAllowance() throws Exception {
-    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, 150_000_000);
-    long start = System.nanoTime();
-    Running neighbour = new Running(antic(Antics.WORK_FOR_A_SECOND));
-    assertThat(run(antic(Antics.WORK_FOR_A_SECOND)).hasOutput()).isTrue();
-    assertThat(neighbour.result.get().hasOutput()).isTrue();
-    assertThat(Duration.ofNanos(System.nanoTime() - start))
-        .as("one after the other")
-        .isGreaterThan(Duration.ofSeconds(2));
-
-    program.setMemoryBytes(151_000_000);
-    assertBlames(run(antic(Antics.PLAIN)), Blame.HOST, "allows tasks 150 MB");
-  }
-
-  @Test
   void anIdleWorkerGoesWithItsFiles() throws Exception {
-    workers =
-        new Workers(
-            Launcher.PLAIN, folder.resolve("workers"), 2, Long.MAX_VALUE, Duration.ofMillis(300));
+    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, Duration.ofMillis(300));
     awaitEnd(Long.parseLong(output(run(antic(Antics.PLAIN)))));
     while (folder.resolve("workers").toFile().list().length > 0) {
       Thread.sleep(20);

@@ -102,14 +102,14 @@ final class StandIn implements Directory.Memory {
       node =
           new Node(
               info, directory, caller, new Node.Ports(this, transport, none, none, this, work));
-      node.followPolicy(0, policy -> follow(new OfficePolicy(policy), directory.size()));
+      node.followPolicy(0, (policy, _) -> follow(new OfficePolicy(policy), directory.size()));
       transport.receiveWith(node);
       execute(node::start);
     }
 
     private void follow(OfficePolicy policy, int peers) {
       int slots = policy.paused() ? 0 : info.getSlots();
-      after(OfficePolicy.turnMillis(peers, random()), () -> node.resetSlots(slots));
+      after(OfficePolicy.turnMillis(peers, random()), () -> node.resetSlots(slots, Long.MAX_VALUE));
     }
 
     @Override

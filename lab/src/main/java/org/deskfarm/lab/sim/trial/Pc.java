@@ -151,6 +151,13 @@ final class Pc {
     }
   }
 
+  /** As a change of the office's policy does. */
+  void allowMemory(long bytes) {
+    info = info.toBuilder().setTaskMemoryBytes(bytes).build();
+    Running running = requireNonNull(process);
+    running.station.loop.execute(() -> running.node.resetSlots(info.getSlots(), bytes));
+  }
+
   /** Only while it is down. */
   void moveTo(String host) {
     info = info.toBuilder().setContact(info.getContact().toBuilder().setHost(host)).build();
