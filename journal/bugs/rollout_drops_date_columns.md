@@ -10,4 +10,4 @@
 
 **Test.** `LevelNeededTest`.
 
-**Cost.** Those options are refused until every PC has been upgraded.
+**Cost.** Those options are refused for part of an upgrade. At first that was [too large a part](rollout_demands_option_it_refuses.md).

@@ -94,6 +94,12 @@ final class NightlyIT {
           .isEqualTo(132);
       repeat.await().expect(0);
 
+      Path extra = Samples.text(claims.resolve(THIRD + "/extra.csv"), "");
+      farm.ok("put", extra, "/claims/" + THIRD + "/");
+      Files.delete(extra);
+      assertThat(run(THIRD, environment).expect(1).err()).contains("extra.csv was stored");
+      farm.ok("rm", "/claims/" + THIRD + "/extra.csv");
+
       Files.delete(claims.resolve(SECOND + "/early.csv"));
       Samples.text(claims.resolve(SECOND + "/.DS_Store"), "litter");
       assertThat(run(THIRD, environment).expect(1).err()).contains("early.csv was stored");

@@ -101,7 +101,11 @@ public final class Authorizer {
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
   public void screen(Identity caller, Request request) {
     requireUnrevoked(caller);
-    level.checkRequest(request.getFeatureLevel());
+    // A job's own options matter only to the PCs that run its tasks.
+    boolean heeded = request.getJob().hasSubmit() && rollout.newerWorks();
+    if (!heeded || request.getFeatureLevel() > Releases.own().getHighestFeatureLevel()) {
+      level.checkRequest(request.getFeatureLevel());
+    }
     level.checkClient(request.getKnownLevel());
     boolean allowed =
         switch (caller.role()) {

@@ -60,6 +60,10 @@ public final class Rollout {
     return Releases.isOlder(peer.getRelease()) == olderWorks;
   }
 
+  boolean newerWorks() {
+    return !olderWorks;
+  }
+
   /** Only for as long as the office may have PCs of the older release. */
   Objection objectionTo(String peer) {
     Session session = sessions.session(peer);

@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import java.util.Collection;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.Releases;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ final class OneRelease {
 
   static boolean knowsLevelTwo(WorkerState worker) {
     return !Releases.isOlder(worker.session.info().getRelease());
+  }
+
+  static boolean ignoresOptions(WorkerState worker, Job job) {
+    return !knowsLevelTwo(worker)
+        && OptionsInForce.levelNeeded(job.spec.getProgram().getText()) > 0;
   }
 
   /** What must go before this peer works on the job, with results on their way; null if nothing. */

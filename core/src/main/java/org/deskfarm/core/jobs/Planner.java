@@ -234,7 +234,7 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (blocklist.barred(worker.name(), now)) {
+    if (blocklist.barred(worker.name(), now) || OneRelease.ignoresOptions(worker, job)) {
       return null;
     } else if (!job.shuffle.laidOut()) {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
@@ -99,7 +100,8 @@ final class User {
 
   void submit(SubmitJob.Builder job, Consumer<Reply> done) {
     job.setKey(KEY).addShippedBuilder().setName("job.jar").setPath(CODE_PATH);
-    change(Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job)), done);
+    var request = Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job));
+    change(request.setFeatureLevel(OptionsInForce.levelNeeded(job.getProgram().getText())), done);
   }
 
   void cancel(long job, Consumer<Reply> done) {
@@ -156,7 +158,7 @@ final class User {
         });
   }
 
-  private void ask(Request.Builder request, Consumer<Reply> done) {
+  void ask(Request.Builder request, Consumer<Reply> done) {
     station.caller.ask(request, Long.MAX_VALUE, done, _ -> {});
   }
 
