@@ -4,11 +4,14 @@ Earlier changes relaxed or deleted limits after they had failed. Each was tried 
 
 | Test | What had changed | Now |
 |---|---|---|
-| `NightTest`, departures | The bound of 3.0 rooflines was deleted, and the office changed | Restored with its first office of 100 PCs. It takes 2.71. The later office, with a job a third as long for each PC, takes 3.83, and has no bound |
-| `NightTest`, calm | 1.6 rooflines became 2.2 | Not restored. The first office takes 1.77, and the later one 1.81. The limit is only about speed, so no work was done on it |
+| `NightTest`, departures | The bound of 3.0 rooflines was deleted, and the office changed | Restored with its first office of 100 PCs. It took 2.71, and moves with the random stream: 2.83 and 3.27 were seen on other commits, and the change that gave 3.27 was taken back. The later office, with a job a third as long for each PC, takes 3.83, and has no bound |
+| `NightTest`, calm | 1.6 rooflines became 2.2 | Now 2.0. The first office takes 1.77 to 2.05, where it once met 1.6, and nobody has traced why. The later one takes 1.80 to 1.89. The limit is only about speed, so no work was done on it |
 | The forecast after a failover | Taken off main | Restored, and [the system fixed](bugs/forecast_forgets_work_before_failover.md) |
-| `OfficeModelTest`, the trunk's time | The lower bound fell from 1.0 to 0.75 | Left. The 9% of input that a floor lacks is a mean, and a draw can fall below it. The bound is about the model's speed |
-| `OfficeModelTest`, a quieter morning than `carbonite`'s | Dropped | Left. It is false for 100 PCs, and is about traffic; nothing promises it |
+| `OfficeModelTest`, the trunk's time | The lower bound fell from 1.0 to 0.75 | Left. The 9% of input that a floor lacks is a mean, and eight seeds gave 0.84 to 1.12. The bound is about the model's speed |
+| `OfficeModelTest`, a quieter morning than `carbonite`'s | Dropped | Left. It is false for 100 PCs in 8 seeds of 8, and is about traffic; nothing promises it |
+
+A model that had written none of these changes measured the ranges, and agreed that the two `OfficeModelTest` limits were wrong.
+It also found that the cap of 200 GB on a morning, which the test passes, is exceeded at seed 7.
 
 ## The five survivors
 

@@ -71,7 +71,7 @@ final class PhaseForecast {
   private static final double PRIOR_SHARE = 0.15;
 
   /** Until an attempt has got this far, its progress is much swayed by how slowly it started. */
-  private static final double TELLING_FRACTION = 0.25;
+  static final double TELLING_FRACTION = 0.25;
 
   /** The share of the first attempts that a forecast can do without. */
   private static final double MOST_WITHOUT_PACE = 0.1;

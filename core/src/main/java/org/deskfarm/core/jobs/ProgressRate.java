@@ -32,7 +32,11 @@ final class ProgressRate {
     double millis = (double) (now - start.at);
     double rising = (double) (latest.at - origin.at);
     double still = (double) (now - latest.at);
-    if (latest.fraction <= origin.fraction || latest.fraction >= 1 || still >= 2 * rising) {
+    boolean mostlyStart = origin.equals(start) && latest.fraction < PhaseForecast.TELLING_FRACTION;
+    if (mostlyStart
+        || latest.fraction <= origin.fraction
+        || latest.fraction >= 1
+        || still >= 2 * rising) {
       return new Running(share, millis, 0, false);
     }
     double whole = rising / (latest.fraction - origin.fraction);

@@ -30,6 +30,14 @@ class ProgressRateTest {
   }
 
   @Test
+  void oneSmallStepAfterASlowStartGivesNoPace() {
+    var rate = new ProgressRate(0);
+    rate.update(0.01, 12_000);
+
+    assertThat(rate.running(1, 13_000).expectedMillis()).isZero();
+  }
+
+  @Test
   void aGulpThatNothingFollowsTellsNothing() {
     var rate = new ProgressRate(0);
     rate.update(0.5, 100);

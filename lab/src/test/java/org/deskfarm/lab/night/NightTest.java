@@ -28,7 +28,7 @@ class NightTest {
 
     assertThat(night.committed()).isTrue();
     // Starting and ending take much of so short a job. The full size comes far nearer.
-    assertThat(night.seconds() / night.rooflineSeconds()).isBetween(1.0, 2.2);
+    assertThat(night.seconds() / night.rooflineSeconds()).isBetween(1.0, 2.0);
     assertThat(night.localReadShare()).isGreaterThan(0.9);
     assertThat(night.job().getMapsDone()).isLessThan(25 * PEERS);
     assertThat(night.job().getFigures().getFinishedMapsRerun()).isZero();
