@@ -7,7 +7,7 @@ the authority's public key.
 
 | Design | For | Against |
 |---|---|---|
-| A sealed manifest beside each object (not built) | It survives exactly as long as the data | Recovery must hear from all 4,000 PCs, and guess the order of moves, removals and replacements. Each new kind of record needs its own rule |
+| A sealed manifest beside each object ([built later](tags.md), as a second line) | It survives exactly as long as the data | Recovery must hear from all 4,000 PCs, and guess the order of moves, removals and replacements. Each new kind of record needs its own rule |
 | A snapshot before each acknowledgement (not built) | Simple | Seconds for each put at full size |
 | Send the log on to keepers, and wait for some (chosen) | Recovery replays what a seat would, for every kind of record | A change is lost if its keepers are destroyed with the seats |
 
@@ -38,8 +38,3 @@ Each piece carries about 1 kB of key and certificates, so those 600 renames made
 - **Keepers are named in the seating,** so a new leader continues their copies before anyone has called on it.
 
 With every desktop gone, nobody could found the new epoch, and nobody could join without a leader. Hence `cluster add-desktop`.
-
-## What is still wrong
-
-- After a recovery that did lose changes, `fsck` doesn't list the objects that no name refers to. They are kept.
-- A piece sealed with the key of a desktop that has since been revoked still opens.

@@ -1,13 +1,20 @@
 package org.deskfarm.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.client.Cluster;
 import org.deskfarm.engine.process.Folders;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.net.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,27 +23,132 @@ final class SeatsLostIT {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "file_lost_with_members_and_keepers",
-      rank = Rank.LOST_DATA,
-      summary =
-          "A file is lost if every seat's log and every keeper's copy is destroyed, even though its"
-              + " holders still have its bytes.",
-      failsWith = "cat, /claims",
-      seconds = 180)
   void aFileWhoseChunksSurviveCanBeRecovered() throws Exception {
+    Path tree = folder.resolve("tree");
+    Samples.random(Files.createDirectories(tree).resolve("large"), 300_000);
+    Samples.text(tree.resolve("empty"), "");
+    for (String name : List.of("a", "b/c", "b/d")) {
+      Samples.text(tree.resolve(name), name + "\n");
+    }
     try (Farm farm = Farm.start(folder, 3)) {
+      farm.ok("put", tree.resolve("large"), "/torn", "--chunk-size=100KB");
+      long torn;
+      try (Cluster cluster = farm.connect()) {
+        torn =
+            cluster
+                .names()
+                .open("/torn")
+                .getFiles(0)
+                .getManifest()
+                .getChunks(1)
+                .getObject()
+                .getId();
+      }
+      farm.ok("put", "tree", "/tree", "--chunk-size=100KB");
+      farm.ok("stream", "--mapper=cat", "--reducers=4", "--input=/tree/b", "--output=/out");
+      farm.ok("get", "/out", "out");
       farm.ok("put", Samples.text(folder.resolve("claims"), "may\n"), "/claims");
       farm.close();
       for (int peer = 0; peer < 3; peer++) {
-        Folders.delete(folder.resolve("cluster/peers/" + peer + "/seat"));
+        Folders.delete(folderOf(peer).resolve("seat"));
+        Files.delete(farm.copy(peer, torn));
       }
       farm.launchAll();
       Thread.sleep(5_000);
 
-      farm.run("admin", "recover");
+      assertThat(farm.ok("admin", "recover").out()).contains("came back", "left out: /torn");
 
-      assertThat(farm.ok("cat", "/claims", "--timeout=5s").out()).isEqualTo("may\n");
+      assertThat(farm.ok("cat", "/recovered/claims").out()).isEqualTo("may\n");
+      farm.ok("get", "/recovered", "recovered");
+      for (String name : List.of("tree", "out")) {
+        assertThat(Samples.contents(folder.resolve("recovered").resolve(name)))
+            .isEqualTo(Samples.contents(folder.resolve(name)));
+      }
+      farm.ok("mv", "/recovered/claims", "/claims");
+      assertThat(farm.ok("cat", "/claims").out()).isEqualTo("may\n");
+
+      assertThat(farm.ok("fsck").out()).contains("no name refers to");
+      farm.ok("admin", "recover", "--discard-unnamed");
+      farm.ok("rm", "-r", "--purge", "/*");
+      Farm.eventually("the disks are empty", () -> farm.objects().isEmpty());
+    }
+  }
+
+  @Test
+  void whatARevokedLeaderSealedIsSealedAgainAndOtherwiseNotBelieved() throws Exception {
+    try (Farm farm = Farm.start(folder, 12)) {
+      Farm.eventually("the seats are filled", () -> farm.status().getStandbysCount() == 2);
+      farm.ok("put", Samples.text(folder.resolve("claims"), "may\n"), "/claims");
+      int revoked = farm.leader();
+      ClusterStatus before = farm.status();
+      int keeper =
+          IntStream.range(0, 12)
+              .filter(peer -> Files.exists(copyOn(peer)) && !isMember(before, peer))
+              .filter(peer -> hasSealOf(copyOn(peer), revoked))
+              .findFirst()
+              .orElseThrow();
+      byte[] oldCopy = Files.readAllBytes(copyOn(keeper));
+      farm.awaitProtection();
+      farm.peer(revoked).crash();
+      farm.ok("peer", "revoke", revoked);
+
+      Farm.eventually(
+          "the keepers' copies and the tags are sealed again",
+          () -> {
+            ClusterStatus now = farm.status();
+            return IntStream.range(0, 12)
+                .filter(peer -> peer != revoked)
+                .noneMatch(
+                    peer ->
+                        hasSealOf(folderOf(peer).resolve("store/tags"), revoked)
+                            || (hasSealOf(copyOn(peer), revoked) && !isMember(now, peer)));
+          });
+
+      farm.close();
+      for (int peer = 0; peer < 12; peer++) {
+        Folders.delete(folderOf(peer).resolve("seat"));
+      }
+      Files.createDirectories(copyOn(keeper).getParent());
+      Files.write(copyOn(keeper), oldCopy);
+      farm.launchAll();
+      Thread.sleep(5_000);
+
+      assertThat(farm.refused("admin", "recover")).contains("revoked", "--trust-revoked");
+      farm.ok("admin", "recover", "--trust-revoked");
+      Farm.eventually("it reads", () -> farm.run("cat", "/claims").out().equals("may\n"));
+    }
+  }
+
+  private Path folderOf(int peer) {
+    return folder.resolve("cluster/peers/" + peer);
+  }
+
+  private Path copyOn(int peer) {
+    return folderOf(peer).resolve("seat/catalogue-copy");
+  }
+
+  private static boolean isMember(ClusterStatus status, int peer) {
+    return status.getSeatsList().contains("" + peer)
+        || status.getStandbysList().contains("" + peer);
+  }
+
+  /** What is sealed carries its sealer's certificate. A file that is just being replaced counts. */
+  private boolean hasSealOf(Path place, int sealer) {
+    if (Files.notExists(place)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.walk(place)) {
+      String pem = Files.readString(folderOf(sealer).resolve(Credentials.FILE));
+      String own = pem.split("-----(BEGIN|END) CERTIFICATE-----", -1)[1];
+      var certificate = new String(Base64.getMimeDecoder().decode(own), ISO_8859_1);
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(certificate)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException _) {
+      return true;
     }
   }
 

@@ -63,7 +63,7 @@ public final class Connection implements AutoCloseable {
     var revoked = new Refused(Refusal.Reason.FORBIDDEN, "these credentials have been revoked");
     transport.whenRevoked(() -> caller.refuseAll(revoked));
     if (file != null) {
-      transport.rememberRevocations(beside(file, ".revocations"));
+      transport.rememberRevocations(revocationsOf(file));
       var own =
           new Renewal(
               profile.credentials(),
@@ -104,6 +104,10 @@ public final class Connection implements AutoCloseable {
 
   static DirectoryFile memoryOf(Path profileFile, Profile profile) {
     return new DirectoryFile(beside(profileFile, ".peers"), profile.credentials());
+  }
+
+  static Path revocationsOf(Path profileFile) {
+    return beside(profileFile, ".revocations");
   }
 
   private static Path beside(Path profileFile, String ending) {

@@ -6,9 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.deskfarm.client.salvage.Salvager;
+import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.Recovery;
@@ -25,6 +28,7 @@ import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.SealOpener;
 import org.deskfarm.net.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** An administrator's connection to a cluster whose coordinator has lost a majority for good. */
 public final class Rescue implements AutoCloseable {
@@ -33,8 +37,18 @@ public final class Rescue implements AutoCloseable {
     Unusable(String message, Throwable cause) {
       super(message, cause);
     }
+
+    /** Whether it may be sound, and only its sealer is in doubt. */
+    public boolean hasRevokedSealer() {
+      return getCause() instanceof SealOpener.RevokedSealer;
+    }
   }
 
+  /** How to open what is sealed. The file is read only if something is. */
+  public record Keys(Path authorityFile, boolean trustRevoked) {}
+
+  private final Keys keys;
+  private @Nullable SealOpener opener;
   private final EventLoop loop = new EventLoop();
   private final Transport transport;
   private final DirectoryFile memory;
@@ -42,13 +56,15 @@ public final class Rescue implements AutoCloseable {
   private final Credentials credentials;
 
   /** {@code addresses} are of running peers, for when the profile remembers none. */
-  public Rescue(Path profileFile, List<Contact> addresses) throws IOException {
+  public Rescue(Path profileFile, List<Contact> addresses, Keys keys) throws IOException {
+    this.keys = keys;
     Profile profile = Profile.read(profileFile);
     if (profile.credentials().identity().role() != Identity.Role.ADMIN) {
       throw new Refused(Refusal.Reason.FORBIDDEN, "only an administrator may recover a cluster");
     }
     credentials = profile.credentials();
     transport = new Transport(profile.credentials(), loop);
+    transport.rememberRevocations(Connection.revocationsOf(profileFile));
     memory = Connection.memoryOf(profileFile, profile);
     var directory = new Directory(loop, transport, memory, profile.peers());
     recovery = new Recovery(loop, transport, directory);
@@ -71,24 +87,36 @@ public final class Rescue implements AutoCloseable {
    *
    * @throws Unusable if the copy is damaged or forged, so that the next source should be tried
    */
-  public CatalogueCopy open(Source source, Path authorityFile)
-      throws IOException, InterruptedException {
+  public CatalogueCopy open(Source source) throws IOException, InterruptedException {
     if (!source.sealed()) {
       return CatalogueCopy.getDefaultInstance();
     }
-    Authority authority = Authority.read(authorityFile);
-    if (!authority.vouchesFor(credentials)) {
-      throw new IOException(
-          authorityFile + " is another cluster's, and doesn't open this one's catalogue");
+    if (source.isBlank()) {
+      return CatalogueCopy.newBuilder().addAllParts(new Coordinator(loop).snapshot()).build();
     }
+    SealOpener withKey = opener();
     CatalogueCopy sealed = fetch(source);
     try {
-      return new SealOpener(authority).open(sealed);
+      return withKey.open(sealed);
     } catch (IOException e) {
       throw new Unusable(
           "the sealed copy on peer " + source.peer().getName() + " is of no use: " + e.getMessage(),
           e);
     }
+  }
+
+  /** For when there is a leader. */
+  public Salvager salvager(Requests requests) {
+    return new Salvager(
+        requests,
+        tag -> {
+          SealOpener withKey = opener();
+          try {
+            return withKey.openPiece(tag);
+          } catch (IOException e) {
+            throw new Salvager.Distrusted(e);
+          }
+        });
   }
 
   /** Has the founder start a new epoch from the source, as {@link #open} gave it. */
@@ -130,6 +158,18 @@ public final class Rescue implements AutoCloseable {
     loop.close();
     transport.close();
     memory.close();
+  }
+
+  private SealOpener opener() throws IOException {
+    if (opener == null) {
+      Authority authority = Authority.read(keys.authorityFile);
+      if (!authority.vouchesFor(credentials)) {
+        throw new IOException(
+            keys.authorityFile + " is another cluster's, and doesn't open this one's catalogue");
+      }
+      opener = new SealOpener(authority, keys.trustRevoked ? _ -> false : transport.notary()::bars);
+    }
+    return opener;
   }
 
   private CatalogueCopy fetch(Source source) throws Unreachable, InterruptedException {

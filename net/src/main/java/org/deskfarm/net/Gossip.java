@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +95,17 @@ final class Gossip implements Notary {
             log.error("Can't sign the list of revocations", e);
           }
         });
+  }
+
+  @Override
+  public boolean bars(ByteString certificate) {
+    try {
+      X509Certificate parsed = Pem.certificate(certificate.toByteArray());
+      return list.bars(Credentials.identityOf(parsed), parsed);
+    } catch (GeneralSecurityException _) {
+      // Nothing that it vouches for will be accepted anyway.
+      return false;
+    }
   }
 
   private static ByteString certificate(Issuer issuer, Holder holder, Validity validity) {

@@ -13,6 +13,7 @@ import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import org.deskfarm.core.env.Identity;
@@ -27,9 +28,21 @@ public final class SealOpener {
   private static final byte[] FORMAT_1 = "deskfarm catalogue copy 1".getBytes(UTF_8);
 
   private final Authority authority;
+  private final Predicate<ByteString> revoked;
   private final Map<SealingKey, byte[]> secrets = new HashMap<>();
 
-  public SealOpener(Authority authority) {
+  /** What a PC sealed before its revocation can't be told from what a thief has sealed since. */
+  public static final class RevokedSealer extends IOException {
+    RevokedSealer(String peer) {
+      super(
+          "it was sealed by peer %s, which has been revoked. If that PC was only retired, add --trust-revoked"
+              .formatted(peer));
+    }
+  }
+
+  /** {@code revoked} is asked about certificates. */
+  public SealOpener(Authority authority, Predicate<ByteString> revoked) {
+    this.revoked = revoked;
     this.authority = authority;
   }
 
@@ -40,7 +53,8 @@ public final class SealOpener {
         : openFormat1(sealed);
   }
 
-  private ByteString openPiece(CopyPiece piece) throws IOException {
+  /** A piece of a copy, or a tag. */
+  public ByteString openPiece(CopyPiece piece) throws IOException {
     Sealed sealed = piece.getContent();
     try {
       SecretKey key =
@@ -55,15 +69,19 @@ public final class SealOpener {
     }
   }
 
-  private byte[] secret(SealingKey key) throws GeneralSecurityException {
+  private byte[] secret(SealingKey key) throws GeneralSecurityException, RevokedSealer {
     byte[] secret = secrets.get(key);
     if (secret == null) {
       var signature = Signature.getInstance(Keys.SIGNATURE);
-      signature.initVerify(desktop(key.getCertificatesList()).getPublicKey());
+      X509Certificate sealer = desktop(key.getCertificatesList());
+      signature.initVerify(sealer.getPublicKey());
       signature.update(CatalogueSeal.PURPOSE);
       signature.update(key.getPublicKey().toByteArray());
       if (!signature.verify(key.getSignature().toByteArray())) {
         throw new GeneralSecurityException("the signature is wrong");
+      }
+      if (revoked.test(key.getCertificates(0))) {
+        throw new RevokedSealer(Credentials.identityOf(sealer).name());
       }
       secret =
           CatalogueSeal.agree(authority.key, Keys.decodePublic(key.getPublicKey().toByteArray()));

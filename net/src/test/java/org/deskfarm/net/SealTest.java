@@ -31,7 +31,7 @@ class SealTest {
 
   private final Authority authority = Authority.create();
   private final Credentials desktop = authority.issue(new Identity(Identity.Role.PEER, "7"));
-  private final SealOpener opener = new SealOpener(authority);
+  private final SealOpener opener = new SealOpener(authority, _ -> false);
 
   @Test
   void aCopyOpensOnlyWithItsClustersAuthority() throws Exception {
@@ -41,7 +41,7 @@ class SealTest {
         .doesNotContain("a file's key", "a later put");
     assertThat(opener.open(sealed).getPartsList()).containsExactly(STATE, BATCH);
     assertThat(opener.open(sealed).getHead().getBatches()).isEqualTo(1);
-    assertThatThrownBy(() -> new SealOpener(Authority.create()).open(sealed))
+    assertThatThrownBy(() -> new SealOpener(Authority.create(), _ -> false).open(sealed))
         .isInstanceOf(IOException.class);
   }
 
@@ -70,6 +70,15 @@ class SealTest {
         .allSatisfy(
             forged ->
                 assertThatThrownBy(() -> opener.open(forged)).isInstanceOf(IOException.class));
+  }
+
+  @Test
+  void whatARevokedDesktopSealedDoesNotOpen() {
+    var knowing = new SealOpener(authority, Pem.der(desktop.certificate)::equals);
+
+    assertThatThrownBy(() -> knowing.open(SealedCopy.of(pieces(desktop))))
+        .isInstanceOf(SealOpener.RevokedSealer.class)
+        .hasMessageContaining("peer 7");
   }
 
   @Test

@@ -47,6 +47,7 @@ public final class FsckCommand extends Subcommand implements Callable<Integer> {
     json.addProperty("unprotected", report.getUnprotected());
     json.addProperty("unreachable", report.getUnreachable());
     json.addProperty("corrupt", report.getCorrupt());
+    json.addProperty("unnamed", report.getUnnamed());
     json.add("problems", JsonOption.strings(report.getProblemsList()));
     return json;
   }

@@ -1,19 +1,26 @@
 package org.deskfarm.cli.office;
 
+import static org.deskfarm.format.wire.Presence.PRESENT;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Rescue;
+import org.deskfarm.client.salvage.Salvager;
+import org.deskfarm.client.salvage.Salvager.Findings;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.seats.Survey;
 import org.deskfarm.core.seats.Survey.Source;
 import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.net.Authority;
@@ -28,17 +35,27 @@ import picocli.CommandLine.Option;
       "Rebuild a coordinator whose majority of seats is destroyed.",
       "It starts a new epoch from the catalogue that has every change of every running peer, and"
           + " says what may be missing. If the seats are only switched off, switch them on instead:"
-          + " once they learn of the new epoch, they set aside whatever newer changes they hold."
+          + " once they learn of the new epoch, they set aside whatever newer changes they hold.",
+      "Files that the catalogue lacks then come back below /recovered. Run it again for those of"
+          + " PCs that return later."
     })
 public final class RecoverCommand extends Subcommand implements Callable<Integer> {
+  private static final String LAST_RESORT =
+      "If every seat and keeper is destroyed, --from-tags brings files back from their holders";
+  private static final Duration LEADER_PATIENCE = Duration.ofSeconds(15);
+
+  /** For the peers to find the new leader. */
+  private static final int POLLS = 100;
+
+  private static final long POLL_MILLIS = 200;
+
   @Option(names = "--dry-run", description = "Say what would be recovered, and change nothing.")
   private boolean dryRun;
 
   @Option(
       names = "--authority",
       paramLabel = "FILE",
-      description =
-          "Opens a sealed copy if no seat survives. Default: authority.pem by the profile.")
+      description = "Opens sealed copies and tags. Default: authority.pem by the profile.")
   private @Nullable Path authority;
 
   @Option(
@@ -59,26 +76,52 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       description = "Leave out this entry of the log, which stops every seat, and all after it.")
   private long before;
 
+  @Option(
+      names = "--from-tags",
+      description =
+          "If no catalogue can be used, begin with an empty one, though some PCs are off.")
+  private boolean fromTags;
+
+  @Option(names = "--trust-revoked", description = "Believe what a revoked PC sealed as leader.")
+  private boolean trustRevoked;
+
+  @Option(
+      names = "--discard-unnamed",
+      description =
+          "Afterwards, delete for good all that a lost history left and that has no name, on absent"
+              + " PCs too.")
+  private boolean discardUnnamed;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(before >= 0, "--before is the number of an entry");
-    try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList())) {
+    Path authorityFile = authority != null ? authority : profile().resolveSibling(Authority.FILE);
+    var keys = new Rescue.Keys(authorityFile, trustRevoked);
+    try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList(), keys)) {
       terminal().message("Asking the peers what they hold...");
       Survey survey = rescue.survey();
+      if (survey.leader() != null) {
+        salvageOnly(rescue, survey);
+        return ExitStatus.DONE;
+      }
+      require(!discardUnnamed, "recover first, and read what it says, before --discard-unnamed");
       Source source = choose(survey);
       terminal().result(describe(survey, source));
       if (!dryRun) {
         founder(survey, source);
         recover(rescue, source);
+        terminal()
+            .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
+        salvageAfter(rescue, survey);
       }
     }
     return ExitStatus.DONE;
   }
 
   private void recover(Rescue rescue, Source announced) throws IOException, InterruptedException {
-    Path authorityFile = authority != null ? authority : profile().resolveSibling(Authority.FILE);
     Survey survey = rescue.freeze();
     if (survey.leader() == null
+        && !announced.isBlank()
         && survey.sources().stream().noneMatch(source -> source.covers(announced))) {
       throw new Unreachable(
           "peer "
@@ -89,22 +132,90 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       Source source = choose(survey);
       try {
         Contact founder = founder(survey, source);
-        CatalogueCopy opened = rescue.open(source, authorityFile);
+        CatalogueCopy opened = rescue.open(source);
         if (!source.covers(announced) || !announced.covers(source)) {
           terminal().result(describe(survey, source));
         }
         rescue.refound(source, founder, opened, before);
-        terminal()
-            .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
         return;
       } catch (Rescue.Unusable unusable) {
-        terminal().message("Passing over a source: " + unusable.getMessage());
         survey = survey.only(other -> !other.equals(source));
+        if (unusable.hasRevokedSealer()
+            && !fromTags
+            && survey.sources().stream().noneMatch(other -> other.covers(source))) {
+          throw new Refused(
+              Refusal.Reason.INVALID,
+              unusable.getMessage() + ". If not, add --from-tags to go on without that copy");
+        }
+        terminal().message("Passing over a source: " + unusable.getMessage());
       }
-    } while (!survey.sources().isEmpty());
+    } while (!survey.sources().isEmpty() || fromTags);
     throw new Refused(
         Refusal.Reason.NOT_FOUND,
-        "no copy that was found can be opened; start more peers, then run this again");
+        "no copy that was found can be opened; start more peers, then run this again. "
+            + LAST_RESORT);
+  }
+
+  private void salvageAfter(Rescue rescue, Survey survey) throws IOException, InterruptedException {
+    try (Cluster cluster = connect()) {
+      ClusterStatus status = cluster.status();
+      for (int polls = 0; polls < POLLS && stillArriving(status, survey); polls++) {
+        Thread.sleep(POLL_MILLIS);
+        status = cluster.status();
+      }
+      if (status.getFeatureLevel() >= 2) {
+        Salvager salvager = rescue.salvager(cluster.requests());
+        Findings found = salvager.search();
+        salvager.bringBack();
+        if (SalvageReport.showsLoss(found) || found.otherObjects() > 0) {
+          terminal().result(SalvageReport.of(found, true) + "\n" + SalvageReport.ADVICE);
+        }
+      }
+    }
+  }
+
+  private static boolean stillArriving(ClusterStatus status, Survey survey) {
+    return status.getPeersList().stream().filter(peer -> peer.getPresence() == PRESENT).count()
+        < survey.answers();
+  }
+
+  /** The coordinator works, but PCs that an earlier recovery missed may be back. */
+  private void salvageOnly(Rescue rescue, Survey survey) throws IOException, InterruptedException {
+    try (Cluster cluster = connect(LEADER_PATIENCE)) {
+      if (!mayHaveUnnamed(cluster)) {
+        throw working(survey);
+      }
+      Salvager salvager = rescue.salvager(cluster.requests());
+      Findings found = salvager.search();
+      if (!SalvageReport.showsLoss(found) && !discardUnnamed) {
+        throw working(survey);
+      }
+      if (!dryRun) {
+        salvager.bringBack();
+      }
+      terminal().result(SalvageReport.of(found, !dryRun));
+      if (discardUnnamed && !dryRun) {
+        salvager.discardUnnamed();
+        terminal().result("Whatever still has no name will be deleted, and can't come back.");
+      } else {
+        terminal().result(SalvageReport.ADVICE);
+      }
+    }
+  }
+
+  /** Only the administrator may be cut off from the leader. */
+  private static boolean mayHaveUnnamed(Cluster cluster) throws InterruptedException {
+    try {
+      return cluster.status().getFeatureLevel() >= 2;
+    } catch (Unreachable _) {
+      return false;
+    }
+  }
+
+  private static Refused working(Survey survey) {
+    return new Refused(
+        Refusal.Reason.INVALID,
+        "there is nothing to recover: peer " + survey.leader() + " leads a quorum");
   }
 
   private Source choose(Survey survey) throws Unreachable {
@@ -118,15 +229,9 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     if (survey.answers() == 0) {
       throw new Unreachable("no peer answers; start as many as you can, then run this again");
     } else if (survey.leader() != null) {
-      throw new Refused(
-          Refusal.Reason.INVALID,
-          "there is nothing to recover: peer " + survey.leader() + " leads a quorum");
+      throw working(survey);
     } else if (survey.sources().isEmpty()) {
-      throw new Refused(
-          Refusal.Reason.NOT_FOUND,
-          "the catalogue is on none of the "
-              + Units.count(survey.answers(), "peer")
-              + " that answered; start more, then run this again");
+      return blank(survey);
     } else if (from == null && before == 0 && !survey.fatalEntries().isEmpty()) {
       var fatal = survey.fatalEntries().firstEntry();
       throw new Refused(
@@ -151,6 +256,28 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
                         + String.join(
                             "; ", survey.branches().stream().map(RecoverCommand::name).toList())
                         + ". Choose one with --from PEER. The others will be set aside"));
+  }
+
+  /** A PC that is only off may have the whole catalogue, which an empty one would supersede. */
+  private Source blank(Survey survey) {
+    boolean allowed = fromTags || (survey.allAnswered() && survey.unreadable().isEmpty());
+    String none =
+        "the catalogue is on none of the "
+            + Units.count(survey.answers(), "peer")
+            + " that answered";
+    if (!allowed) {
+      throw new Refused(
+          Refusal.Reason.NOT_FOUND, none + "; start more, then run this again. " + LAST_RESORT);
+    }
+    return survey
+        .blank()
+        .orElseThrow(
+            () ->
+                new Refused(
+                    Refusal.Reason.UNAVAILABLE,
+                    none
+                        + ", and none may hold a seat. Start a desktop, or make one with `deskfarm"
+                        + " cluster add-desktop`, then run this again"));
   }
 
   private static Contact founder(Survey survey, Source source) {
@@ -189,6 +316,11 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   }
 
   private String describe(Survey survey, Source source) {
+    if (source.isBlank()) {
+      return Units.count(survey.answers(), "peer")
+          + " answered, and none has a catalogue that can be used. The new one begins empty, and"
+          + " files come back from the tags that their holders keep. Users, policy and jobs don't.";
+    }
     List<String> lines = new ArrayList<>();
     lines.add(
         "%s answered. The %s catalogue is %s."

@@ -78,6 +78,8 @@ public final class Changes {
           (change.getRemove().getPurge() ? "purge " : "remove ") + change.getRemove().getPath();
       case RESTORE -> "restore " + change.getRestore().getPath();
       case EMPTY_TRASH -> "empty trash " + change.getEmptyTrash().getPath();
+      case SALVAGE -> "bring back files from their tags";
+      case DISCARD_UNNAMED -> "discard unnamed objects";
       default -> "";
     };
   }

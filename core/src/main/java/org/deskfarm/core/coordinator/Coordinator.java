@@ -149,8 +149,9 @@ public final class Coordinator implements Replica {
 
   @Override
   public void recovered() {
-    jobs.recovered(time, loop.random());
+    // First, since ending a job closes its leases, and the lost history may have committed it.
     catalogue.recovered(loop.random());
+    jobs.recovered(time, loop.random());
     quarantine.recovered();
   }
 

@@ -3,6 +3,7 @@ package org.deskfarm.core.coordinator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.access.Authorizer;
@@ -236,7 +237,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     private void store(StoreRequest asked) {
       boolean mayAlterInput =
           switch (asked.getKindCase()) {
-            case COMMIT_PUT, MOVE, REMOVE, RESTORE -> true;
+            case COMMIT_PUT, MOVE, REMOVE, RESTORE, SALVAGE -> true;
             default -> false;
           };
       if (mayAlterInput && anyJobMayWait()) {
@@ -312,11 +313,24 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
           () -> {
             try {
               Reply.Builder reply = Answers.orRefusal(read);
-              log.whenKept(Stake.of(request, reply), () -> answer(reply));
+              answerWhenSafe(reply);
             } catch (DamagedState damage) {
               refuseAndStop(damage);
             }
           });
+    }
+
+    /** The two waits run side by side. */
+    private void answerWhenSafe(Reply.Builder reply) {
+      var waits = new AtomicInteger(2);
+      Runnable over =
+          () -> {
+            if (waits.decrementAndGet() == 0) {
+              answer(reply);
+            }
+          };
+      store.whenTagged(request, reply, over);
+      log.whenKept(Stake.of(request, reply), over);
     }
 
     /** The caller is told first, or nobody might learn that this PC needs looking at. */
@@ -340,7 +354,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
             if (request.hasJob()) {
               jobs.follow();
             }
-            log.whenKept(Stake.of(request, reply), () -> answer(reply.toBuilder()));
+            answerWhenSafe(reply.toBuilder());
           });
     }
 

@@ -29,6 +29,11 @@ public interface Notary {
   /** Calls back on the {@link Loop} with a certificate, which is empty if none could be made. */
   void certify(Issuer issuer, Holder holder, Validity validity, Consumer<ByteString> done);
 
+  /** Whether a peer's certificate (DER) is known to have been revoked. Any thread may ask. */
+  default boolean bars(ByteString certificate) {
+    return false;
+  }
+
   /** Signs these revocations, and spreads them to everyone. */
   void publish(Issuer issuer, List<Revocation> revocations);
 }

@@ -90,11 +90,12 @@ final class KeeperFeed {
     return base != null || (kept != null && kept.getDraft() && continuable(kept));
   }
 
-  /** Whether a later snapshot would make its copy shorter. */
+  /** Whether a later snapshot would make its copy shorter, or fit to be believed. */
   boolean outdated() {
     return kept != null
         && !drafting()
-        && kept.getLast().getBase().getIndex() < machine.recent.base().position().getIndex();
+        && (kept.getRevokedSealer()
+            || kept.getLast().getBase().getIndex() < machine.recent.base().position().getIndex());
   }
 
   void startAfresh() {

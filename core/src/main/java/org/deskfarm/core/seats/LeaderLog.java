@@ -7,6 +7,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
@@ -20,6 +22,7 @@ final class LeaderLog implements Replica.Log {
   private static final long RETRY_MILLIS = 20;
 
   private final Loop loop;
+  private final MetadataBackupStore shelf;
   private final Consensus consensus;
   private final Machine machine;
   private final MembershipManager membershipManager;
@@ -33,13 +36,14 @@ final class LeaderLog implements Replica.Log {
   private boolean over;
 
   LeaderLog(
-      Loop loop,
+      SeatPorts ports,
       Consensus consensus,
       Machine machine,
       MembershipManager membershipManager,
       AgreedClock clock,
       Acknowledgements acknowledgements) {
-    this.loop = loop;
+    loop = ports.loop();
+    shelf = ports.shelf();
     this.clock = clock;
     this.acknowledgements = acknowledgements;
     this.consensus = consensus;
@@ -102,6 +106,11 @@ final class LeaderLog implements Replica.Log {
   @Override
   public long tailBytes() {
     return machine.tail.bytes();
+  }
+
+  @Override
+  public CopyPiece seal(CopyLabel label, ByteString content) {
+    return shelf.seal(label, content);
   }
 
   @Override

@@ -1,6 +1,10 @@
 package org.deskfarm.core.seats;
 
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
@@ -14,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class MetadataBackupReceiver {
   private final MetadataBackupStore shelf;
 
+  private final Notary notary;
+
+  /** The certificates of the leaders that sealed the pieces up to {@link #last}. */
+  private final Set<ByteString> sealers = new HashSet<>();
+
   private boolean loaded;
   private boolean busy;
   private boolean unreadable;
@@ -25,7 +34,8 @@ final class MetadataBackupReceiver {
   private boolean drafting;
   private Runnable answer = () -> {};
 
-  MetadataBackupReceiver(MetadataBackupStore shelf) {
+  MetadataBackupReceiver(MetadataBackupStore shelf, Notary notary) {
+    this.notary = notary;
     this.shelf = shelf;
   }
 
@@ -60,6 +70,9 @@ final class MetadataBackupReceiver {
               copy.getHead().getInPieces() && !copy.getUnreadable()
                   ? SealedCopy.labelOf(copy.getPartsList().getLast())
                   : null;
+          if (last != null) {
+            copy.getPartsList().forEach(piece -> noteSealer(SealedCopy.pieceOf(piece)));
+          }
           answer.run();
         });
   }
@@ -67,7 +80,11 @@ final class MetadataBackupReceiver {
   private void write(CopyPiece piece) {
     CopyLabel label = piece.getLabel();
     busy = true;
-    drafting |= label.getNumber() == 0;
+    if (label.getNumber() == 0) {
+      drafting = true;
+      sealers.clear();
+    }
+    noteSealer(piece);
     if (!drafting) {
       shelf.extend(piece, synced -> written(label, synced, false));
     } else if (SealedCopy.current(label) && supersedesCopy(label)) {
@@ -88,6 +105,10 @@ final class MetadataBackupReceiver {
     } else {
       shelf.draft(piece, synced -> written(label, synced, true));
     }
+  }
+
+  private void noteSealer(CopyPiece piece) {
+    piece.getContent().getKey().getCertificatesList().stream().limit(1).forEach(sealers::add);
   }
 
   private boolean supersedesCopy(CopyLabel label) {
@@ -111,6 +132,7 @@ final class MetadataBackupReceiver {
     var kept = Kept.newBuilder().setSerial(serial).setDraft(drafting);
     if (last != null) {
       kept.setLast(last)
+          .setRevokedSealer(sealers.stream().anyMatch(notary::bars))
           .setDisowns(drafting && Lineages.lacks(last.getLineage(), Positions.change(copyEnd)));
     }
     CopyDownload.send(leader, RecoveryMessage.newBuilder().setKept(kept));

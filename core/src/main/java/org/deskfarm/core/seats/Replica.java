@@ -6,6 +6,8 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
@@ -90,6 +92,11 @@ public interface Replica {
     /** The size of the applied entries that a seat still has in memory. */
     default long tailBytes() {
       return 0;
+    }
+
+    /** Encrypts something so that only the cluster's administrator can read it. */
+    default CopyPiece seal(CopyLabel label, ByteString content) {
+      throw new IllegalStateException("this log has no key to seal with");
     }
 
     /** The last record applied. */

@@ -79,8 +79,12 @@ public final class SealedCopy {
   }
 
   static CopyLabel labelOf(ByteString piece) {
+    return pieceOf(piece).getLabel();
+  }
+
+  static CopyPiece pieceOf(ByteString piece) {
     try {
-      return CopyPiece.parseFrom(piece).getLabel();
+      return CopyPiece.parseFrom(piece);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

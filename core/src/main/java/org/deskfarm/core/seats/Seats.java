@@ -63,7 +63,7 @@ public final class Seats implements Network.Receiver {
     raftTransport = new RaftTransport(loop, network, directory.addresses(), self);
     var ports = new SeatPorts(loop, network, raftTransport, directory, disk, shelf, replicas);
     lifecycle = new RaftMemberLifecycle(ports, self.getMayHoldSeat());
-    keeper = new MetadataBackupReceiver(shelf);
+    keeper = new MetadataBackupReceiver(shelf, network.notary());
     refounder = new Refounder(ports, lifecycle, self.getMayHoldSeat());
     directory.onLeader(_ -> announce());
   }
@@ -162,7 +162,8 @@ public final class Seats implements Network.Receiver {
   private void serve(Link from, Message message, Position seen) {
     Seat seat = lifecycle.seat();
     Seat.Lead lead = lead();
-    boolean founding = lifecycle.lone() != null && !isSelf(from);
+    // A report is of an old session with this very peer, and only a dismissal will end that.
+    boolean founding = lifecycle.lone() != null && !isSelf(from) && !message.hasReport();
     if (seat == null || lead == null || (founding && seen.getEpoch() < lifecycle.epoch())) {
       redirect(from, message);
     } else if (message.hasRequest() && lead.backupSender().disowned()) {

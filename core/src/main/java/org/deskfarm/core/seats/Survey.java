@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources in Raft's order, the latest first
  * @param seen the newest commits that those who answered have seen
  * @param contradicted a leader has met someone who has seen a commit that it lacks
+ * @param allAnswered no peer that anyone has heard of was silent
  * @param desktops those that answered, may hold a seat and can write to their disks
  * @param silentHolders seats, standbys and keepers that did not answer, and may hold more
  * @param unreadable peers that could not read all that they hold
@@ -36,6 +37,7 @@ public record Survey(
     List<Position> seen,
     boolean contradicted,
     int answers,
+    boolean allAnswered,
     List<Contact> desktops,
     List<String> silentHolders,
     List<String> unreadable,
@@ -49,6 +51,11 @@ public record Survey(
     /** Whether it has all the clients' changes that the other has, be they committed or not. */
     public boolean covers(Source other) {
       return holds(other.lastChange());
+    }
+
+    /** See {@link Survey#blank}. */
+    public boolean isBlank() {
+      return !head.hasPosition();
     }
 
     Position lastChange() {
@@ -108,6 +115,9 @@ public record Survey(
         seen,
         answers.values().stream().anyMatch(Holdings::getContradicted),
         answers.size(),
+        seating.getSeatsCount() > 0
+            && silent.isEmpty()
+            && answers.keySet().containsAll(contacts.keySet()),
         desktops,
         silent,
         unreadable,
@@ -143,6 +153,13 @@ public record Survey(
         .min(Comparator.comparing(source -> founder(source).isEmpty()));
   }
 
+  /** An empty catalogue, for when no other is left. It stands for a sealed copy. */
+  public Optional<Source> blank() {
+    return desktops.stream()
+        .findFirst()
+        .map(desktop -> new Source(desktop, CopyHead.getDefaultInstance(), true));
+  }
+
   /** One source for each history that has changes of its own. */
   public List<Source> branches() {
     List<Source> tips = new ArrayList<>();
@@ -163,6 +180,7 @@ public record Survey(
         seen,
         contradicted,
         answers,
+        allAnswered,
         desktops,
         silentHolders,
         unreadable,

@@ -92,6 +92,8 @@ public final class Catalogue implements JobStorage {
    */
   public void recovered(RandomGenerator random) {
     leases.recovered(random);
+    holdings.recovered();
+    holdings.eras.newEdition(random.nextLong());
   }
 
   public Departures departures() {
@@ -183,12 +185,27 @@ public final class Catalogue implements JobStorage {
     switch (record.getKindCase()) {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
-      case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getOwned());
+      case COMMIT_PUT -> {
+        String path = puts.commit(record.getCommitPut(), user, record.getOwned());
+        if (path != null && rules.atLeast(2)) {
+          reply.getStoreBuilder().setCommitted(path);
+        }
+      }
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
       case MOVE -> names.move(record.getMove(), user, record.getOwned());
       case REMOVE -> names.remove(record.getRemove(), user);
       case RESTORE -> names.restore(record.getRestore(), user, record.getOwned());
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
+      case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
+      case DISCARD_UNNAMED -> {
+        leases.discardUnknown();
+        holdings.eras.discardUpTo(clock.date);
+      }
+      case ERA -> holdings.eras.begin(record.getEra());
+      case DOUBTED -> {
+        record.getDoubted().getObjectsList().forEach(leases::doubt);
+        holdings.eras.newEdition(holdings.eras.now(clock.date).getMark());
+      }
       case JOINED -> join(record.getJoined());
       case COPIES -> holdings.apply(record.getCopies());
       case TRIM -> holdings.apply(record.getTrim());

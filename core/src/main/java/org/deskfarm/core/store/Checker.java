@@ -37,7 +37,11 @@ final class Checker {
         request.getAsInput()
             ? selection.input(List.of(request.getPath())).files()
             : TreeWalk.all(selection.matches(request.getPath()));
-    return new Check(files, Set.copyOf(request.getAvoidList()));
+    var check = new Check(files, Set.copyOf(request.getAvoidList()));
+    if (!request.getAsInput() && Paths.names(request.getPath()).isEmpty()) {
+      check.noteUnnamed(UnnamedObjects.count(catalogue, members));
+    }
+    return check;
   }
 
   private final class Check extends FilePages {
@@ -52,6 +56,15 @@ final class Checker {
     Check(FileList files, Set<String> silent) {
       super(files);
       this.silent = silent;
+    }
+
+    void noteUnnamed(long objects) {
+      report.setUnnamed(objects);
+      if (objects > 0) {
+        lesserProblems.add(
+            "no name refers to %d objects that are from before a recovery, so files may be missing. `deskfarm admin recover` brings back what it can, and its --discard-unnamed frees the rest"
+                .formatted(objects));
+      }
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.Salvage;
 import org.deskfarm.format.wire.StoreRecord;
 
 /**
@@ -53,6 +54,7 @@ final class Decisions {
       case MOVE -> !Spellings.isPlain(asked.getMove().getFrom() + asked.getMove().getTo());
       case RESTORE -> !Spellings.isPlain(asked.getRestore().getPath() + asked.getRestore().getTo());
       case EMPTY_TRASH -> !Spellings.isPlain(asked.getEmptyTrash().getPath());
+      case SALVAGE -> true;
       case REMOVE -> !meansItself(asked.getRemove().getPath());
       default -> false;
     };
@@ -65,6 +67,7 @@ final class Decisions {
         case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder());
         case ADD_CHUNKS -> memory.check("this put", weigh(asked.getAddChunks()));
         case COMMIT_PUT -> checkCommit(asked.getCommitPut());
+        case SALVAGE -> memory.check("bringing these files back", weigh(asked.getSalvage()));
         case REMOVE -> resolve(asked.getRemoveBuilder());
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());
@@ -80,6 +83,8 @@ final class Decisions {
         asked.getRemoveBuilder().clearMatches();
       } else if (asked.hasAddChunks()) {
         asked.getAddChunksBuilder().clearChunks();
+      } else if (asked.hasSalvage()) {
+        asked.getSalvageBuilder().clear();
       }
       return asked.setRefusal(refused.toMessage());
     }
@@ -129,6 +134,17 @@ final class Decisions {
           "every holder of %d chunks of %s left during the put; put again with --resume"
               .formatted(stranded, put.path()));
     }
+  }
+
+  private static long weigh(Salvage salvage) {
+    return Salvages.filesOf(salvage)
+        .mapToLong(
+            file ->
+                Footprint.ofPut(
+                    1 + file.getEmptyNeighboursCount(),
+                    file.getPath().length(),
+                    Salvages.objectsOf(file).count()))
+        .sum();
   }
 
   private static long weigh(AddChunks add) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
@@ -33,6 +34,7 @@ final class Holdings {
   private final Rules rules;
   final Groups groups;
   final DeferredWork deferred;
+  final Eras eras = new Eras();
   private long repairBytes;
   private @Nullable Watcher watcher;
 
@@ -68,11 +70,39 @@ final class Holdings {
 
   /** Takes chunks as committed. Records of protocol 1 planned all their parity at once. */
   void protect(LongList chunks, Kind kind, boolean legacy) {
+    if (rules.atLeast(2)) {
+      chunks.forEach(leases::adopt);
+      eras.countCommit();
+    }
     if (legacy) {
       groups.protect(chunks, kind);
     } else {
       deferred.protect(chunks, kind);
     }
+  }
+
+  /**
+   * After {@link Leases#recovered}. A put or a job may have chunks under leases that are closed.
+   */
+  void recovered() {
+    while (deferred.pending()) {
+      deferred.step();
+    }
+    long[] ids = IntStream.range(0, table.rows()).mapToLong(table::idAt).toArray();
+    for (long id : ids) {
+      if (id != 0 && table.kind(id) == Kind.UNCOMMITTED) {
+        leases.doubtLeaseOf(id);
+      }
+    }
+    for (long id : ids) {
+      if (id != 0 && table.kind(id) != Kind.UNCOMMITTED && rules.atLeast(2)) {
+        leases.adopt(id);
+      }
+    }
+  }
+
+  boolean isCommitted(long id) {
+    return table.contains(id) && table.kind(id) != Kind.UNCOMMITTED;
   }
 
   void hold(long id) {
@@ -172,6 +202,7 @@ final class Holdings {
     groups.save(out);
     deferred.save(out);
     out.add(StoreFact.newBuilder().setRepairBytes(repairBytes));
+    eras.save(out);
   }
 
   void load(Snapshot.Reader in) {
@@ -179,6 +210,7 @@ final class Holdings {
     groups.load(in);
     deferred.load(in);
     repairBytes = in.next().getRepairBytes();
+    eras.load(in);
   }
 
   private void gain(long id, Peer peer) {

@@ -2,12 +2,17 @@ package org.deskfarm.core.store;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LeasesFact;
@@ -27,6 +32,11 @@ final class Leases {
   /** Any peer can make such leases up, so they are not allowed to fill the seats' memory. */
   private static final int MOST_UNKNOWN = 100_000;
 
+  private static final int OBJECTS_PER_FACT = 50_000;
+
+  /** Likewise. It is more than 60 TB have chunks. */
+  private static final int MOST_DOUBTED = 4_000_000;
+
   private final IntSortedSet open = new IntAVLTreeSet();
 
   /** Ranges, first to last, of leases whose fate a lost history may have decided. */
@@ -35,12 +45,24 @@ final class Leases {
   /** The open leases that are left to these attempts alone. */
   private final Map<Integer, NavigableSet<Long>> narrowed = new TreeMap<>();
 
+  /** Unknown leases that an administrator has given up before this history came to them. */
+  private final IntSortedSet discarded = new IntAVLTreeSet();
+
+  /** Objects that were undecided, and whose fate is this history's to decide after all. */
+  private final LongSet adopted = new LongOpenHashSet();
+
+  /** Objects of known leases that a lost history has named. */
+  private final LongSet doubted = new LongOpenHashSet();
+
+  /** Rises whenever objects that were undecided become garbage. It is not saved. */
+  int discards;
+
   private int last;
 
   int open() {
     do {
       last++;
-    } while (isUnknown(last));
+    } while (isUnknown(last) || discarded.contains(last));
     open.add(last);
     return last;
   }
@@ -74,7 +96,8 @@ final class Leases {
   /** Whether it is certain that this object will never enter the catalogue, or enter it again. */
   boolean excludes(long id) {
     int lease = ObjectIds.lease(id);
-    return isClosed(lease) || (isOpen(lease) && !admits(id));
+    boolean shut = isClosed(lease) || (isOpen(lease) && !admits(id));
+    return (shut && !doubted.contains(id)) || isAdopted(id);
   }
 
   /** Falls whenever the lease comes to exclude more. */
@@ -88,12 +111,54 @@ final class Leases {
   }
 
   private boolean isClosed(int lease) {
-    return lease > 0 && lease <= last && !open.contains(lease) && !isUnknown(lease);
+    return (lease > 0 && lease <= last && !open.contains(lease) && !isUnknown(lease))
+        || discarded.contains(lease);
+  }
+
+  /** Whether a lost history may have named the object, and this one has not. */
+  boolean isUndecided(long object) {
+    return (isUnknown(ObjectIds.lease(object)) || doubted.contains(object)) && !isAdopted(object);
+  }
+
+  boolean isAdopted(long object) {
+    return adopted.contains(object);
+  }
+
+  void doubt(long object) {
+    if (!isUndecided(object) && !isAdopted(object) && doubted.size() < MOST_DOUBTED) {
+      doubted.add(object);
+    }
+  }
+
+  void adopt(long object) {
+    if (isUndecided(object)) {
+      doubted.remove(object);
+      adopted.add(object);
+    }
+  }
+
+  /** For an object that was still to be committed when the lost history went on. */
+  void doubtLeaseOf(long object) {
+    int lease = ObjectIds.lease(object);
+    if (!isUnknown(lease)) {
+      unknown.put(lease, lease);
+    }
+  }
+
+  void discardUnknown() {
+    discarded.addAll(unknown.tailMap(last, false).keySet());
+    unknown.clear();
+    adopted.clear();
+    doubted.clear();
+    discards++;
   }
 
   /** Whether only another history can have opened it, and that is still to be noted. */
   boolean isNewlyForeign(int lease) {
-    return lease > last && !isUnknown(lease) && unknown.size() < MOST_UNKNOWN;
+    return lease > last
+        && !isUnknown(lease)
+        && !discarded.contains(lease)
+        && unknown.size() + discarded.size() < MOST_UNKNOWN;
   }
 
   /** Such a lease is never opened, so its objects are never garbage. */
@@ -113,6 +178,7 @@ final class Leases {
     int part = Math.max(1, (ObjectIds.LAST_LEASE - last) / RECOVERY_PARTS);
     int end = last + part + random.nextInt(part);
     unknown.subMap(last, false, end, true).clear();
+    discarded.headSet(end + 1).clear();
     unknown.put(last + 1, end);
     last = end;
   }
@@ -126,7 +192,19 @@ final class Leases {
     var fact = LeasesFact.newBuilder().setLast(last).addAllOpen(open);
     unknown.forEach((first, end) -> fact.addUnknown(first).addUnknown(end));
     narrowed.values().forEach(fact::addAllLastAttempts);
-    out.add(StoreFact.newBuilder().setLeases(fact));
+    out.add(StoreFact.newBuilder().setLeases(fact.addAllDiscarded(discarded)));
+    save(adopted, LeasesFact.Builder::addAllAdopted, out);
+    save(doubted, LeasesFact.Builder::addAllDoubted, out);
+  }
+
+  private static void save(
+      LongSet objects, BiConsumer<LeasesFact.Builder, LongList> field, Snapshot.Writer out) {
+    var sorted = LongArrayList.toList(objects.longStream().sorted());
+    for (int from = 0; from < sorted.size(); from += OBJECTS_PER_FACT) {
+      var fact = LeasesFact.newBuilder();
+      field.accept(fact, sorted.subList(from, Math.min(sorted.size(), from + OBJECTS_PER_FACT)));
+      out.add(StoreFact.newBuilder().setLeases(fact));
+    }
   }
 
   void load(Snapshot.Reader in) {
@@ -138,6 +216,12 @@ final class Leases {
     }
     for (int i = 0; i < fact.getUnknownCount(); i += 2) {
       unknown.put(fact.getUnknown(i), fact.getUnknown(i + 1));
+    }
+    discarded.addAll(fact.getDiscardedList());
+    while (in.at(StoreFact.KindCase.LEASES)) {
+      LeasesFact more = in.next().getLeases();
+      adopted.addAll(more.getAdoptedList());
+      doubted.addAll(more.getDoubtedList());
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,9 @@ final class Member {
 
   /** Whether the catalogue has been checked against its disk, so that its copies count. */
   boolean reconciled;
+
+  /** What its last inventory had beyond the catalogue, and may not be garbage. */
+  final LongList strays = new LongArrayList();
 
   /** Its floor and switch, as of then. */
   List<String> switchName = List.of();

@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
@@ -104,6 +105,16 @@ final class Outputs {
 
   private boolean hasCopy(long id) {
     return table.contains(id) && table.copies(id) > 0;
+  }
+
+  /** How an output is known that names no job, since it was salvaged or 0.1.0 wrote it. */
+  static boolean isKnownByObjects(Inode folder, ObjectTable table) {
+    Collection<Inode> files = folder.children().values();
+    return folder.children().containsKey(MARKER)
+        && files.stream().noneMatch(node -> node.isFolder() || node.isKeptState())
+        && files.stream()
+            .map(Inode::packed)
+            .allMatch(file -> file.chunkCount() == 0 || table.kind(file.object(0)) == Kind.OUTPUT);
   }
 
   long writerOf(String path) {

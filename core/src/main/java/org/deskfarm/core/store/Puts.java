@@ -143,7 +143,8 @@ final class Puts {
     }
   }
 
-  void commit(CommitPut request, Identity user, boolean owned) {
+  /** Returns the name that it made, if any. */
+  @Nullable String commit(CommitPut request, Identity user, boolean owned) {
     Put put = live(request.getLease(), user);
     if (request.getEarlierParts() != put.parts.size()) {
       throw new Refused(INVALID, "the names of the put of " + put.path() + " came out of turn");
@@ -156,6 +157,7 @@ final class Puts {
       put.partsOf(request).forEach(part -> whole.clearReading().mergeFrom(part));
       commit(put, whole.build(), user, owned);
     }
+    return request.getPart() || put.request.getCode() ? null : put.path();
   }
 
   private void commit(Put put, CommitPut request, Identity user, boolean owned) {
@@ -230,6 +232,14 @@ final class Puts {
         .filter(put -> clock.elapsed - put.heard >= millis)
         .map(put -> put.lease)
         .toList();
+  }
+
+  /** For when a lost history turns out to have committed these objects. */
+  void forgetThoseWith(LongSet objects) {
+    byLease.values().stream()
+        .filter(put -> put.chunks.stream().anyMatch(chunk -> objects.contains(Put.id(chunk))))
+        .toList()
+        .forEach(this::forget);
   }
 
   void expire() {

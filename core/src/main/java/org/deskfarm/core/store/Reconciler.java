@@ -36,6 +36,7 @@ final class Reconciler {
   private final Catalogue catalogue;
   private final ObjectTable table;
   private final Recorder recorder;
+  private final TagReader tags;
   private final Runnable agreed;
 
   /**
@@ -51,13 +52,17 @@ final class Reconciler {
   private long excused;
 
   private final Map<Integer, Integer> excusedLeases = new TreeMap<>();
+  private int discards;
   private int unappliedRecords;
   private long mismatch;
   private long mismatchChangedAt;
   private long agreedAt;
 
   /** {@code agreed} runs whenever the catalogue is found, or has been made, to match the disk. */
-  Reconciler(Member member, Catalogue catalogue, Recorder recorder, Runnable agreed) {
+  Reconciler(
+      Member member, Catalogue catalogue, Recorder recorder, TagReader tags, Runnable agreed) {
+    this.tags = tags;
+    discards = catalogue.leases.discards;
     this.member = member;
     this.catalogue = catalogue;
     this.recorder = recorder;
@@ -79,8 +84,9 @@ final class Reconciler {
     if (difference == 0) {
       forgetDifferences();
     }
-    if (excusedLeases.entrySet().stream()
-        .anyMatch(lease -> catalogue.leases.breadth(lease.getKey()) < lease.getValue())) {
+    if (discards != catalogue.leases.discards
+        || excusedLeases.entrySet().stream()
+            .anyMatch(lease -> catalogue.leases.breadth(lease.getKey()) < lease.getValue())) {
       askForInventory();
     } else if (difference == excused) {
       agree();
@@ -113,6 +119,7 @@ final class Reconciler {
       } else {
         excused += ObjectIds.hash(id);
         excusedLeases.put(lease, catalogue.leases.breadth(lease));
+        member.strays.add(id);
       }
     }
     if (catalogue.rules.atLeast(2)) {
@@ -120,7 +127,7 @@ final class Reconciler {
           .filter(catalogue.leases::isNewlyForeign)
           .forEach(change::addForeignLeases);
     }
-    delete(garbage);
+    tags.screen(member, garbage, this::delete, this::lookAgain);
     unseen
         .longStream()
         .filter(id -> table.heldBy(id, member.peer))
@@ -194,7 +201,14 @@ final class Reconciler {
     member.session.order(StoreOrder.newBuilder().setDelete(delete).build());
   }
 
+  private void lookAgain() {
+    if (expected == null && unappliedRecords == 0) {
+      askForInventory();
+    }
+  }
+
   private void askForInventory() {
+    discards = catalogue.leases.discards;
     expected = new LongOpenHashSet(table.objectsOf(member.peer));
     member.session.order(
         StoreOrder.newBuilder().setListInventory(ListInventory.getDefaultInstance()).build());
@@ -204,6 +218,7 @@ final class Reconciler {
     trimmed.clear();
     excused = 0;
     excusedLeases.clear();
+    member.strays.clear();
   }
 
   private void agree() {

@@ -32,6 +32,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   private final Map<Member, Reconciler> reconcilers = new HashMap<>();
   private final Deque<Discarded> discarded = new ArrayDeque<>();
   final Repairer repairer;
+  final Tagger tagger;
 
   ReplicaReports(
       Catalogue catalogue,
@@ -47,6 +48,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     this.recorder = recorder;
     this.members = members;
     this.moreCopiesCount = moreCopiesCount;
+    tagger = new Tagger(catalogue, sessionManager, members, recorder);
     repairer =
         new Repairer(
             recorder.loop(), catalogue, members, locator, placer, demands, this::reconciler);
@@ -54,6 +56,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
 
   @Override
   public void joined(Session session) {
+    tagger.beginEra();
     admitIfKnown(session);
     logIfChanged(session.name());
   }
@@ -76,6 +79,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
         case SOUND -> repairer.witnesses.answered(member, event.getSound(), true);
         case UNSOUND -> repairer.witnesses.answered(member, event.getUnsound(), false);
         case SET_ASIDE -> repairer.trimmer.considerSetAside(member, event.getSetAside());
+        case TAGS -> tagger.heard(member, event.getTags());
         case FAILED_PEER, KIND_NOT_SET -> {}
       }
     }
@@ -89,12 +93,14 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
       members.remove(member);
       reconcilers.remove(member);
       repairer.left(member.peer);
+      tagger.left(member);
     }
   }
 
   @Override
   public void changed(long object) {
     repairer.inspector.suspect(object);
+    tagger.sweep.copiesChanged(object);
   }
 
   @Override
@@ -153,7 +159,8 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
             Copy.newBuilder().setPeer(session.name()).setDisk(session.info().getDisk()).build());
     if (peer != null && members.named(session.name()) == null) {
       var member = new Member(session, peer);
-      var reconciler = new Reconciler(member, catalogue, recorder, () -> agreed(member));
+      var reconciler =
+          new Reconciler(member, catalogue, recorder, tagger.reader, () -> agreed(member));
       members.add(member);
       reconcilers.put(member, reconciler);
       reconciler.check();

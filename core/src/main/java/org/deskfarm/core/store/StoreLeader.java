@@ -19,12 +19,16 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Reliance;
+import org.deskfarm.format.wire.ReplyOrBuilder;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TimePassed;
@@ -92,12 +96,20 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     catalogue.holdings.watch(null);
     catalogue.memoryLimit = null;
     queries.close();
+    replicaReports.tagger.close();
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
   public void handle(StoreRequest request, Call call) {
     if (call.caller().role() == Identity.Role.PEER && !request.hasPlace() && !request.hasLocate()) {
       throw new Refused(FORBIDDEN, "a peer's credentials can't read or change files");
+    }
+    if (request.hasUnnamed() || request.hasSalvage() || request.hasDiscardUnnamed()) {
+      if (call.caller().role() != Identity.Role.ADMIN) {
+        throw new Refused(FORBIDDEN, "only an administrator may do that");
+      } else if (!catalogue.rules.atLeast(2)) {
+        throw new Refused(INVALID, "that needs feature level 2; first upgrade every PC");
+      }
     }
     var record = StoreRecord.newBuilder();
     switch (request.getKindCase()) {
@@ -109,6 +121,9 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case REMOVE -> change(call, record.setRemove(request.getRemove()));
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
+      case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
+      case DISCARD_UNNAMED -> change(call, record.setDiscardUnnamed(true));
+      case UNNAMED -> replicaReports.tagger.unnamed.list(request.getUnnamed(), call);
       case ARRIVED -> queries.arrived(request.getArrived(), call);
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
@@ -126,6 +141,22 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     }
   }
 
+  /**
+   * Runs the action once the holders have the tags of any put or output that the reply tells of.
+   */
+  public void whenTagged(Request request, ReplyOrBuilder reply, Runnable action) {
+    JobStatus job = reply.getJob().getStatus();
+    if (reply.getStore().hasCommitted()) {
+      var put = new Tagger.Commit(request.getStore().getCommitPut().getLease(), 0);
+      replicaReports.tagger.whenTagged(put, reply.getStore().getCommitted(), action);
+    } else if (job.getState() == JobState.COMMITTED
+        && catalogue.writerOf(job.getOutput()) == job.getJob()) {
+      replicaReports.tagger.whenTagged(new Tagger.Commit(0, job.getJob()), job.getOutput(), action);
+    } else {
+      action.run();
+    }
+  }
+
   /** To be called every 100 ms. */
   public void tick() {
     long now = loop.now();
@@ -133,6 +164,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     tickedAt = now;
     queries.retryHeld();
     replicaReports.deleteDiscarded();
+    replicaReports.tagger.tick();
     if (!sessionManager.settled()) {
       return;
     }

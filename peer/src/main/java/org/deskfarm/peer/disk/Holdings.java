@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.TagEvent;
 
 /**
  * Which objects count as held, and how much room is left. The disk is never asked under its lock,
@@ -115,6 +116,10 @@ final class Holdings {
   synchronized void answerVerify(long id, boolean sound) {
     var event = StoreEvent.newBuilder();
     events.accept((sound && contains(id) ? event.setSound(id) : event.setUnsound(id)).build());
+  }
+
+  synchronized void tell(TagEvent event) {
+    events.accept(StoreEvent.newBuilder().setTags(event).build());
   }
 
   synchronized void announceAll() {

@@ -26,6 +26,7 @@ final class OrderExecutor {
   private static final int MOST_RUNNING = 4;
 
   private final ObjectStore store;
+  private final TagStore tags;
   private final Holdings holdings;
   private final Holders holders;
   private final ExecutorService background;
@@ -37,8 +38,14 @@ final class OrderExecutor {
   /** The first is being read. They take turns, and never hold up a copy that is to be fetched. */
   private final Deque<Long> unverified = new ArrayDeque<>();
 
-  OrderExecutor(ObjectStore store, Holdings holdings, Holders holders, ExecutorService background) {
+  OrderExecutor(
+      ObjectStore store,
+      TagStore tags,
+      Holdings holdings,
+      Holders holders,
+      ExecutorService background) {
     this.store = store;
+    this.tags = tags;
     this.holdings = holdings;
     this.holders = holders;
     this.background = background;
@@ -61,6 +68,7 @@ final class OrderExecutor {
           background.execute(() -> verify(order.getVerify()));
         }
       }
+      case TAGS -> tags.execute(order.getTags());
       case KIND_NOT_SET -> log.warn("Ignored an order of an unknown kind");
     }
   }
@@ -78,6 +86,7 @@ final class OrderExecutor {
         .filter(acquisition -> doomed.contains(acquisition.id()))
         .forEach(Acquisition::cancel);
     store.delete(ids, background);
+    tags.drop(ids);
   }
 
   private void verify(long id) {

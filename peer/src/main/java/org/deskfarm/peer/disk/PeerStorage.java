@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.TrunkUse;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Streams;
+import org.deskfarm.net.Transport;
 import org.deskfarm.transfer.Holders;
 import org.deskfarm.transfer.LocalStore;
 import org.deskfarm.transfer.TransferServer;
@@ -43,23 +44,25 @@ public final class PeerStorage implements Storage, Closeable {
   private final ObjectStore store;
   private final Holders holders;
   private final OrderExecutor orders;
+  private final TagStore tags;
   final Rechecker rechecker;
   private final AtomicBoolean relabelling = new AtomicBoolean();
   private final ExecutorService background =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
   /**
-   * Opens or creates the store in {@code root}, a folder of its own, and serves {@code streams}.
+   * Opens or creates the store in {@code root}, a folder of its own, and serves its streams.
    *
    * @param events is called from any thread, under a lock and in order: it must only queue them
    */
   public static PeerStorage open(
-      Path root, PeerConfig config, Streams streams, Consumer<StoreEvent> events)
+      Path root, PeerConfig config, Transport transport, Consumer<StoreEvent> events)
       throws IOException, InterruptedException {
+    Streams streams = transport.streams();
     var volume = new SystemVolume(Files.createDirectories(root));
     var holdings =
         new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
-    var storage = new PeerStorage(root, volume, holdings, config.contact(), streams);
+    var storage = new PeerStorage(root, volume, holdings, config.contact(), transport);
     storage.measure();
     storage.holders.complainTo(
         peer -> events.accept(StoreEvent.newBuilder().setFailedPeer(peer).build()));
@@ -70,13 +73,15 @@ public final class PeerStorage implements Storage, Closeable {
     return storage;
   }
 
-  PeerStorage(Path root, Volume volume, Holdings holdings, Contact self, Streams streams)
+  PeerStorage(Path root, Volume volume, Holdings holdings, Contact self, Transport transport)
       throws IOException, InterruptedException {
     this.holdings = holdings;
     folder = new ObjectFolder(root, volume);
     store = new ObjectStore(self.getName(), folder, volume, holdings);
-    holders = new Holders(streams, self.getFloor(), store);
-    orders = new OrderExecutor(store, holdings, holders, background);
+    holders = new Holders(transport.streams(), self.getFloor(), store);
+    var tagFiles = new TagFiles(root.resolve("tags"), volume);
+    tags = new TagStore(tagFiles, transport.notary()::bars, holdings::tell);
+    orders = new OrderExecutor(store, tags, holdings, holders, background);
     rechecker = new Rechecker(store, folder, holdings);
   }
 
@@ -120,7 +125,8 @@ public final class PeerStorage implements Storage, Closeable {
 
   @Override
   public DiskState state() {
-    DiskState.Builder state = holdings.state().toBuilder().setSetAside(store.aside.count());
+    DiskState.Builder state =
+        holdings.state().toBuilder().setTagsDigest(tags.digest()).setSetAside(store.aside.count());
     return (store.readings.diskIsHung() ? state.clearFreeBytes() : state).build();
   }
 
@@ -222,6 +228,7 @@ public final class PeerStorage implements Storage, Closeable {
     orders.dropUnstarted();
     background.shutdownNow();
     background.close();
+    tags.close();
     folder.close();
   }
 }

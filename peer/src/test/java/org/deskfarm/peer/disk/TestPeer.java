@@ -54,7 +54,7 @@ final class TestPeer implements Closeable {
             .build();
     volume = new FaultyVolume(root);
     var holdings = new Holdings(volume, allowance, RESERVE, events::add);
-    storage = new PeerStorage(root, volume, holdings, contact, transport.streams());
+    storage = new PeerStorage(root, volume, holdings, contact, transport);
     volume.steps.clear();
     Streams.Handler server = storage.server();
     transport

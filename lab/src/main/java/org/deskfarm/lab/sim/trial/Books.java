@@ -38,6 +38,7 @@ final class Books {
   final Map<Long, JobImage> jobs = new TreeMap<>();
   final Map<Long, List<String>> holders = new HashMap<>();
   final List<QuarantinedPeer> quarantined;
+  final List<Integer> openLeases = new ArrayList<>();
   final long repairBytes;
 
   Books(List<ByteString> snapshot) {
@@ -48,6 +49,7 @@ final class Books {
         facts.addAll(StorePart.parseFrom(part).getFactsList());
       }
       repairBytes = facts.stream().mapToLong(StoreFact::getRepairBytes).sum();
+      facts.forEach(fact -> openLeases.addAll(fact.getLeases().getOpenList()));
       readHolders(facts);
       readTree(facts.stream().filter(StoreFact::hasNode).map(StoreFact::getNode).iterator());
       var image =

@@ -78,6 +78,11 @@ final class Contents {
     destroyed.merge(object, 1, Integer::sum);
   }
 
+  /** Whether a fault has ever taken a copy. */
+  boolean harmed(long object) {
+    return destroyed.containsKey(object);
+  }
+
   /** Whether it has three copies, or would have but for faults. */
   boolean safe(long object) {
     return copies(object) + destroyed.getOrDefault(object, 0) >= 3;

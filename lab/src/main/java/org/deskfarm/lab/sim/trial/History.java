@@ -36,10 +36,27 @@ final class History {
   private Supplier<Seating> seating = Seating::getDefaultInstance;
   private long fingerprint;
 
+  /** Once the log may fork: the replica that last began to lead. */
+  private @Nullable Replica leading;
+
+  private boolean forks;
+
   History(Office office) {
     this.office = office;
     idle = new VirtualLoop(office.timeline);
     spare = new Coordinator(idle, Notary.NONE, Upgrade.NEXT);
+  }
+
+  /**
+   * For seeds with {@link Disasters}, after which there is no one log. No model follows it then,
+   * and {@link Receipts} judge the office from outside.
+   */
+  void letFork() {
+    forks = true;
+  }
+
+  boolean forks() {
+    return forks;
   }
 
   LogRecord lastRecord() {
@@ -62,23 +79,31 @@ final class History {
 
   /** What the coordinator believes, as of the last commit. */
   Books books() {
-    if (books == null) {
+    if (leading != null) {
+      return new Books(leading.snapshot());
+    } else if (books == null) {
       books = new Books(spare.snapshot());
     }
     return books;
   }
 
-  void leads(String seat, Replica.Log log) {
+  void leads(String seat, Replica replica, Replica.Log log) {
     long term = log.seating().getTerm();
     office.trace.note(seat, "leads in term", term);
-    office.trace.require(terms.add(term), "term", term, "has two leaders");
-    if (term > seating().getTerm()) {
+    office.trace.require(terms.add(term) || forks, "term", term, "has two leaders");
+    if (term > seating().getTerm() || forks) {
+      leading = forks ? replica : null;
       seating = log::seating;
     }
   }
 
   void applied(String seat, int number, LogRecord record, Reply reply, Replica replica) {
-    if (number == steps.size()) {
+    if (forks) {
+      if (replica.equals(leading)) {
+        note(number, record, reply);
+      }
+      return;
+    } else if (number == steps.size()) {
       commit(record);
     }
     Step step = steps.get(number);
@@ -93,16 +118,10 @@ final class History {
   }
 
   private void commit(LogRecord record) {
-    fingerprint =
-        ObjectIds.hash(fingerprint + office.timeline.micros()) + record.toByteString().hashCode();
     List<Winner> incumbents = office.fences.incumbents(record.getJob());
     Reply reply = spare.apply(record);
     books = null;
-    office.trace.note(
-        "log",
-        steps.size(),
-        record.hasJob() ? record.getJob() : record.getStore(),
-        reply.hasRefusal() ? reply.getRefusal() : "");
+    note(steps.size(), record, reply);
     List<ByteString> state = null;
     if (steps.size() % RECORDS_BETWEEN_CHECKS == 0) {
       state = spare.snapshot();
@@ -114,5 +133,15 @@ final class History {
     office.ledger.committed(record, reply);
     office.upgrade.committed(record);
     office.fences.requireStanding(record.getJob().getJob(), incumbents);
+  }
+
+  private void note(int number, LogRecord record, Reply reply) {
+    fingerprint =
+        ObjectIds.hash(fingerprint + office.timeline.micros()) + record.toByteString().hashCode();
+    office.trace.note(
+        "log",
+        number,
+        record.hasJob() ? record.getJob() : record.getStore(),
+        reply.hasRefusal() ? reply.getRefusal() : "");
   }
 }

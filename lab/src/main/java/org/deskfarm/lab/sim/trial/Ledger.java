@@ -95,8 +95,11 @@ final class Ledger {
     return logged.getAccess().hasHolder();
   }
 
-  /** Whether a file or a running job still needs the object. */
+  /** Whether a file or a running job still needs the object, while the model follows the log. */
   boolean needs(long object) {
+    if (office.history.forks()) {
+      return false;
+    }
     long job = contents.job(object);
     return promised().anyMatch(id -> id == object)
         || states.needs(object)

@@ -25,6 +25,7 @@ final class ModelStorage implements Storage {
   private final Station station;
   private final Copy identity;
   private final ObjectDisk disk;
+  private final ModelTags tags;
   private final Consumer<StoreEvent> events;
   private final List<Acquisition> acquisitions = new ArrayList<>();
 
@@ -37,6 +38,7 @@ final class ModelStorage implements Storage {
     this.station = station;
     this.disk = disk;
     this.events = events;
+    tags = new ModelTags(station.loop, disk, events);
     identity = Copy.newBuilder().setPeer(name).setDisk(disk.id).build();
     station.loop.after(SCRUB_MILLIS, this::scrub);
   }
@@ -56,6 +58,7 @@ final class ModelStorage implements Storage {
       case DELETE -> order.getDelete().getObjectsList().forEach(this::delete);
       case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> new Acquisition(order.getAcquire()).start();
+      case TAGS -> tags.execute(order.getTags());
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }
   }
@@ -131,6 +134,7 @@ final class ModelStorage implements Storage {
         "obeyed an order from an ended session to delete",
         Trace.object(object));
     acquisitions.forEach(each -> each.wanted &= each.order.getObject().getId() != object);
+    disk.tags.remove(object);
     if (disk.find(object) != null) {
       station.office.trace.note(station.name(), "deletes", Trace.object(object));
       disk.delete(object, station.office.now());

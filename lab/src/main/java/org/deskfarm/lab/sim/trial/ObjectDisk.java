@@ -7,6 +7,7 @@ import java.util.Map;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.TagBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class ObjectDisk {
 
   long capacity = 100_000_000_000L;
 
+  /** Each in a batch of its own. */
+  final Map<Long, TagBatch> tags = new LinkedHashMap<>();
+
   private final Map<Long, Held> copies = new LinkedHashMap<>();
   private final List<Deleted> deleted = new ArrayList<>();
   private long digest;
@@ -41,6 +45,7 @@ final class ObjectDisk {
   ObjectDisk image() {
     var image = new ObjectDisk(id);
     copies.values().forEach(image::add);
+    image.tags.putAll(tags);
     return image;
   }
 
@@ -68,6 +73,7 @@ final class ObjectDisk {
   DiskState state() {
     return DiskState.newBuilder()
         .setInventoryDigest(digest)
+        .setTagsDigest(tags.values().stream().mapToLong(tag -> tag.getTags(0).getDigest()).sum())
         .setUsedBytes(used)
         .setFreeBytes(freeBytes())
         .build();

@@ -21,6 +21,9 @@ public final class Trial {
   /** From this seed on, the jobs are incremental. Every other office has a narrow trunk. */
   static final long FIRST_NIGHTLY = 3_000_000;
 
+  /** From this seed on, there are {@link Disasters}. */
+  static final long FIRST_DISASTROUS = 4_000_000;
+
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
   private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
@@ -37,7 +40,11 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
-      play(office, banded(seed), seed >= FIRST_NIGHTLY);
+      if (seed >= FIRST_DISASTROUS) {
+        new Disasters(office).play();
+      } else {
+        play(office, banded(seed), seed >= FIRST_NIGHTLY);
+      }
     } catch (AssertionError violation) {
       failure = violation.getMessage();
     } catch (RuntimeException fault) {
@@ -67,7 +74,9 @@ public final class Trial {
   }
 
   private static boolean banded(long seed) {
-    return seed >= FIRST_BANDED && (seed < FIRST_NIGHTLY || seed % 2 == 0);
+    return seed >= FIRST_BANDED
+        && seed < FIRST_DISASTROUS
+        && (seed < FIRST_NIGHTLY || seed % 2 == 0);
   }
 
   private static void play(Office office, boolean banded, boolean nightly) {

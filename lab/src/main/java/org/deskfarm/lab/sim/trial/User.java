@@ -68,11 +68,16 @@ final class User {
 
   /** Puts the code that every job ships. */
   void putCode(Consumer<Reply> done) {
-    put(BeginPut.newBuilder().setPath(CODE_PATH).setCode(true), 1, done);
+    put(BeginPut.newBuilder().setPath(CODE_PATH).setCode(true), 1, new ArrayList<>(), done);
   }
 
   void put(String name, int chunks, Consumer<Reply> done) {
-    put(BeginPut.newBuilder().setPath(name), chunks, done);
+    put(name, chunks, new ArrayList<>(), done);
+  }
+
+  /** Each chunk is added to {@code objects} as it is made. */
+  void put(String name, int chunks, List<Long> objects, Consumer<Reply> done) {
+    put(BeginPut.newBuilder().setPath(name), chunks, objects, done);
   }
 
   /** Reads everything at a name, waiting for absent holders for as long as the data is promised. */
@@ -99,7 +104,10 @@ final class User {
   }
 
   void submit(SubmitJob.Builder job, Consumer<Reply> done) {
-    job.setKey(KEY).addShippedBuilder().setName("job.jar").setPath(CODE_PATH);
+    job.setKey(job.getKey().isEmpty() ? KEY : job.getKey())
+        .addShippedBuilder()
+        .setName("job.jar")
+        .setPath(CODE_PATH);
     var request = Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job));
     change(request.setFeatureLevel(OptionsInForce.levelNeeded(job.getProgram().getText())), done);
   }
@@ -153,7 +161,9 @@ final class User {
     ask(
         request,
         reply -> {
-          office.ledger.acknowledged(reply);
+          if (!office.history.forks()) {
+            office.ledger.acknowledged(reply);
+          }
           done.accept(reply);
         });
   }
@@ -176,14 +186,15 @@ final class User {
             });
   }
 
-  private void put(BeginPut.Builder begin, int chunks, Consumer<Reply> done) {
+  private void put(BeginPut.Builder begin, int chunks, List<Long> objects, Consumer<Reply> done) {
     change(
         StoreRequest.newBuilder().setBeginPut(begin.setKey(KEY)),
         unlessRefused(
-            done, begun -> new Upload(begun.getStore().getPutBegun(), chunks, done).next()));
+            done,
+            begun -> new Upload(begun.getStore().getPutBegun(), chunks, objects, done).next()));
   }
 
-  private static List<Long> chunksIn(Reply reply) {
+  static List<Long> chunksIn(Reply reply) {
     return Books.objects(
         reply.getStore().getOpened().getFilesList().stream()
             .flatMap(file -> file.getManifest().getChunksList().stream()));
@@ -199,14 +210,18 @@ final class User {
 
     private final RandomGenerator random = station.loop.random();
     private final int lease;
+    private final long firstId;
     private final int chunks;
+    private final List<Long> objects;
     private final Consumer<Reply> done;
     private int written;
     private long size;
 
-    Upload(PutBegun begun, int chunks, Consumer<Reply> done) {
+    Upload(PutBegun begun, int chunks, List<Long> objects, Consumer<Reply> done) {
       lease = begun.getLease();
       this.chunks = chunks;
+      this.objects = objects;
+      firstId = ObjectIds.start(lease, office.history.forks() ? random.nextLong() : lease);
       this.done = done;
     }
 
@@ -217,7 +232,8 @@ final class User {
         change(StoreRequest.newBuilder().setCommitPut(commit), done);
         return;
       }
-      long id = ObjectIds.start(lease, lease) + written;
+      long id = firstId + written;
+      objects.add(id);
       List<Contents.Row> rows =
           LongStream.rangeClosed(0, random.nextInt(MOST_RECORDS))
               .mapToObj(row -> new Contents.Row(0, 10_000L * lease + 100L * written + row, 0))

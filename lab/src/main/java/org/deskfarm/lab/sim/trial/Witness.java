@@ -59,7 +59,7 @@ final class Witness implements Replica {
 
   @Override
   public Leadership lead(Log log) {
-    office.history.leads(seat, log);
+    office.history.leads(seat, replica, log);
     Leadership leader = replica.lead(log);
     return new Leadership() {
       @Override

@@ -39,6 +39,14 @@ class SeedsTest {
   }
 
   @Test
+  void whatWasAcknowledgedOutlivesRecoveriesAndRestores() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_DISASTROUS, Trial.FIRST_DISASTROUS + 59, 2);
+
+    assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -1,0 +1,57 @@
+package org.deskfarm.cli.office;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.salvage.Salvager.Findings;
+import org.deskfarm.core.store.Salvages;
+
+/** What {@code admin recover} says of the files that the catalogue had lost. */
+final class SalvageReport {
+  static final String ADVICE = "PCs that are off may hold more. Run this again when they are back.";
+
+  private static final int NAMES_SHOWN = 20;
+
+  private SalvageReport() {}
+
+  /** Whether there is any sign of a lost file. */
+  static boolean showsLoss(Findings found) {
+    return found.files() + found.nameless() + found.incomplete().size() + found.doubts().size() > 0;
+  }
+
+  static String of(Findings found, boolean done) {
+    List<String> lines = new ArrayList<>();
+    if (found.files() > 0) {
+      lines.add(
+          "%s that the catalogue lacked %s, with the old path below %s, or %s for what was in the trash. Some may have been moved, replaced or removed since: check them, then move them into place with `deskfarm mv`."
+              .formatted(
+                  Units.count(found.files(), "file"),
+                  done ? "came back" : "can come back",
+                  Salvages.FOLDER,
+                  Salvages.TRASH_FOLDER));
+    }
+    if (!found.incomplete().isEmpty()) {
+      lines.add(
+          "These lack a chunk or a part, and are left out: " + some(found.incomplete()) + ".");
+    }
+    if (found.nameless() > 0) {
+      lines.add(
+          "Only later chunks were found of " + Units.count(found.nameless(), "unknown file") + ".");
+    }
+    found.doubts().forEach(doubt -> lines.add("Passed over some tags: " + doubt + "."));
+    if (found.otherObjects() > 0) {
+      lines.add("No name refers to " + Units.count(found.otherObjects(), "other object") + ".");
+    }
+    if (!found.absent().isEmpty()) {
+      lines.add("These did not answer: " + some(found.absent()) + ".");
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String some(Collection<String> names) {
+    String shown = String.join(", ", names.stream().limit(NAMES_SHOWN).toList());
+    int more = names.size() - NAMES_SHOWN;
+    return more > 0 ? shown + " and " + more + " more" : shown;
+  }
+}

@@ -1,0 +1,166 @@
+package org.deskfarm.core.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.Era;
+import org.deskfarm.format.wire.Sealed;
+import org.deskfarm.format.wire.SealedTag;
+import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.TagBatch;
+import org.deskfarm.format.wire.TagOrder;
+
+/** Seals tags, takes them to their holders, and knows which have yet to be answered for. */
+final class TagCourier {
+  /** As for a keeper: a disk that takes longer than this over one batch is failing. */
+  static final long STUCK_MILLIS = 10_000;
+
+  /** And one that has no heartbeat either is taken to be away after this long. */
+  private static final long SILENT_MILLIS = 1_000;
+
+  private static final int BATCH_BYTES = 500_000;
+
+  /** No piece of a copy has this number, so a tag can't be passed off as one. */
+  private static final int LABEL_NUMBER = -1;
+
+  private record Sent(Member holder, long sum, int bytes, long at, Round round) {}
+
+  private final Catalogue catalogue;
+  private final Recorder recorder;
+  private final Map<Member, Deque<Sent>> unanswered = new LinkedHashMap<>();
+
+  TagCourier(Catalogue catalogue, Recorder recorder) {
+    this.catalogue = catalogue;
+    this.recorder = recorder;
+  }
+
+  static void order(Member holder, TagOrder.Builder order) {
+    holder.session.order(StoreOrder.newBuilder().setTags(order).build());
+  }
+
+  /** Whether it keeps tags, and is not sitting on some that it was sent long ago. */
+  boolean serves(Member member) {
+    return member.session.disk().hasTagsDigest() && !stuck(member);
+  }
+
+  void kept(Member holder, long sum) {
+    Deque<Sent> sent = unanswered.get(holder);
+    // The answer may be to an order of an earlier session.
+    if (sent != null && sent.getFirst().sum == sum) {
+      forget(sent.removeFirst());
+      if (sent.isEmpty()) {
+        unanswered.remove(holder);
+      }
+    }
+  }
+
+  void left(Member holder) {
+    Deque<Sent> sent = unanswered.remove(holder);
+    if (sent != null) {
+      sent.forEach(this::forget);
+    }
+  }
+
+  void stopWaitingForStuck() {
+    long now = recorder.loop().now();
+    unanswered.forEach(
+        (holder, sent) -> {
+          boolean asleep = now - sent.getFirst().at > SILENT_MILLIS && holder.session.quiet(now);
+          if (asleep || stuck(holder)) {
+            sent.forEach(this::forget);
+          }
+        });
+  }
+
+  private boolean stuck(Member holder) {
+    Deque<Sent> sent = unanswered.get(holder);
+    return sent != null && recorder.loop().now() - sent.getFirst().at > STUCK_MILLIS;
+  }
+
+  private void forget(Sent sent) {
+    if (sent.round.awaited.remove(sent)) {
+      sent.round.awaitedBytes -= sent.bytes;
+    }
+  }
+
+  /** The deliveries of one walk, which must begin at the same place in the log. */
+  final class Round {
+    private static final long MOST_AWAITED_BYTES = 8_000_000;
+
+    private final TagWalk walk;
+    private final CopyLabel label;
+    private final Era era = catalogue.holdings.eras.now(catalogue.clock.date);
+    private final Set<Sent> awaited = new HashSet<>();
+    private long awaitedBytes;
+
+    Round(TagWalk walk) {
+      this.walk = walk;
+      var position = recorder.log().position().toBuilder().clearChange();
+      label = CopyLabel.newBuilder().setNumber(LABEL_NUMBER).setPosition(position).build();
+    }
+
+    boolean canStep() {
+      return !walk.done() && awaitedBytes < MOST_AWAITED_BYTES;
+    }
+
+    boolean done() {
+      return walk.done() && awaited.isEmpty();
+    }
+
+    /** Sends each of the next tags to those who need it. */
+    void step(int chunks, Function<TagWalk.Made, List<Member>> needers) {
+      Map<Member, Parcel> parcels = new LinkedHashMap<>();
+      walk.step(
+          chunks,
+          made -> {
+            List<Member> holders = new ArrayList<>(needers.apply(made));
+            holders.removeIf(holder -> !serves(holder));
+            if (!holders.isEmpty()) {
+              Sealed sealed = recorder.log().seal(label, made.tag()).getContent();
+              holders.forEach(
+                  holder -> parcels.computeIfAbsent(holder, Parcel::new).add(made, sealed));
+            }
+          });
+      parcels.values().forEach(Parcel::send);
+    }
+
+    private final class Parcel {
+      private final Member holder;
+      private final TagBatch.Builder batch = TagBatch.newBuilder().setLabel(label).setEra(era);
+      private long sum;
+      private int bytes;
+
+      Parcel(Member holder) {
+        this.holder = holder;
+      }
+
+      void add(TagWalk.Made made, Sealed sealed) {
+        if (bytes > BATCH_BYTES) {
+          send();
+        }
+        var tag = SealedTag.newBuilder().setObject(made.object()).setDigest(made.digest());
+        batch.setKey(sealed.getKey()).addTags(tag.setContent(sealed.toBuilder().clearKey()));
+        sum += made.digest();
+        bytes += made.tag().size();
+      }
+
+      void send() {
+        order(holder, TagOrder.newBuilder().setKeep(batch));
+        var sent = new Sent(holder, sum, bytes, recorder.loop().now(), Round.this);
+        unanswered.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(sent);
+        awaited.add(sent);
+        awaitedBytes += bytes;
+        batch.clearTags();
+        sum = 0;
+        bytes = 0;
+      }
+    }
+  }
+}

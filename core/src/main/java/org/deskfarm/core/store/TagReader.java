@@ -1,0 +1,97 @@
+package org.deskfarm.core.store;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.deskfarm.format.wire.ObjectList;
+import org.deskfarm.format.wire.SealedTag;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TagOrder;
+import org.deskfarm.format.wire.TagPage;
+
+/** Fetches tags from a holder. The leader can't open them, but can tell which history made them. */
+final class TagReader {
+  static final int OBJECTS_PER_PAGE = 5_000;
+
+  private record Question(
+      Member holder, LongList objects, long askedAt, Consumer<TagPage> answered, Runnable failed) {}
+
+  private final Catalogue catalogue;
+  private final Recorder recorder;
+  private final List<Question> questions = new ArrayList<>();
+
+  TagReader(Catalogue catalogue, Recorder recorder) {
+    this.catalogue = catalogue;
+    this.recorder = recorder;
+  }
+
+  /** The page covers at least the first of the objects. */
+  void read(Member holder, LongList objects, Consumer<TagPage> answered, Runnable failed) {
+    LongList asked = objects.subList(0, Math.min(objects.size(), OBJECTS_PER_PAGE));
+    questions.add(new Question(holder, asked, recorder.loop().now(), answered, failed));
+    var read = ObjectList.newBuilder().addAllObjects(asked);
+    TagCourier.order(holder, TagOrder.newBuilder().setRead(read));
+  }
+
+  /**
+   * For objects that no name refers to. Seats that were put back to a backup go on to close leases
+   * under which files had been committed, so a tag of a lost history outweighs a closed lease. Such
+   * objects are logged as doubted, and {@code own} is given the others, if the holder answers.
+   */
+  void screen(Member holder, LongList objects, Consumer<LongList> own, Runnable doubted) {
+    if (objects.isEmpty()) {
+      return;
+    } else if (!catalogue.rules.atLeast(2) || !holder.session.disk().hasTagsDigest()) {
+      own.accept(objects);
+      return;
+    }
+    read(
+        holder,
+        objects,
+        page -> {
+          var foreign = LongOpenHashSet.toSet(foreignIn(page));
+          if (!foreign.isEmpty()) {
+            var list = ObjectList.newBuilder();
+            foreign.longStream().sorted().forEach(list::addObjects);
+            recorder.append(StoreRecord.newBuilder().setDoubted(list), doubted);
+          }
+          var rest = new LongArrayList(page.getObjectsList());
+          rest.removeAll(foreign);
+          own.accept(rest);
+          screen(holder, objects.subList(page.getObjectsCount(), objects.size()), own, doubted);
+        },
+        () -> {});
+  }
+
+  void heard(Member holder, TagPage page) {
+    int count = page.getObjectsCount();
+    questions.stream()
+        .filter(asked -> asked.holder.equals(holder) && count > 0 && count <= asked.objects.size())
+        .filter(asked -> page.getObjectsList().equals(asked.objects.subList(0, count)))
+        .findFirst()
+        .ifPresent(
+            asked -> {
+              questions.remove(asked);
+              asked.answered.accept(page);
+            });
+  }
+
+  void tick() {
+    while (!questions.isEmpty()
+        && recorder.loop().now() - questions.getFirst().askedAt > TagCourier.STUCK_MILLIS) {
+      questions.removeFirst().failed.run();
+    }
+  }
+
+  private LongStream foreignIn(TagPage page) {
+    return page.getBatchesList().stream()
+        .filter(batch -> catalogue.holdings.eras.isForeign(batch.getEra()))
+        .flatMap(batch -> batch.getTagsList().stream())
+        .mapToLong(SealedTag::getObject)
+        .filter(id -> !catalogue.leases.isAdopted(id) && !catalogue.holdings.isCommitted(id));
+  }
+}

@@ -1,0 +1,79 @@
+package org.deskfarm.core.store;
+
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.format.wire.ListUnnamed;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.format.wire.TagPage;
+
+/** Tells an administrator of the objects that a lost history may have named, with their tags. */
+final class UnnamedObjects {
+  private final Catalogue catalogue;
+  private final Members members;
+  private final TagReader reader;
+
+  UnnamedObjects(Catalogue catalogue, Members members, TagReader reader) {
+    this.catalogue = catalogue;
+    this.members = members;
+    this.reader = reader;
+  }
+
+  /** On present peers, and not in the catalogue at all. */
+  static long count(Catalogue catalogue, Members members) {
+    long[] all =
+        members.everyReconciled().stream()
+            .flatMapToLong(member -> strays(catalogue, member))
+            .sorted()
+            .toArray();
+    return IntStream.range(0, all.length).filter(i -> i == 0 || all[i] != all[i - 1]).count();
+  }
+
+  void list(ListUnnamed request, Call call) {
+    Member holder = members.named(request.getPeer());
+    if (holder == null || !holder.reconciled) {
+      throw silent(request.getPeer());
+    }
+    // The catalogue may have a put as unfinished that the lost history went on to commit.
+    LongStream unfinished =
+        catalogue
+            .objects
+            .objectsOf(holder.peer, Kind.UNCOMMITTED)
+            .filter(catalogue.leases::isUndecided);
+    LongList objects =
+        LongArrayList.toList(
+            LongStream.concat(strays(catalogue, holder), unfinished)
+                .filter(id -> request.getAfter() == 0 || id > request.getAfter())
+                .sorted());
+    if (objects.isEmpty()) {
+      answer(call, TagPage.getDefaultInstance());
+    } else {
+      reader.read(
+          holder,
+          objects,
+          page -> answer(call, page),
+          () -> call.answer(Reply.newBuilder().setRefusal(silent(holder.name()).toMessage())));
+    }
+  }
+
+  private static LongStream strays(Catalogue catalogue, Member member) {
+    return member
+        .strays
+        .longStream()
+        .filter(id -> catalogue.leases.isUndecided(id) && !catalogue.objects.contains(id));
+  }
+
+  private static void answer(Call call, TagPage page) {
+    call.answer(Reply.newBuilder().setStore(StoreReply.newBuilder().setUnnamed(page)));
+  }
+
+  private static Refused silent(String peer) {
+    return new Refused(UNAVAILABLE, "peer " + peer + " doesn't answer");
+  }
+}

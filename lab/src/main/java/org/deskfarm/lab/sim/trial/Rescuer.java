@@ -1,0 +1,103 @@
+package org.deskfarm.lab.sim.trial;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.deskfarm.client.salvage.Salvager;
+import org.deskfarm.core.coordinator.Coordinator;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.seats.Recovery;
+import org.deskfarm.core.seats.SealedCopy;
+import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.seats.Survey.Source;
+import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+
+/** An administrator who runs {@code admin recover}, with whatever option it asks for. */
+final class Rescuer {
+  private static final int MOST_TRIES = 5;
+
+  final User user;
+  private final Office office;
+  private final Recovery recovery;
+
+  Rescuer(Office office) {
+    this.office = office;
+    user = new User(office, new Identity(Identity.Role.ADMIN, "it"));
+    Station station = user.station;
+    recovery = new Recovery(station.loop, station.port, station.directory);
+    station.port.receiveWith(station.directory, station.caller, recovery);
+  }
+
+  /** Returns what it recovered from, which is nothing if the coordinator works. */
+  Optional<Source> recover() {
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      if (user.await("the peers were surveyed", recovery::survey).leader() != null) {
+        return Optional.empty();
+      }
+      Survey survey = user.await("the peers were frozen", recovery::freeze);
+      Source source =
+          survey
+              .best()
+              .or(() -> survey.sources().stream().findFirst())
+              .or(survey::blank)
+              .orElseThrow();
+      office.trace.note("recovering from", source.peer().getName(), source.head().getPosition());
+      CatalogueCopy copy = open(source);
+      Recovery.Outcome outcome =
+          user.await(
+              "the recovery ended",
+              done ->
+                  recovery.refound(source, survey.founder(source).orElseThrow(), copy, 0, done));
+      if (outcome == Recovery.Outcome.FOUNDED) {
+        return Optional.of(source);
+      }
+    }
+    throw new AssertionError("no recovery succeeded");
+  }
+
+  void salvage(boolean thenDiscard) {
+    var salvager = new Salvager(this::ask, Rescuer::unsealed);
+    try {
+      office.trace.note("salvaging", salvager.search());
+      salvager.bringBack();
+      if (thenDiscard) {
+        salvager.discardUnnamed();
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError("nothing simulated fails so", e);
+    }
+  }
+
+  Reply ask(Request.Builder request) {
+    Reply reply = user.await("the administrator was answered", done -> user.ask(request, done));
+    if (reply.hasRefusal()) {
+      throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
+    }
+    return reply;
+  }
+
+  private CatalogueCopy open(Source source) {
+    if (source.isBlank()) {
+      var empty = new Witness(office, "it", new Coordinator(user.station.loop));
+      return CatalogueCopy.newBuilder().addAllParts(empty.snapshot()).build();
+    } else if (!source.sealed()) {
+      return CatalogueCopy.getDefaultInstance();
+    }
+    Optional<CatalogueCopy> sealed =
+        user.await("it was fetched", done -> recovery.fetch(source, done));
+    try {
+      return SealedCopy.open(sealed.orElseThrow(), Rescuer::unsealed);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ByteString unsealed(CopyPiece piece) {
+    return piece.getContent().getCiphertext();
+  }
+}

@@ -1,0 +1,212 @@
+package org.deskfarm.lab.sim.trial;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.format.wire.Fsck;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+
+/** Files that every log and every keeper's copy has lost, while their holders live. */
+class SalvageTest {
+  private static final int PCS = 12;
+  private static final long CALM_MILLIS = 15_000;
+
+  @EverySeed
+  void aPutAndAnOutputOutliveACatalogueThatIsLostAsTheyAreAcknowledged(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 3)));
+    List<Long> output = office.ledger.names.chunks("/output0");
+    List<Long> put = put(scene, "/put", 5);
+
+    Rescuer admin = loseCatalogue(office, List.of());
+
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+    assertThat(chunks(admin, "/recovered/output0")).isEqualTo(output);
+  }
+
+  @EverySeed
+  void movesAndRemovalsAreFollowedAndAnUnfinishedPutStaysHidden(long seed) {
+    var scene = new Scene(seed, PCS);
+    List<Long> moved = put(scene, "/from", 2);
+    List<Long> trashed = put(scene, "/trashed", 2);
+    put(scene, "/purged", 2);
+    change(
+        scene.user,
+        StoreRequest.newBuilder().setMove(Move.newBuilder().setFrom("/from").setTo("/to")));
+    remove(scene.user, "/trashed", false);
+    remove(scene.user, "/purged", true);
+    scene.office.runFor(CALM_MILLIS);
+    List<Long> unfinished = new ArrayList<>();
+    scene.user.station.loop.execute(() -> scene.user.put("/unfinished", 9, unfinished, _ -> {}));
+    scene.office.await("some chunks are written", 10_000, () -> unfinished.size() == 9);
+    scene.user.station.kill(true);
+
+    Rescuer admin = loseCatalogue(scene.office, List.of());
+
+    assertThat(scene.office.history.books().files)
+        .containsOnlyKeys("/recovered", "/recovered-trash");
+    assertThat(scene.office.history.books().files.get("/recovered")).hasSize(2).contains(moved);
+    assertThat(chunks(admin, "/recovered/to")).isEqualTo(moved);
+    assertThat(chunks(admin, "/recovered-trash/trashed")).isEqualTo(trashed);
+  }
+
+  @EverySeed
+  void anOutputWaitsWholeForHoldersThatReturnLater(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 3)));
+    List<Long> output = office.ledger.names.chunks("/output0");
+    office.runFor(CALM_MILLIS);
+    List<Pc> late = office.contents.holders(output.getLast());
+
+    Rescuer admin = loseCatalogue(office, late);
+
+    assertThat(chunks(admin, "/recovered/output0")).isEmpty();
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/output0")).isEqualTo(output);
+  }
+
+  @EverySeed
+  void aSalvagedFileThatIsPurgedLeavesAnAbsentHolderOnItsReturn(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    Rescuer admin = loseCatalogue(office, List.of());
+    Pc absent = office.contents.holders(chunk).getLast();
+    absent.crash();
+
+    remove(admin.user, "/recovered/put", true);
+    absent.start();
+    office.runFor(CALM_MILLIS);
+
+    assertThat(office.contents.holders(chunk)).isEmpty();
+    assertThat(office.pcs).noneMatch(pc -> Receipts.tagged(pc, chunk));
+  }
+
+  @EverySeed
+  void whatStaysUnnamedIsCountedAndFreedOnlyOnRequest(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    List<Long> put = put(scene, "/put", 2);
+    office.runFor(CALM_MILLIS);
+    office.contents.destroyEverywhere(put.getLast());
+    Rescuer admin = loseCatalogue(office, List.of());
+    office.runFor(CALM_MILLIS);
+
+    assertThat(unnamed(admin)).isPositive();
+    assertThat(office.contents.holders(put.getFirst())).isNotEmpty();
+
+    admin.salvage(true);
+    office.runFor(CALM_MILLIS);
+
+    assertThat(unnamed(admin)).isZero();
+    assertThat(office.contents.holders(put.getFirst())).isEmpty();
+    assertThat(office.pcs).noneMatch(pc -> Receipts.tagged(pc, put.getFirst()));
+  }
+
+  /** The recovery fails the job, which the catalogue has as running. */
+  @EverySeed
+  void anOutputOutlivesARecoveryFromBeforeItsCommit(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 3));
+    scene.awaitWinners(job, false, 1);
+    VirtualSeatDisk backup = office.leader().seatDisk.image();
+    Pc restored = office.leader();
+    scene.awaitEnd(job);
+    List<Long> output = office.ledger.names.chunks("/output0");
+    wipeSeats(office);
+    // As if an earlier release had stored it, so that only its lease speaks for it.
+    office.pcs.forEach(pc -> pc.disk.tags.clear());
+    restored.seatDisk = backup;
+
+    recover(office, List.of());
+    office.runFor(CALM_MILLIS);
+
+    assertThat(output).allMatch(id -> office.contents.copies(id) >= 3);
+  }
+
+  /** Nobody can tell that they are behind, and they go on to use the same leases. */
+  @EverySeed
+  void seatsThatAreAllPutBackToABackupDeleteNoLaterFile(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    Map<Pc, VirtualSeatDisk> backups = new HashMap<>();
+    office.pcs.forEach(pc -> backups.put(pc, pc.seatDisk.image()));
+    List<Long> later = put(scene, "/later", 1);
+    List<Pc> late = office.contents.holders(later.getFirst());
+    wipeSeats(office);
+    office.pcs.forEach(pc -> pc.seatDisk = requireNonNull(backups.get(pc)));
+    office.pcs.stream().filter(pc -> !late.contains(pc)).forEach(Pc::start);
+    var admin = new Rescuer(office);
+    admin.user.<Reply>await("a put", done -> admin.user.put("/other", 1, done));
+
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    admin.salvage(false);
+
+    assertThat(chunks(admin, "/recovered/later")).isEqualTo(later);
+  }
+
+  private static List<Long> put(Scene scene, String name, int chunks) {
+    List<Long> objects = new ArrayList<>();
+    scene.user.<Reply>await("it is put", done -> scene.user.put(name, chunks, objects, done));
+    return objects;
+  }
+
+  private static Rescuer loseCatalogue(Office office, List<Pc> late) {
+    wipeSeats(office);
+    return recover(office, late);
+  }
+
+  private static void wipeSeats(Office office) {
+    office.history.letFork();
+    for (Pc pc : office.pcs) {
+      pc.cutPower();
+      pc.seatDisk = new VirtualSeatDisk(office.timeline, false);
+    }
+  }
+
+  private static Rescuer recover(Office office, List<Pc> late) {
+    office.pcs.stream().filter(pc -> !late.contains(pc)).forEach(Pc::start);
+    var admin = new Rescuer(office);
+    assertThat(admin.recover()).isPresent();
+    office.runFor(CALM_MILLIS);
+    admin.salvage(false);
+    return admin;
+  }
+
+  private static void remove(User user, String name, boolean purge) {
+    change(
+        user,
+        StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath(name).setPurge(purge)));
+  }
+
+  private static void change(User user, StoreRequest.Builder request) {
+    assertThat(user.<Reply>await("it is done", done -> user.ask(request, done)).hasRefusal())
+        .isFalse();
+  }
+
+  private static List<Long> chunks(Rescuer admin, String name) {
+    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(name));
+    return User.chunksIn(admin.user.await("it is opened", done -> admin.user.ask(open, done)));
+  }
+
+  private static long unnamed(Rescuer admin) {
+    var fsck = StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath("/"));
+    return admin.ask(Request.newBuilder().setStore(fsck)).getStore().getFsck().getUnnamed();
+  }
+}

@@ -1,0 +1,139 @@
+package org.deskfarm.peer.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.ObjectList;
+import org.deskfarm.format.wire.SealedTag;
+import org.deskfarm.format.wire.TagBatch;
+import org.deskfarm.format.wire.TagEvent;
+import org.deskfarm.format.wire.TagList;
+import org.deskfarm.format.wire.TagOrder;
+import org.deskfarm.format.wire.TagPage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TagStoreTest {
+  private static final ByteString LEADER = ByteString.copyFromUtf8("leader");
+
+  @TempDir Path folder;
+  private final BlockingQueue<TagEvent> events = new LinkedBlockingQueue<>();
+
+  @Test
+  void theDiskHasExactlyTheLatestTagsThroughRestarts() throws Exception {
+    var random = new SplittableRandom(1);
+    Map<Long, Long> expected = new HashMap<>();
+    for (int starts = 0; starts < 5; starts++) {
+      try (TagStore store = open(_ -> false)) {
+        for (int step = 0; step < 10; step++) {
+          Map<Long, Long> some = new HashMap<>();
+          random.longs(3, 1, 12).forEach(object -> some.put(object, random.nextLong()));
+          if (random.nextInt(3) == 0) {
+            store.drop(List.copyOf(some.keySet()));
+            expected.keySet().removeAll(some.keySet());
+          } else {
+            keep(store, some, LEADER);
+            expected.putAll(some);
+          }
+          assertThat(list(store)).isEqualTo(expected);
+        }
+        assertThat(store.digest()).isEqualTo(expected.values().stream().mapToLong(d -> d).sum());
+        assertThat(read(store, expected.keySet()).getBatchesList())
+            .flatMap(TagBatch::getTagsList)
+            .extracting(SealedTag::getDigest)
+            .containsExactlyInAnyOrderElementsOf(expected.values());
+        assertThat(onDisk().split("secret", -1)).hasSize(expected.size() + 1);
+      }
+    }
+  }
+
+  @Test
+  void aDamagedFileCountsAsNoTags() throws Exception {
+    try (TagStore store = open(_ -> false)) {
+      keep(store, Map.of(1L, 10L), LEADER);
+      keep(store, Map.of(2L, 20L), LEADER);
+    }
+    Path first = folder.resolve("tags/1");
+    byte[] bytes = Files.readAllBytes(first);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(first, bytes);
+
+    try (TagStore store = open(_ -> false)) {
+      assertThat(list(store)).isEqualTo(Map.of(2L, 20L));
+    }
+  }
+
+  @Test
+  void whatARevokedPcSealedIsKeptButAsksToBeReplaced() throws Exception {
+    try (TagStore store = open(LEADER::equals)) {
+      keep(store, Map.of(1L, 10L), LEADER);
+
+      assertThat(list(store)).containsKey(1L).doesNotContainValue(10L);
+      assertThat(read(store, List.of(1L)).getBatchesList()).hasSize(1);
+
+      keep(store, Map.of(1L, 10L), ByteString.copyFromUtf8("successor"));
+
+      assertThat(list(store)).isEqualTo(Map.of(1L, 10L));
+    }
+  }
+
+  private TagStore open(Predicate<ByteString> revoked) throws IOException {
+    var files = new TagFiles(folder.resolve("tags"), new SystemVolume(folder));
+    return new TagStore(files, revoked, events::add);
+  }
+
+  private void keep(TagStore store, Map<Long, Long> digests, ByteString sealer)
+      throws InterruptedException {
+    var batch = TagBatch.newBuilder();
+    batch.getKeyBuilder().addCertificates(sealer);
+    digests.forEach(
+        (object, digest) ->
+            batch
+                .addTagsBuilder()
+                .setObject(object)
+                .setDigest(digest)
+                .getContentBuilder()
+                .setCiphertext(ByteString.copyFromUtf8("secret")));
+    store.execute(TagOrder.newBuilder().setKeep(batch).build());
+    assertThat(events.take().getKept())
+        .isEqualTo(digests.values().stream().mapToLong(d -> d).sum());
+  }
+
+  private Map<Long, Long> list(TagStore store) throws InterruptedException {
+    store.execute(TagOrder.newBuilder().setList(true).build());
+    TagList list = events.take().getList();
+    Map<Long, Long> digests = new HashMap<>();
+    for (int i = 0; i < list.getObjectsCount(); i++) {
+      digests.put(list.getObjects(i), list.getDigests(i));
+    }
+    return digests;
+  }
+
+  private TagPage read(TagStore store, Iterable<Long> objects) throws InterruptedException {
+    store.execute(
+        TagOrder.newBuilder().setRead(ObjectList.newBuilder().addAllObjects(objects)).build());
+    return events.take().getPage();
+  }
+
+  private String onDisk() throws IOException {
+    var all = new StringBuilder();
+    try (Stream<Path> files = Files.list(folder.resolve("tags"))) {
+      for (Path file : files.toList()) {
+        all.append(Files.readString(file, ISO_8859_1));
+      }
+    }
+    return all.toString();
+  }
+}
