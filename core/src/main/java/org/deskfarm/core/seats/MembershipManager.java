@@ -350,7 +350,9 @@ final class MembershipManager {
   private SeatPlan newPlan(Replica.Leadership leadership) {
     Map<Member, Health> health = new LinkedHashMap<>();
     health.put(self, Health.READY);
-    others().forEach(member -> health.put(member, followers.health(member)));
+    for (Member member : others()) {
+      health.put(member, isRevoked(member, leadership) ? Health.GONE : followers.health(member));
+    }
     return new SeatPlan(
         self,
         membership,
@@ -363,7 +365,8 @@ final class MembershipManager {
 
   private void plan() {
     planPending = false;
-    if (closed || leadership == null) {
+    // A revoked leader is about to exit, and would keep itself at the cost of a sound seat.
+    if (closed || leadership == null || isRevoked(self, leadership)) {
       return;
     }
     SeatPlan plan = newPlan(leadership);
@@ -405,9 +408,13 @@ final class MembershipManager {
     long answers =
         next.getVotersList().stream()
             .filter(voter -> voter.equals(self) || followers.answers(voter, pendingBeat))
-            .filter(voter -> leadership.objectionTo(voter.getName()) != Replica.Objection.REVOKED)
+            .filter(voter -> !isRevoked(voter, leadership))
             .count();
     return answers > next.getVotersCount() / 2;
+  }
+
+  private static boolean isRevoked(Member member, Replica.Leadership leadership) {
+    return leadership.objectionTo(member.getName()) == Replica.Objection.REVOKED;
   }
 
   private void invite(SeatPlan plan) {

@@ -89,8 +89,13 @@ final class SeatPlan {
     List<Member> working = only(voters, Health.READY, Health.BEHIND);
     List<Member> vacant = only(voters, Health.GONE, Health.LAPSED, Health.SILENT);
     Member promoted = null;
-    if (voters.size() > wanted && (!vacant.isEmpty() || working.size() > wanted)) {
-      nextVoters.remove(vacant.isEmpty() ? mostCrowded(working) : leastHopeful(vacant));
+    if (voters.size() > wanted && !vacant.isEmpty()) {
+      nextVoters.remove(leastHopeful(vacant));
+    } else if (voters.size() > wanted) {
+      // It keeps its log, which may be one of only two.
+      Member spare = mostCrowded(working);
+      nextVoters.remove(spare);
+      nextStandbys.add(spare);
     } else if (!vacant.isEmpty() && !ready.isEmpty() && vacatesFirst()) {
       nextVoters.remove(leastHopeful(vacant));
     } else if (working.size() < wanted && !ready.isEmpty()) {
@@ -148,14 +153,20 @@ final class SeatPlan {
                 .filter(name -> !isMember(name) && !skipped.contains(name))
                 .toList());
     while (invitees.size() < needed && !left.isEmpty()) {
+      boolean seatIsEmpty = needed - invitees.size() > STANDBYS;
       // Of equals the first is taken, and the candidates that tend to stay come first.
       String best =
           Collections.min(
               left,
-              Comparator.comparing(unwilling::test)
+              Comparator.comparing((String name) -> !mayVote(name) && !seatIsEmpty)
+                  .thenComparing(unwilling::test)
                   .thenComparing(name -> !mayVote(name))
                   .thenComparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
       left.remove(best);
+      // Merely to stand by, it isn't worth the jobs' work that its membership would undo.
+      if (!mayVote(best) && !seatIsEmpty) {
+        break;
+      }
       chosen.add(Member.newBuilder().setName(best).build());
       invitees.add(requireNonNull(candidates().get(best)).getContact());
     }
@@ -240,7 +251,8 @@ final class SeatPlan {
 
   /** Those who could be made members. */
   private Stream<String> outsiders() {
-    return candidates().keySet().stream().filter(name -> !isMember(name) && !unwilling.test(name));
+    return candidates().keySet().stream()
+        .filter(name -> !isMember(name) && !unwilling.test(name) && mayVote(name));
   }
 
   private boolean isMember(String name) {

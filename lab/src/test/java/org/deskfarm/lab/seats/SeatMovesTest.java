@@ -7,6 +7,8 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The seats stay safe, and spread, while they move. */
 class SeatMovesTest {
@@ -46,6 +48,33 @@ class SeatMovesTest {
     revoked.crash();
 
     assertThat(office.client().await(true, 30_000)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoSeatsOfThreeCarryOnWhenTheThirdIsRevoked(int place) {
+    for (int lingers : List.of(0, 50, 150, 1_000)) {
+      var office = new Office(1, 3, 2);
+      Pc revoked = office.seats().get(place);
+      office.revoked.add(revoked.name());
+      office.timeline.runFor(lingers);
+
+      revoked.crash();
+
+      assertThat(office.client().await(true, 30_000)).isPresent();
+    }
+  }
+
+  @Test
+  void aSeatThatIsNoLongerWantedKeepsItsLogIfAStandbyIs() {
+    var office = new Office(1, 3);
+    Pc revoked = office.followers().getFirst();
+    Pc spare = office.followers().getLast();
+    office.revoked.add(revoked.name());
+    revoked.crash();
+
+    assertThat(office.timeline.runUntil(() -> !spare.disk.holdsLog(), 10_000)).isFalse();
+    assertThat(office.seats()).hasSize(1);
   }
 
   @Test

@@ -190,7 +190,7 @@ final class Tally implements Replica {
 
       @Override
       public int eligible() {
-        return office.desktops().size();
+        return office.desktops().size() - office.revoked.size();
       }
 
       @Override

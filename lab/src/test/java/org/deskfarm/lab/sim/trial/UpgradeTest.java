@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.Seating;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,36 @@ class UpgradeTest {
     watch(office, check, () -> isSeat(office, older));
 
     scene.awaitCommit(job);
+  }
+
+  @Test
+  void anOlderPcIsNotMadeAStandbyAtTheCostOfAJobsWork() {
+    Release older = Upgrade.OLD.toBuilder().setHighestFeatureLevel(1).build();
+    var scene = new Scene(1, new Office.Plan(8, 1, 1, 0, older), 12);
+    Office office = scene.office;
+    Seating seating = office.history.seating();
+    List<String> members =
+        Stream.concat(seating.getSeatsList().stream(), seating.getStandbysList().stream())
+            .map(Contact::getName)
+            .toList();
+    Pc outsider =
+        office.pcs.stream().filter(pc -> !members.contains(pc.name())).findAny().orElseThrow();
+    outsider.crash();
+    office.upgrade.rollOut(1);
+    for (Pc pc : office.pcs.stream().filter(pc -> !pc.equals(outsider)).toList()) {
+      pc.crash();
+      pc.start();
+      office.runFor(5_000);
+    }
+    office.upgrade.rollOut(0);
+    outsider.start();
+    long job = scene.submit(scene.generator(5_000, 60));
+    scene.awaitWinners(job, false, 10);
+
+    String standby = office.history.seating().getStandbys(0).getName();
+    office.pcs.stream().filter(pc -> pc.name().equals(standby)).forEach(Pc::crash);
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
 
   @Test
