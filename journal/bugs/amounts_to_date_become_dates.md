@@ -10,6 +10,6 @@
 
 **Test.** `SameRowsTest.anAmountToDateIsNoDate`.
 
-**Cost.** A script or `get --table` that reads dates of digits alone always needs `--date-columns`. Java jobs are not affected. Late in a rolling upgrade, when the newer PCs run the tasks but older ones remain, the option is refused too, so such a script must wait or do without `--date-format`.
+**Cost.** A script or `get --table` that reads dates of digits alone always needs `--date-columns`. Java jobs are not affected.
 
 **On the way.** Asking for both signs, the name and the first rows, still turns a short column of ids such as 101001 into dates.

@@ -6,8 +6,8 @@
 
 **Cause.** Those outputs name only their columns, so each part's first rows chose its delimiter.
 
-**Fix.** Each reader reports its part's guess, and parts of one folder that differ are refused. A last tab is dropped from every part that isn't split at tabs.
+**Fix.** Each reader reports its part's guess, and parts of one folder that differ are refused. A last tab is dropped from each line of a CSV part, if any of its first rows has one.
 
 **Test.** `NamedOutputTest.thePartsOfAnOlderOutputAreReadAlikeOrRefused`.
 
-**Cost.** Such CSV parts are read as text, and not by column. Below level 2 only the parts that one map or one `get` reads are compared, since older seats would not replay the refusal.
+**Cost.** Below level 2 only the parts that one map or one `get` reads are compared, since older seats would not replay the refusal.

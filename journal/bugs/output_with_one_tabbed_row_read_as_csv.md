@@ -6,7 +6,7 @@
 
 **Cause.** It took two rows with enough tabs to raise a doubt.
 
-**Fix.** One is enough, and the counting is gone. A twin was found on the way: `a;1<TAB>` on every line was read as one value and an empty one. That is refused too.
+**Fix.** One is enough, and the counting is gone. A twin was found on the way: `a;1<TAB>` on every line was read as one value and an empty one. That is now read at the semicolon, as it is with a comma.
 
 **Test.** `NamedOutputTest.oneRowWithItsTabIsEnoughForADoubt` and `lastTabsAloneDoNotOutweighSemicolons`.
 

@@ -228,7 +228,7 @@ final class Dates {
     if (whole != null || text.length() < SHORTEST || !startsAsGiven(text)) {
       return whole;
     }
-    int length = TimesOfDay.lengthBefore(text);
+    int length = TimesOfDay.lengthBeforeAny(text);
     long date =
         mayBeGiven(text, length) ? lookUp(knownAsGiven, column, text, length, false) : NOT_PLAIN;
     if (date == NOT_PLAIN) {

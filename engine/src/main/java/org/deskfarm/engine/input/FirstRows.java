@@ -31,17 +31,12 @@ record FirstRows(
   private static final String DELIMITERS = RecordScanner.DELIMITERS + "\u0001";
 
   /**
-   * @param oldPart a job wrote the file, and noted only its columns. Any of its lines may end with
-   *     a tab, whatever the first ones do
+   * @param oldPart a job wrote the file, and noted only its columns
    */
   static FirstRows find(byte[] head, TextOptions options, boolean oldPart) {
-    FirstRows first = options.hasOutput() ? ofOutput(options) : ofHead(head, options);
-    return oldPart && first.dialect.delimiter() != '\t'
-        ? new FirstRows(first.start, first.line, first.dialect, true, first.doubt)
-        : first;
-  }
-
-  private static FirstRows ofHead(byte[] head, TextOptions options) {
+    if (options.hasOutput()) {
+      return ofOutput(options);
+    }
     var scanner = new RecordScanner();
     boolean unquoted = options.getQuoting() == Quoting.UNQUOTED;
     boolean declared = options.getColumnsCount() > 0;
@@ -90,7 +85,13 @@ record FirstRows(
           "--skip-rows can leave out only a file's first %d rows and %d KB"
               .formatted(Head.MAX_ROWS, Head.MAX_BYTES / 1000));
     } else if (declared) {
-      return ofDeclared(first, firstLine, rows, delimiter, options);
+      FirstRows found = ofDeclared(first, firstLine, rows, delimiter, options);
+      // A reducer may pass on some lines with Streaming's tab, and write others without.
+      return oldPart
+              && found.dialect.delimiter() != '\t'
+              && rows.stream().anyMatch(each -> each.endsWith("\t\n"))
+          ? new FirstRows(first, firstLine, found.dialect, true, found.doubt)
+          : found;
     }
     String chosen = delimiter.isEmpty() ? commonestIn(rows, options) : delimiter;
     boolean trailingTabs = endInTabs(rows) && !chosen.equals("\t");
@@ -125,11 +126,14 @@ record FirstRows(
     boolean spaced = rows.stream().anyMatch(row -> row.contains(", "));
     String asWritten = fitting(candidates, rows, columns, 0);
     String beforeTabs = endInTabs(rows) ? fitting(candidates, rows, columns, "\t\n".length()) : "";
-    boolean emptyLastField = spaced && beforeTabs.equals(",") && asWritten.contains("\t");
-    boolean trailingTabs = !beforeTabs.isEmpty() && !emptyLastField;
+    boolean trailingTabs = !beforeTabs.isEmpty();
     String likely =
         Delimiters.likeliest(
             trailingTabs ? beforeTabs : asWritten, spaced || options.getDecimalMark().equals(","));
+    if (spaced && beforeTabs.equals(",") && asWritten.contains("\t")) {
+      // Each row's last field may be empty, after a name such as "Ames, Ann".
+      likely = "\t,";
+    }
     String doubt = null;
     if (likely.length() > 1) {
       doubt = several(likely, options);

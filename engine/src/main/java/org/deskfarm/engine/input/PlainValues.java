@@ -1,10 +1,8 @@
 package org.deskfarm.engine.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -17,10 +15,6 @@ import org.deskfarm.api.Text;
  * has said which columns to rewrite.
  */
 final class PlainValues {
-  /** An amount with its minus behind, or a range with no end. */
-  private static final Pattern OPEN_ENDED =
-      Pattern.compile("\\h*(\\d+|\\d{1,3}([.,\\h'\\u2019]\\d{3})+)-\\h*");
-
   private final RowReader row;
   private final Column[] columns;
   private final boolean[] dated;
@@ -50,7 +44,7 @@ final class PlainValues {
       return date;
     }
     Text number = numbered[place] ? row.numbers.respell(value) : null;
-    if (number != null && row.options.getNumberColumnsCount() == 0 && isOpenEnded(value)) {
+    if (number != null && row.options.getNumberColumnsCount() == 0 && isOpenEnded(value, number)) {
       throw doubt(
           place,
           "may be a negative amount or an open range; name the columns of amounts with"
@@ -72,17 +66,28 @@ final class PlainValues {
   private static boolean isDigitsAlone(Text value) {
     for (int at = 0; at < value.length(); at++) {
       byte next = value.byteAt(at);
-      if (next > ' ' && (next < '0' || next > '9')) {
+      if (next > ' ' && !isDigit(next)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean isOpenEnded(Text written) {
-    int last = written.length() - 1;
-    return (written.byteAt(last) == '-' || written.byteAt(last) == ' ')
-        && OPEN_ENDED.matcher(new String(written.toByteArray(), UTF_8)).matches();
+  /** Whether a minus follows its digits, and it lacks the two decimals of a ledger's amount. */
+  private static boolean isOpenEnded(Text written, Text plain) {
+    int at = written.length() - 1;
+    while (at >= 0 && written.byteAt(at) != '-' && !isDigit(written.byteAt(at))) {
+      at--;
+    }
+    int point = plain.length() - ".00".length();
+    return at > 0
+        && written.byteAt(at) == '-'
+        && IntStream.range(0, at).anyMatch(before -> isDigit(written.byteAt(before)))
+        && (point < 0 || plain.byteAt(point) != '.');
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
   }
 
   private BadRecordException doubt(int place, String problem) {

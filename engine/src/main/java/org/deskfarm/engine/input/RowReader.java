@@ -83,8 +83,7 @@ public final class RowReader extends RecordReader implements RowInput {
     TextOptions own = source.reading;
     return own != null
         && own.getColumnsCount() > 0
-        && own.getDelimiter().isEmpty()
-        && !own.hasOutput()
+        && own.equals(TextOptions.newBuilder().addAllColumns(own.getColumnsList()).build())
         && PART.matcher(source.path()).matches();
   }
 

@@ -14,6 +14,15 @@ final class TimesOfDay {
 
   /** The length of what comes before a possible time that ends the text; or else all of it. */
   static int lengthBefore(Text text) {
+    return lengthBefore(text, true);
+  }
+
+  /** The same before whatever begins like a time, for a caller that keeps it as it is. */
+  static int lengthBeforeAny(Text text) {
+    return lengthBefore(text, false);
+  }
+
+  private static int lengthBefore(Text text, boolean checked) {
     int colon = SHORTEST_DATE;
     while (colon < text.length() && text.byteAt(colon) != ':') {
       colon++;
@@ -27,7 +36,7 @@ final class TimesOfDay {
       // SAS joins the time on with a colon.
       before = colon;
     }
-    if (!isZone(text, endOfClock(text, before + 1))) {
+    if (checked && !isZone(text, endOfClock(text, before + 1))) {
       return text.length();
     }
     while (spaced

@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +16,9 @@ final class UsualValues {
   /** A spreadsheet adds what it holds, and shows it rounded. */
   private static final double ROUNDED_DOWN = 0.99;
 
+  /** Not a code, which has digits, nor a spreadsheet's error. */
+  private static final Pattern UNIT = Pattern.compile("[^#\\d][^1-9]*");
+
   private final List<List<String>> rows;
   private final int width;
 
@@ -23,14 +27,22 @@ final class UsualValues {
     rows = header.sample().stream().filter(row -> row.size() >= width).toList();
   }
 
-  /** Whether the first row has no figure, but a word above a column of them, as units do. */
+  /** Whether the first row has nothing but words above columns of figures, as units are. */
   boolean startsWithUnits() {
-    if (rows.size() <= LEAST_ROWS || rows.getFirst().stream().anyMatch(HeaderCheck::isFigure)) {
+    if (rows.size() <= LEAST_ROWS) {
       return false;
     }
+    List<String> first = rows.getFirst();
     List<List<String>> beneath = rows.subList(1, rows.size());
-    return columns()
-        .anyMatch(c -> !HeaderCheck.isNull(rows.getFirst().get(c)) && holdsFigures(beneath, c));
+    List<Integer> filled =
+        columns().filter(c -> !HeaderCheck.isNull(first.get(c))).boxed().toList();
+    return !filled.isEmpty()
+        && filled.stream()
+            .allMatch(
+                c ->
+                    UNIT.matcher(first.get(c)).matches()
+                        && !HeaderCheck.isFigure(first.get(c))
+                        && holdsFigures(beneath, c));
   }
 
   /** False if no row can be {@link #isBareTotal such a total}. */
@@ -56,11 +68,11 @@ final class UsualValues {
       for (List<String> row : others) {
         double term = amount(row.get(column), decimalMark);
         sum += term;
-        terms += term > 0 ? 1 : 0;
+        terms += term != 0 ? 1 : 0;
       }
       if (terms >= LEAST_ROWS
-          && sum > 0
-          && amount(values.get(column), decimalMark) >= ROUNDED_DOWN * sum) {
+          && sum != 0
+          && amount(values.get(column), decimalMark) / sum >= ROUNDED_DOWN) {
         return others.stream().noneMatch(row -> row.getFirst().isEmpty());
       }
     }

@@ -31,6 +31,7 @@ class NamedOutputTest {
   @Test
   void anyFieldsReadBackTheSameOrAfterARefusalThatAnOptionSettles() throws IOException {
     int refused = 0;
+    int oneTabbedRow = 0;
     for (int round = 0; round < 4_000; round++) {
       int columns = 2 + random.nextInt(3);
       boolean csv = random.nextBoolean();
@@ -51,8 +52,9 @@ class NamedOutputTest {
       try {
         assertThat(Records.plainRows(DEFAULTS, parts)).as("%s", lines).isEqualTo(expected);
       } catch (TaskException refusal) {
-        // CSV with tabs in its values has two readings by right.
-        refused += csv && String.join("", lines).contains("\t") ? 0 : 1;
+        refused++;
+        oneTabbedRow +=
+            csv && rows.stream().filter(NamedOutputTest::hasTabsEnough).count() == 1 ? 1 : 0;
         assertThat(refusal).hasMessageFindingMatch("--delimiter|--quotes|--allow");
         var told =
             TextOptions.newBuilder()
@@ -62,7 +64,14 @@ class NamedOutputTest {
         assertThat(Records.plainRows(told.build(), parts)).as("%s", lines).isEqualTo(expected);
       }
     }
-    assertThat(refused).isBetween(1, 250);
+    assertThat(refused - oneTabbedRow).isBetween(1, 300);
+    assertThat(refused).isLessThan(460);
+  }
+
+  /** Outside quotes, to split the row as CSV's commas do. */
+  private static boolean hasTabsEnough(List<String> row) {
+    String unquoted = row.stream().filter(field -> inCsv(field).equals(field)).collect(joining());
+    return unquoted.chars().filter(c -> c == '\t').count() >= row.size() - 1;
   }
 
   @Test
@@ -74,7 +83,9 @@ class NamedOutputTest {
 
   @Test
   void anEmptyLastFieldIsAFieldInEveryPart() throws IOException {
-    assertThat(read(2, "Ames, Ann\t", "Bell, Bo\t")).containsExactly("Ames, Ann|", "Bell, Bo|");
+    var tabs = TextOptions.newBuilder().setDelimiter("\t").build();
+    assertThat(Records.plainRows(tabs, written(2, List.of("Ames, Ann\t", "Bell, Bo\t"), true)))
+        .containsExactly("Ames, Ann|", "Bell, Bo|");
     assertThat(read(2, "Ames, Ann\t", "Bell, Bo\tfraud"))
         .containsExactly("Ames, Ann|", "Bell, Bo|fraud");
   }
@@ -156,8 +167,13 @@ class NamedOutputTest {
   }
 
   @Test
-  void lastTabsAloneDoNotOutweighSemicolons() {
-    assertThatThrownBy(() -> read(2, "a;1\t", "b;2\t")).hasMessageContaining("--delimiter ';'");
+  void oneSpaceAfterACommaDoesNotHandCsvToItsLastTabs() {
+    assertThatThrownBy(() -> read(2, "P1,5\t", "Q1, 9\t")).hasMessageContaining("--delimiter ','");
+  }
+
+  @Test
+  void lastTabsAloneDoNotOutweighSemicolons() throws IOException {
+    assertThat(read(2, "a;1\t", "b;2\t")).containsExactly("a|1", "b|2");
   }
 
   @Test
@@ -171,6 +187,14 @@ class NamedOutputTest {
         .hasMessageContaining("different delimiters");
     assertThat(Records.plainRows(DEFAULTS, tabs, other))
         .containsExactly("Ames, Ann|5", "a|1", "b|2");
+  }
+
+  @Test
+  void aFileThatIsOnlyNamedLikeAPartKeepsATabInItsQuotes() throws IOException {
+    var named = TextOptions.newBuilder().addColumns("a").addColumns("b").build();
+
+    assertThat(Records.plainRows(DEFAULTS, Records.fetched("/part-00000", "a,\"x\t\ny\"\n", named)))
+        .containsExactly("a|x\t\ny");
   }
 
   private String field(boolean csv) {

@@ -144,6 +144,21 @@ class SameRowsTest {
         "Total, by fire|2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Ames,#N/A", ",#N/A", "Ames,SW1A 1AA", ",SW1A 1AA", "Ames,pending"})
+  void aFirstRecordWithNoFigureIsNoRowOfUnits(String first) throws IOException {
+    assertThat(
+            rows(
+                "name,code\n" + first + "\nBell,10115\nCole,20095\n", options().setHasHeader(true)))
+        .hasSize(3);
+  }
+
+  @Test
+  void aBareTotalMayBeNegative() {
+    assertThatThrownBy(() -> rows("a,b\nx,-1\ny,-2\n,-3\n", options()))
+        .hasMessageContaining("total");
+  }
+
   @Test
   void aTelephoneNumberIsNoAmount() throws IOException {
     Source file = Records.fetched("/a", "a,b\n(030),(30)\n+44 207 946 095,1 250\n");
@@ -153,7 +168,7 @@ class SameRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2024-", "65-", "10,000-"})
+  @ValueSource(strings = {"2024-", "65-", "10,000-", "0-", "$1000-", "100-€", "2.5-", "65-\u00a0"})
   void anOpenRangeIsNoAmount(String range) throws IOException {
     assertSettled(
         "band,paid\n\"" + range + "\",30-\n",
@@ -271,6 +286,9 @@ class SameRowsTest {
         "yyyyDDD                |2024128                 |2024-05-07",
         "EEE MMM d HH:mm:ss yyyy|Tue May 7 13:05:09 2024 |2024-05-07 13:05:09",
         "dd/MM/yyyy-HH:mm       |07/05/2024-13:05        |2024-05-07 13:05:00",
+        "dd/MM/yyyy HH:mm:ss SSS|07/05/2024 13:05:09 123 |2024-05-07 13:05:09 123",
+        "dd/MM/yyyy HH:mm VV    |07/05/2024 13:05 Europe/Oslo|2024-05-07 13:05 Europe/Oslo",
+        "dd/MM/yyyy             |07/05/2024 13:05 - 14:00|2024-05-07 13:05 - 14:00",
         "dd.MM.yyyy HH.mm.ss    |07.05.2024 13.05.09     |2024-05-07 13:05:09"
       })
   void everyDateFormatThatIsAcceptedIsRewritten(String format, String written, String plain)

@@ -109,7 +109,7 @@ public final class Misfits {
     String likely = candidates;
     if (tabsFit && !tabbed && !has(fit, 0) && !has(fit, BARE)) {
       // Tabs fit only by those at the lines' ends, as they do in CSV that a reducer passed on.
-      likely = !others.equals(",") ? candidates : spaced ? "\t" : ",";
+      likely = others.length() == 1 && !(spaced && has(fit, COMMAS)) ? others : candidates;
     } else if (tabsFit || !tabbed) {
       likely = Delimiters.likeliest(candidates, spaced);
     }
