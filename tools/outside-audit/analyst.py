@@ -1,5 +1,6 @@
 """A user who keeps a history of claims, and runs an incremental job over it while changing it in every way."""
 import itertools
+import math
 import random
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,8 @@ class Analyst:
         # The answers that the output has had or is about to have, and how many are known to have committed.
         self.versions: list[list[bytes]] = []
         self.committed = 0
+        # The latest job's start, and the end of the latest spell of full disks.
+        self.began, self.filled_at = 0.0, -math.inf
         client.must("user", "add", name, "--out", self.profile)
 
     def call(self, *words: object) -> Answer:
@@ -140,12 +143,15 @@ class Analyst:
         self.client.check(promise, got == wanted, f"{output}: {len(got)} lines of {len(wanted)}, "
                           f"{[pair for pair in zip(got, wanted) if pair[0] != pair[1]][:2]}")
 
-    def finish(self, report: Any, output: str, wanted: list[bytes]) -> None:
+    def finish(self, report: Any, output: str, wanted: list[bytes], retried: bool = False) -> None:
         if self.client.check("5: a job outlasts every fault", report["state"] == "committed", report):
+            self.client.check("no fault but a full disk fails an attempt",
+                              not report["failed_attempts"] or retried or self.filled_at > self.began - 1, report)
             self.committed = len(self.versions) if output == self.output else self.committed
             self.expect(EXACT, output, wanted)
 
     def begin(self, *options: object) -> str:
+        self.began = self.client.now()
         self.versions.append(self.answer(self.night + 1, self.rate))
         job = self.submit(self.output, *options)
         if not job:

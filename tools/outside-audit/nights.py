@@ -2,7 +2,6 @@
 
 Needs target/analyst-tools, for Parquet. Half the faults come within a second of a commit.
 """
-import math
 import random
 import signal
 import threading
@@ -32,7 +31,7 @@ awk -v seed=$$ 'BEGIN { srand(seed) } { print rand() "\\t" $0 }'
 class Nights:
     def __init__(self, office: Office, draw: random.Random):
         self.office, self.raging, self.committing = office, True, threading.Event()
-        self.local, self.filled_at = office.folder / "local" / "nights", -math.inf
+        self.local = office.folder / "local" / "nights"
         code = build_jobs(self.local / "code")
         self.analysts = [Analyst(office, name, kind, code, random.Random(draw.random())) for name, kind in
                          (("amy", "risk"), ("ben", "java"), ("cal", "script"), ("dot", "java"))]
@@ -61,7 +60,6 @@ class Nights:
         self.release(user)
 
     def retried(self, user: Analyst) -> None:
-        began = self.office.now()
         (user.gates / "fail").touch()
         if job := user.begin():
             self.office.check("a job whose task throws fails", user.report("wait", job)["state"] == "failed", job)
@@ -72,11 +70,11 @@ class Nights:
             report = user.report("retry", job)
             if report["state"] == "refused" and "can't be retried" in report["failure"]:
                 self.office.check("a failed job's work is kept while there is room",
-                                  "make room" not in report["failure"] or self.filled_at > began - 70, report)
+                                  "make room" not in report["failure"] or user.filled_at > user.began - 70, report)
                 user.unchanged()
             else:
                 self.office.counts["jobs retried"] += 1
-                user.finish(report, user.output, user.versions[-1])
+                user.finish(report, user.output, user.versions[-1], retried=True)
 
     def chained(self, user: Analyst) -> None:
         """One follower takes the state over, and chooses its input late. Another reads the output."""
@@ -146,7 +144,8 @@ class Nights:
         elif kind in ("quarantine", "full disks"):
             victims = draw.sample(office.peers, len(office.peers) - 3)
             office.note(f"fault {kind}", f"{victims} for {pause} s")
-            self.filled_at = office.now() + pause if kind == "full disks" else self.filled_at
+            for user in self.analysts if kind == "full disks" else []:
+                user.filled_at = office.now() + pause
             (quarantine if kind == "quarantine" else fill_disks)(office, victims, pause)
         elif kind == "churn":
             weather.churn(12, len(office.peers) // 2)
