@@ -6,10 +6,10 @@
 
 **Cause.** A log of that seed's orders, at 984e075f, showed 221 chunks crossing a 40 Mb/s trunk, and 125 of them were third copies. Most of those were of the trash, which outranked the files in use, and was sent across to even out floors that it doesn't need. Also, repair's shares were taken of the 92% of the trunk that is payload, so its 80% was 74%.
 
-**Fix.** The trash's copies stay on their floor. Between jobs, the shares are of the whole trunk.
+**Fix.** The trash's copies stay on their floor. Between jobs, work that borrows the share of last copies makes up the whole 80%. On three floors, parity that waits for one floor's link tries the other's.
 
 **Test.** `RepairTest.theTrashGetsItsThirdCopiesWithoutTheTrunk` and `NarrowTrunkRepairTest`. With the first change alone, switched on at 984e075f as that seed's faults stop, its last order comes after about 65 s.
 
 **Cost.** Between jobs, repair may put 87% of the payload on a trunk, up from 80%. What is restored from the trash may then have to cross.
 
-**On the way.** Making every third copy on its own floor behind a narrow trunk cured the seed too, but three tests hold that a third copy evens out the floors, within the trunk's share. The larger share while a job runs took a modelled night with departures from 2.83 to 3.27 rooflines, so it applies only between jobs. `NarrowTrunkRepairTest` has 461 MB to send, which is 115 s of the share: no order of work can meet two minutes with much more. Seed 3,000,018 failed on a commit that was not kept, and could not be replayed.
+**On the way.** Making every third copy on its own floor behind a narrow trunk cured the seed too, but three tests hold that a third copy evens out the floors, within the trunk's share. Taking all the shares of the whole trunk moved `NightTest`'s night with departures from 2.83 to 3.27 rooflines, past its bound. It gave the same figure when it applied only before the job, so that figure moves with the random stream. It was taken back. `NarrowTrunkRepairTest` has 461 MB to send, which is 115 s of the share: no order of work can meet two minutes with much more. Seed 3,000,018 failed on a commit that was not kept, and could not be replayed.

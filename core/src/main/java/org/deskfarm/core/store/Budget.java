@@ -142,9 +142,17 @@ final class Budget {
     return stated > 0 ? stated : USUAL_BITS_PER_SECOND;
   }
 
+  /** How many times its floor's stated link is of what is shared out, which leaves out headers. */
+  double statedOverBooked(Member member) {
+    return (double) statedTrunk(member) / trunk(member);
+  }
+
   private long trunk(Member member) {
+    return (long) Math.min((double) statedTrunk(member), trunkBitsPerSecond);
+  }
+
+  private static long statedTrunk(Member member) {
     long stated = member.session.info().getTrunkBitsPerSecond();
-    return (long)
-        Math.min(stated > 0 ? (double) stated : (double) port(member), trunkBitsPerSecond);
+    return stated > 0 ? stated : port(member);
   }
 }

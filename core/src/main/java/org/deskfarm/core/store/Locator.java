@@ -131,9 +131,11 @@ final class Locator {
       return List.of();
     }
     // Each other floor sends a sum, so a group's terms keep to one of them as far as they can.
+    // Which one changes with time, so that work that waits for a booked link soon tries another.
+    long turn = group.key() + loop.now();
     Comparator<Member> nearer =
         nearestTo(reader)
-            .thenComparingLong(holder -> ObjectIds.hash(group.key() + holder.floor().hashCode()));
+            .thenComparingLong(holder -> ObjectIds.hash(turn + holder.floor().hashCode()));
     var sources = new ArrayList<Source>();
     for (int block = 0; block < group.blocks(); block++) {
       List<Member> holders = nearest(group.id(block), reader, nearer);

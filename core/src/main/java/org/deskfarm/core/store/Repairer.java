@@ -18,6 +18,9 @@ final class Repairer {
   private static final double SHUFFLING_SHARE = 0.2;
   private static final double IDLE_SHARE = 0.5;
 
+  /** Of what the trunk carries, if that is less than is stated. */
+  private static final double MOST_OF_TRUNK = 0.9;
+
   /** One more for a last copy. */
   private static final int ACQUIRES_PER_PEER = 3;
 
@@ -328,7 +331,8 @@ final class Repairer {
     if (repairTask.buildsParity() && !urgent) {
       addDeliveries(repairTask, need);
     }
-    double share = urgent ? URGENT_SHARE : shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+    double routineShare = shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+    double share = !urgent ? routineShare : need.urgent() ? URGENT_SHARE : borrowedShare(target);
     double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
     repairTask.order(millis);
     underway.started(repairTask, need.repair(), (long) millis);
@@ -346,6 +350,12 @@ final class Repairer {
             ? members.confined(table.holders(id))
             : need == Need.PARITY && routineBudget.quickerApart(reads, 1))
         && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
+  }
+
+  /** With the idle share, it makes up both shares of the trunk's stated speed. */
+  private double borrowedShare(Member target) {
+    double both = (IDLE_SHARE + URGENT_SHARE) * urgentBudget.statedOverBooked(target);
+    return Math.min(both, MOST_OF_TRUNK) - IDLE_SHARE;
   }
 
   /** A peer that reads a whole group builds all the parity that its floor is to have of it. */

@@ -7,8 +7,6 @@ import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class NarrowTrunkRepairTest {
@@ -16,13 +14,6 @@ class NarrowTrunkRepairTest {
    * The seeds allow repair two minutes, and a rare one ends like this. The trunk needs about 90 s.
    */
   @Test
-  @KnownBug(
-      slug = "repair_unfinished_on_narrow_trunk",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "Behind a narrow trunk, what was written during a fault can still lack its full"
-              + " protection two minutes after it.",
-      failsWith = "objects that lack protection")
   void whatOneFloorTookAloneIsProtectedWithinTwoMinutes() {
     var scene = new Scene(1, new Office.Plan(12, 2, 2, 40_000_000), 1);
     List<Pc> farFloor = scene.office.pcs.subList(6, 12);
