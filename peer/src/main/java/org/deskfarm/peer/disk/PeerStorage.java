@@ -217,11 +217,6 @@ public final class PeerStorage implements Storage, Closeable {
     return null;
   }
 
-  public boolean hasGivenUp(Extent extent) {
-    long id = extent.getObject();
-    return !holdings.contains(id) && extent.getFile().equals(folder.fileOf(id).toString());
-  }
-
   /** Stops the background work, waits for it and unlocks the folder. */
   @Override
   public void close() throws IOException {

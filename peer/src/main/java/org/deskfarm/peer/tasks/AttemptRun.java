@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.OutputPlace;
@@ -33,6 +34,7 @@ import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.transfer.LocalStore;
 import org.deskfarm.transfer.Parallel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,20 +81,21 @@ final class AttemptRun implements Runnable {
     tools.transfers().grace().attemptBegan();
     try {
       Workload workload = fetch();
-      TaskResult result = compute(workload);
+      TaskResult result;
+      var extents =
+          Stream.concat(workload.getExtentsList().stream(), workload.getShippedList().stream());
+      try (LocalStore.Use files = tools.storage().keepFilesOf(extents)) {
+        if (files == null) {
+          // The store has given up a copy since it was found here. That is no failure.
+          space.distrust(order);
+          return;
+        }
+        result = compute(workload);
+      }
       if (result.hasOutput()) {
         store(result.getOutput());
       } else if (result.getFailure().getBlame() == Blame.NOBODY) {
-        long damaged = result.getFailure().getDamagedObject();
-        boolean givenUp =
-            workload.getExtentsList().stream()
-                .anyMatch(
-                    extent -> extent.getObject() == damaged && tools.storage().hasGivenUp(extent));
-        distrustInput(damaged);
-        if (givenUp) {
-          // The store had a copy to spare, and took it from under the task. That is no failure.
-          return;
-        }
+        distrustInput(result.getFailure().getDamagedObject());
       }
       done.setResult(result);
     } catch (InterruptedException | ChunkFetcher.OutOfReach givenUp) {
