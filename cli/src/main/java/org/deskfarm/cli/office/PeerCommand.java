@@ -215,7 +215,7 @@ public final class PeerCommand extends AccessCommand {
     }
     if (reliance.getShortOfCopies() > 0) {
       throw new IOException(
-          "a PC that is absent, or has disk errors, may have the only copy of %s; switch it on and drain it, or give --force"
+          "a PC may have the only copy of %s, since it or the other holders are absent, or it has disk errors; switch it on and drain it, or give --force"
               .formatted(Units.count(reliance.getShortOfCopies(), "object")));
     }
   }

@@ -120,7 +120,8 @@ final class Batch {
             .toList();
     String chunk = path + " can't be read now: its chunk at byte " + part.chunk().getOffset();
     return holders.isEmpty()
-        ? new ChunkLost(chunk + " has no sound copy on any PC; see `deskfarm fsck`")
+        ? new ChunkLost(
+            chunk + " has no sound copy on any PC, unless on one that is lost; see `deskfarm fsck`")
         : new IOException(
             chunk
                 + " is only on PCs that are absent or don't answer: "

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Reliance;
@@ -99,19 +100,34 @@ final class Handovers {
     List<Peer> leaving =
         names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
     Handover handover = handover(false, names);
+    Set<String> without = Set.copyOf(names);
     long unread = 0;
+    long only = 0;
     for (Member member : members.reconciled(leaving)) {
       for (long id : table.objectsOf(member.peer)) {
         if (table.kind(id) != Kind.PARITY && table.holds(id) > 0) {
           List<Peer> others = table.holders(id);
           others.removeAll(leaving);
           Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
-          unread += read(id, readers, others, 1) ? 1 : 0;
+          if (read(id, readers, others, 1)) {
+            unread++;
+          } else if (readers.sound.isEmpty() && restsOnAbsentHolders(id, others, without)) {
+            only++;
+          }
         }
       }
     }
-    long only = leaving.stream().anyMatch(this::mayHaveUnlisted) ? withFewerCopies(1, handover) : 0;
+    if (leaving.stream().anyMatch(this::mayHaveUnlisted)) {
+      only += withFewerCopies(1, handover);
+    }
     return Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
+  }
+
+  /** Their disks may be gone, so they are no reason to shut out a copy that can be read. */
+  private boolean restsOnAbsentHolders(long id, List<Peer> others, Set<String> without) {
+    return !others.isEmpty()
+        && table.kind(id) != Kind.MAP_OUTPUT
+        && !locator.readableWithout(id, without);
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Reliance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +89,18 @@ class DeparturesTest {
 
     assertThatThrownBy(() -> office.catalogue.departures().dismiss(leaving, false))
         .hasMessageContaining("every copy of 1 objects");
+  }
+
+  @Test
+  void aRevocationDoesNotCountOnAbsentHolders() {
+    var office = new FakeOffice(5, 1);
+    office.putProtected("/claims", 1);
+    office.peers.subList(1, 5).forEach(FakePeer::leave);
+    office.run(5_000);
+    var revocation = AccessRequest.newBuilder().addToRevoke("0");
+    assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isOne();
+    office.peer("1").join();
+    assertThat(office.awaitHandover(revocation, 5_000)).isEqualTo(Reliance.getDefaultInstance());
   }
 
   @Test
