@@ -67,9 +67,16 @@ final class NightlyTraffic implements Users {
             "a calm job did not reuse all:",
             again);
       } else {
+        // Or it could come back after the removal, with runs that the faults have destroyed.
+        office.await("its job has ended", 300_000, () -> !inUse(state));
         user.<Reply>await("the state was removed", done -> remove(user, state, true, done));
       }
     }
+  }
+
+  private boolean inUse(String state) {
+    return office.ledger.runningJobs().stream()
+        .anyMatch(job -> office.ledger.jobs.spec(job).getIncremental().getState().equals(state));
   }
 
   private JobStatus run(User user, SubmitJob.Builder job) {
