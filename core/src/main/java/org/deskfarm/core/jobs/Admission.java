@@ -24,6 +24,7 @@ import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ReusePlan;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's decision on a submitted job: checks it, resolves its input and fills in its
@@ -49,6 +50,7 @@ final class Admission {
   private final JobTable jobs;
   private final JobStorage storage;
   private boolean memoryWanted;
+  private @Nullable Refused lastForMemory;
 
   Admission(JobTable jobs) {
     this.jobs = jobs;
@@ -118,6 +120,12 @@ final class Admission {
     boolean wanted = memoryWanted;
     memoryWanted = false;
     return wanted;
+  }
+
+  /** Whether this is a refusal for memory, some of which the log or running jobs have just now. */
+  boolean memoryMayComeFree(Refused refused) {
+    return refused.equals(lastForMemory)
+        && (refused.toMessage().getReason() == Reason.UNAVAILABLE || !jobs.running().isEmpty());
   }
 
   private Submission.Builder admit(SubmitJob job, Identity user, int slots) {
@@ -217,6 +225,7 @@ final class Admission {
         kept += Math.max(JobWeight.work(failed.spec, failed.splits, slots), JobWeight.done(failed));
       }
       memoryWanted = kept > 0 && storage.hasRoom(waitingBytes - kept, workBytes);
+      lastForMemory = full;
       throw full;
     }
   }

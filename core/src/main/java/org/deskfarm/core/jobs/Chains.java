@@ -8,12 +8,18 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobStart;
 import org.deskfarm.format.wire.Refusal.Reason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of {@code --after}: starts each waiting job once its turn has come, ahead of
- * any change that could alter its input.
+ * any change that could alter its input. One that lacks memory for the moment waits on, and holds
+ * up nothing meanwhile.
  */
 final class Chains {
+  private static final long RETRY_MILLIS = 10_000;
+
+  private record Postponement(String why, long until) {}
+
   private final JobTable jobs;
   private final Admission admission;
   private final PrincipalRegistry principals;
@@ -24,6 +30,7 @@ final class Chains {
   /** Why the log refused a job's start. Trying it again would hold up every change for ever. */
   private final Map<Long, String> refusals = new HashMap<>();
 
+  private final Map<Long, Postponement> postponed = new HashMap<>();
   private boolean queued;
 
   /** {@code changed} is called whenever a record that this logged has been applied. */
@@ -42,7 +49,14 @@ final class Chains {
     this.changed = changed;
   }
 
+  /** Why a job whose turn has come has yet to start; null if it hasn't been put off. */
+  @Nullable String obstacle(long job) {
+    Postponement last = postponed.get(job);
+    return last == null ? null : last.why;
+  }
+
   void startDue() {
+    postponed.keySet().removeIf(job -> !jobs.unfinished(job) || jobs.running(job) != null);
     if (!queued && due().isPresent()) {
       queued = true;
       decide(() -> queued = false);
@@ -66,7 +80,13 @@ final class Chains {
   private Optional<WaitingJob> due() {
     return jobs.waiting().stream()
         .filter(job -> job.spec().getAfterList().stream().noneMatch(jobs::unfinished))
+        .filter(job -> !putOff(job.history().id()))
         .findFirst();
+  }
+
+  private boolean putOff(long job) {
+    Postponement last = postponed.get(job);
+    return last != null && context.now() < last.until;
   }
 
   private void start(WaitingJob job) {
@@ -85,6 +105,10 @@ final class Chains {
     } catch (Refused refused) {
       if (admission.takeMemoryWanted()) {
         retries.giveWay();
+        return;
+      } else if (admission.memoryMayComeFree(refused)) {
+        String why = refused.toMessage().getMessage();
+        postponed.put(id, new Postponement(why, context.now() + RETRY_MILLIS));
         return;
       }
       record.setAbandon(refused.toMessage().getMessage());

@@ -16,6 +16,7 @@ final class Headway {
   private int mostWon;
   private long madeAt;
   private int lost;
+  private String lastFailure = "";
 
   Headway(long now) {
     madeAt = now;
@@ -24,6 +25,10 @@ final class Headway {
   /** An attempt has ended without a result. */
   void lostAttempt() {
     lost++;
+  }
+
+  void failed(String why) {
+    lastFailure = why;
   }
 
   /** {@code won} is how many tasks have a winner. */
@@ -35,6 +40,7 @@ final class Headway {
       mostWon = Math.max(mostWon, won);
       madeAt = now;
       lost = 0;
+      lastFailure = "";
     }
   }
 
@@ -48,7 +54,11 @@ final class Headway {
             (now - madeAt) / 60_000,
             lost == 0
                 ? "its transfers stand still"
-                : lost + " attempts ended without a result, as when PCs keep losing touch");
+                : lost
+                    + " attempts ended without a result"
+                    + (lastFailure.isEmpty()
+                        ? ", as when PCs keep losing touch"
+                        : ". The last failure: " + lastFailure));
   }
 
   private static boolean lastsAndWorks(Attempt attempt, long now) {

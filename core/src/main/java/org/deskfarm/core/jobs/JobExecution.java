@@ -69,6 +69,10 @@ final class JobExecution implements Winners.Listener {
 
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Set<Attempt> pastComputing = new HashSet<>();
+
+  /** The attempts whose orders may still be on their way. */
+  private final Set<Long> unheard = new HashSet<>();
+
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
   private final Tally.Builder tally = Tally.newBuilder();
@@ -199,6 +203,10 @@ final class JobExecution implements Winners.Listener {
         && !job.shuffle.legacy();
   }
 
+  boolean mayOrder() {
+    return leased() && unheard.size() < JobWeight.mostOrdersOnTheWay(job.spec);
+  }
+
   boolean hasWork() {
     return leased() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
   }
@@ -209,6 +217,7 @@ final class JobExecution implements Winners.Listener {
     Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt = enter(nextAttempt, task, worker, old == null ? 0 : old.getAttempt());
     nextAttempt += ObjectIds.PER_ATTEMPT;
+    unheard.add(attempt.id);
     if (planner.contested(task)) {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
     }
@@ -331,6 +340,10 @@ final class JobExecution implements Winners.Listener {
       losses.restart(now);
     }
     losses.review(now);
+    Set<TaskName> overlong = planner.sizer.overlong(attempts.values());
+    if (!overlong.isEmpty()) {
+      discardAll(each -> overlong.contains(each.task));
+    }
     long slack = planner.slackMillis();
     List<TaskName> due = losses.due(appliedAsOf, slack);
     boolean lossAwaitsLog = losses.due(now, slack).size() > due.size();
@@ -448,6 +461,7 @@ final class JobExecution implements Winners.Listener {
   private @Nullable Attempt find(long id, TaskName task, WorkerState worker, boolean joining) {
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
+      unheard.remove(id);
       // One that has reported may be heard of again, in its host's next session.
       attempt.worker = worker;
       return attempt.reported ? null : attempt;
@@ -546,6 +560,7 @@ final class JobExecution implements Winners.Listener {
 
   private void fail(Attempt attempt, TaskResult result) {
     attempt.setback = Span.Outcome.FAILED;
+    headway.failed(result.getFailure().getMessage());
     TaskFailed.Builder setback = planner.failed(attempt, result);
     waste(attempt);
     remove(attempt);
@@ -608,6 +623,7 @@ final class JobExecution implements Winners.Listener {
     }
     attempt.worker.attempts.remove(attempt);
     pastComputing.remove(attempt);
+    unheard.remove(attempt.id);
     planner.ended(attempt);
     context.attemptTimeline.ended(attempt);
     if (attempt.reported) {

@@ -241,8 +241,11 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
     JobExecution run = scheduler.run(history.id());
     JobStatus.Builder status =
         run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
+    String putOff = chains.obstacle(history.id());
     if (run == null && jobs.running(history.id()) != null) {
       status.getStallBuilder().setObstacle("other large jobs have the coordinator's memory");
+    } else if (putOff != null && status.getWaiting()) {
+      status.getStallBuilder().setObstacle(putOff);
     }
     status.setElapsedMillis(Math.max(0, context.loop.wallClock() - status.getSubmittedMillis()));
     return forecasts.describe(status).build();

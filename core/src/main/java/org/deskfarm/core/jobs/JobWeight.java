@@ -27,6 +27,8 @@ final class JobWeight {
   /** A job that leaves its maps to the scheduler seldom has more. */
   private static final int USUAL_MOST_MAPS = 10_000;
 
+  private static final long ORDERS_BYTES = 64_000_000;
+
   private JobWeight() {}
 
   /** From its admission on. */
@@ -42,14 +44,21 @@ final class JobWeight {
     long maps = spec.getMapPerSplit() ? count : Math.min(count, asked);
     long tasks = maps + spec.getReducers();
     long columns = spec.getOutputColumnsList().stream().mapToLong(name -> name.length() + 2).sum();
-    // Each order carries the program, and a slot has one in hand and one ahead.
-    long orders = Math.min(tasks, 2L * slots) * spec.getProgram().getSerializedSize();
+    // A slot has one order in hand and one ahead.
+    long orders =
+        Math.min(Math.min(tasks, 2L * slots), mostOrdersOnTheWay(spec))
+            * spec.getProgram().getSerializedSize();
     return Footprint.ofWork(
         Math.max(count, splits.files().chunks()) * SPLIT
             + winners(spec, tasks * (WINNER + Footprint.ofMessage(USUAL_WINNER_BYTES)))
             + Footprint.ofFiles(spec.getReducers() == 0 ? maps : spec.getReducers(), columns)
             + (spec.hasIncremental() ? Footprint.ofMessage(keptPaths(splits.files())) : 0)
             + orders);
+  }
+
+  /** Each order carries the program, and is in the leader's memory until its peer has it. */
+  static long mostOrdersOnTheWay(SubmitJob spec) {
+    return Math.ceilDiv(ORDERS_BYTES, Math.max(1, spec.getProgram().getSerializedSize()));
   }
 
   /** What its finished tasks have added in fact. */

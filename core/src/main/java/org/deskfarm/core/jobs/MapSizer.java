@@ -1,8 +1,13 @@
 package org.deskfarm.core.jobs;
 
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 
 /** How much input a job's next map should have, going by what its earlier maps did. */
@@ -28,6 +33,9 @@ final class MapSizer {
   private static final int COLD_SLOWDOWN = 3;
   private static final double LONGEST_SECONDS = 45;
 
+  /** By then a first map that will take far longer can be told. */
+  private static final long TELLING_MILLIS = 15_000;
+
   /** A shorter map costs the peers and the reduces more than its slot could have stood idle. */
   private static final double SHORTEST_SECONDS = 0.3;
 
@@ -43,6 +51,7 @@ final class MapSizer {
   private final Map<Session, Integer> finishedOn = new HashMap<>();
   private double sampledExpansion = USUAL_EXPANSION;
   private boolean sampled;
+  private boolean slow;
   private long inputBytes;
   private long emittedBytes;
   private long millis;
@@ -86,6 +95,31 @@ final class MapSizer {
     }
   }
 
+  /**
+   * Until a map has finished, maps are sized by bytes alone. Returns those that prove too slow for
+   * that. They are to be given up, and their splits are then handed out one by one.
+   */
+  Set<TaskName> overlong(Collection<Attempt> attempts) {
+    if (millis > 0 || job.spec.getMaps() > 0) {
+      return Set.of();
+    }
+    Set<TaskName> overlong = new HashSet<>();
+    for (Attempt map : attempts) {
+      long spent = context.now() - map.stageSince;
+      if (map.stage == Stage.COMPUTING
+          && map.replaces == 0
+          && !map.task.getSample()
+          && map.task.getSplitsCount() > 1
+          && map.weight <= LEAST_USUAL_BYTES
+          && spent >= TELLING_MILLIS
+          && map.fraction < spent / (2_000 * LONGEST_SECONDS)) {
+        overlong.add(map.task);
+      }
+    }
+    slow |= !overlong.isEmpty();
+    return overlong;
+  }
+
   /** Bytes of shuffle for each byte of input. */
   double expansion() {
     return job.spec.getReducers() == 0
@@ -116,6 +150,8 @@ final class MapSizer {
   long bytes(Session peer, Backlog backlog, double share) {
     if (job.spec.getMaps() > 0) {
       return backlog.totalWeight() / job.spec.getMaps();
+    } else if (slow && millis == 0) {
+      return 1;
     }
     // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
     int slots = Math.max(1, share < 1 ? context.slots() / 2 : context.slots());

@@ -38,6 +38,7 @@ final class PeerBlocklist {
 
   void failed(int task, String peer, Blame blame, long now) {
     gaveUp(task, peer);
+    unsuited.remove(peer);
     if (able.contains(peer) && failuresOfAble.merge(task, 1, Integer::sum) >= FAILURES_IN_A_ROW) {
       // The fault seems to be the task's, which takes a second opinion.
       unsuited.clear();
@@ -47,13 +48,13 @@ final class PeerBlocklist {
     }
   }
 
-  /**
-   * Whether a peer's failure to host a task may well be its own lack, such as of an interpreter.
-   */
-  boolean othersMayDoBetter(int task, String peer, boolean contested) {
-    return !able.contains(peer)
-        && (contested || !able.isEmpty())
-        && failuresOfAble.getOrDefault(task, 0) < FAILURES_IN_A_ROW;
+  boolean able(String peer) {
+    return able.contains(peer);
+  }
+
+  /** Whether the task has failed so often on able peers that no peer's own lack explains it. */
+  boolean failsAnywhere(int task) {
+    return failuresOfAble.getOrDefault(task, 0) >= FAILURES_IN_A_ROW;
   }
 
   void bar(int task, String peer, long now) {

@@ -54,19 +54,19 @@ final class Planner {
   private static final int LEAST_SURVEY = 500;
 
   /** An output that would take the trunk longer gets its copy on another floor after the commit. */
-  private static final double PROMPT_CROSSING_SECONDS = 0.5;
+  private static final double PROMPT_CROSSING_SECONDS = 10;
 
   final ReducerAssignment homes;
   final Sampler sampler;
   final PurityCheck purity;
   final RangeSizes sizes;
+  final MapSizer sizer;
   final Setbacks setbacks;
 
   private final Job job;
   private final SchedulerContext context;
   private final SplitIndex index;
   private final Bands bands;
-  private final MapSizer sizer;
   private final Crossings crossings;
   private final MapPlanner maps;
   private final PeerBlocklist blocklist = new PeerBlocklist();
@@ -144,6 +144,7 @@ final class Planner {
 
   /** Returns whether the peer was gathering an unfinished range. */
   boolean left(WorkerState worker) {
+    setbacks.left(costs.hasRun(worker, false), costs.hasRun(worker, true));
     costs.left(worker);
     speculator.peerLeft();
     return homes.left(worker, slackMillis());

@@ -367,7 +367,7 @@ final class Scheduler {
       if (rationed && vainLooks >= VAIN_LOOKS_PER_TICK) {
         continue;
       }
-      TaskName task = run.leased() ? run.planner.next(worker, search) : null;
+      TaskName task = run.mayOrder() ? run.planner.next(worker, search) : null;
       vainLooks += rationed && task == null ? context.workers().size() : 0;
       if (task != null) {
         run.start(task, worker);

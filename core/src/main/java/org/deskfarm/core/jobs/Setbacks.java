@@ -2,10 +2,12 @@ package org.deskfarm.core.jobs;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.deskfarm.core.roster.Timing;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,10 @@ final class Setbacks {
   private final PeerBlocklist blocklist;
   private final Map<Damage, Integer> damage = new HashMap<>();
 
+  // Until when a PC that has run a map, or a reduce, may only be napping.
+  private long mapperAwaitedUntil = Long.MIN_VALUE;
+  private long reducerAwaitedUntil = Long.MIN_VALUE;
+
   Setbacks(Job job, SchedulerContext context, PeerBlocklist blocklist) {
     this.job = job;
     this.context = context;
@@ -41,7 +47,9 @@ final class Setbacks {
       blocklist.gaveUp(task, peer);
     } else if (excused
         && failure.getBlame() == Blame.HOST
-        && blocklist.othersMayDoBetter(task, peer, contested)) {
+        && !blocklist.able(peer)
+        && !blocklist.failsAnywhere(task)
+        && (contested || othersMayDoBetter(attempt.task))) {
       blocklist.bar(task, peer, context.now());
     } else {
       excused = false;
@@ -57,10 +65,22 @@ final class Setbacks {
         .setResult(result);
   }
 
+  void left(boolean ranMap, boolean ranReduce) {
+    long until = context.now() + Timing.NAP_MILLIS;
+    mapperAwaitedUntil = ranMap ? until : mapperAwaitedUntil;
+    reducerAwaitedUntil = ranReduce ? until : reducerAwaitedUntil;
+  }
+
   /** A run that fails its own check was sealed so, and all its copies are alike. */
   @Nullable Ousting writtenWrong(TaskFailure failure) {
     Winner map = failure.getBlame() == Blame.CORRUPTION ? writerOf(failure) : null;
     return map == null ? null : Ousting.newBuilder().addAttempts(map.getAttempt()).build();
+  }
+
+  /** A PC that is present settles it by trying. One that is away is hoped for only briefly. */
+  private boolean othersMayDoBetter(TaskName task) {
+    return context.now() < (task.hasRange() ? reducerAwaitedUntil : mapperAwaitedUntil)
+        || context.crews.of(job).stream().anyMatch(worker -> blocklist.able(worker.name()));
   }
 
   /** Runs that this job sealed wrongly count, since it might do so for ever. */

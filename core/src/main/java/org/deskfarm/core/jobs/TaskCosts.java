@@ -43,6 +43,10 @@ final class TaskCosts {
     (task.hasRange() ? reducers : mappers).add(worker.name());
   }
 
+  boolean hasRun(WorkerState worker, boolean reduce) {
+    return (reduce ? reducers : mappers).contains(worker.name());
+  }
+
   void left(WorkerState worker) {
     mappers.remove(worker.name());
     reducers.remove(worker.name());
@@ -76,9 +80,7 @@ final class TaskCosts {
 
   /** Whether this peer is cold, and a warm one had a free slot at the last review. */
   boolean warmerIdle(WorkerState worker, boolean reduce) {
-    return reduce
-        ? reducerIdle && !reducers.contains(worker.name())
-        : mapperIdle && !mappers.contains(worker.name());
+    return (reduce ? reducerIdle : mapperIdle) && !hasRun(worker, reduce);
   }
 
   /** Whether the peer can have the task's input without the trunk. */

@@ -16,8 +16,10 @@ import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,28 @@ class LargeJobsTest {
     long second = submitted(seat, job("/second").setMaps(40_000));
     assertThat(status(seat, first).getStall().getObstacle()).doesNotContain("memory");
     assertThat(status(seat, second).getStall().getObstacle()).contains("memory");
+  }
+
+  @Test
+  void aFollowerWaitsForMemoryThatRunningJobsHave() {
+    long first = submitted(seat, job("/first"));
+    long follower = submitted(seat, withTable("/second", 900_000).addAfter(first));
+    long hog = 0;
+    // Each is admitted beside those that have begun, until no small one fits.
+    for (int maps = 50_000; maps > 0; maps /= 2) {
+      Reply reply = seat.ask(ANN, submit(job("/hog" + maps).setMaps(maps)));
+      hog = hog == 0 ? reply.getJob().getStatus().getJob() : hog;
+    }
+
+    seat.append(won(first, 0), _ -> {});
+    seat.loop.run(1_000);
+
+    assertThat(status(seat, follower).getFailure()).isEmpty();
+    assertThat(status(seat, follower).getStall().getObstacle()).contains("this job would need");
+    seat.have(ANN, Request.newBuilder().setJob(JobRequest.newBuilder().setCancel(hog)));
+    seat.loop.run(15_000);
+    assertThat(status(seat, follower).getWaiting()).isFalse();
+    assertThat(status(seat, follower).getState()).isEqualTo(JobState.RUNNING);
   }
 
   @Test

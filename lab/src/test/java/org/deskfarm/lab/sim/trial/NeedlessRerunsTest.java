@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -30,6 +31,26 @@ class NeedlessRerunsTest {
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun())
         .as("finished maps that ran again")
         .isZero();
+  }
+
+  /** The trunk carries this output in some seconds. */
+  @EverySeed
+  void aFloorThatGoesHomeTakesNoFinishedPartOfAModestOutput(long seed) {
+    var scene = new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 24);
+    scene.office.runFor(60_000);
+    SubmitJob.Builder spec = scene.job(Code.Kind.STEADY, 50, 12).setMaps(24).setPureMap(true);
+    long job = scene.submit(spec);
+    scene.office.await("it ends", 120_000, () -> scene.office.ledger.outcome(job) != null);
+
+    assertThat(scene.office.ledger.names.chunks(spec.getOutput()))
+        .isNotEmpty()
+        .allMatch(
+            chunk ->
+                scene.office.contents.holders(chunk).stream()
+                        .map(NeedlessRerunsTest::floor)
+                        .distinct()
+                        .count()
+                    == 2);
   }
 
   @Test

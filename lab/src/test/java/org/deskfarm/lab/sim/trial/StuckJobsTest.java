@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Test;
 
 /** Jobs that must end, and must free what they no longer need, once a fault is over. */
@@ -64,7 +64,7 @@ class StuckJobsTest {
   }
 
   @EverySeed
-  void aJobWaitsForTheOnlyPcThatCanHostIt(long seed) {
+  void aJobOutlastsANapOfTheOnlyPcThatCanHostIt(long seed) {
     var scene = new Scene(seed, 7);
     Pc able = scene.office.pcs.getLast();
     scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
@@ -74,13 +74,29 @@ class StuckJobsTest {
     scene.awaitWinners(job, false, 1);
 
     able.leave();
-    scene.office.runFor(600_000);
+    scene.office.runFor(90_000);
 
-    JobStatus waiting = scene.status(job);
-    assertThat(waiting.getStall().getObstacle()).contains("no headway");
-    assertThat(waiting.getFigures().getFailedAttempts()).isLessThan(200);
+    assertThat(scene.status(job).getFigures().getFailedAttempts()).isLessThan(40);
     able.start();
     scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aJobThatNoPcPresentCanHostFailsThoughOthersOnceRanIt(long seed) {
+    for (boolean reducing : List.of(true, false)) {
+      var scene = new Scene(seed, 7);
+      SubmitJob.Builder spec = scene.job(Code.Kind.STEADY, 2_000, 1).setMaps(reducing ? 1 : 12);
+      long job = scene.submit(spec);
+      scene.office.ledger.jobs.mayFail.add(job);
+      scene.awaitWinners(job, false, 1);
+
+      scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
+      scene.winners(job, false).forEach(map -> scene.office.named(map.getPeer()).leave());
+
+      scene.office.await(
+          "it ends", reducing ? 30_000 : 240_000, () -> scene.office.ledger.outcome(job) != null);
+      assertThat(scene.status(job).getFailure()).contains("no interpreter");
+    }
   }
 
   @EverySeed
