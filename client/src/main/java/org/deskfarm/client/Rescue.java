@@ -37,11 +37,6 @@ public final class Rescue implements AutoCloseable {
     Unusable(String message, Throwable cause) {
       super(message, cause);
     }
-
-    /** Whether it may be sound, and only its sealer is in doubt. */
-    public boolean hasRevokedSealer() {
-      return getCause() instanceof SealOpener.RevokedSealer;
-    }
   }
 
   /** How to open what is sealed. The file is read only if something is. */

@@ -35,7 +35,10 @@ final class Seatless {
     return switch (message.getKindCase()) {
       case KEPT, STORING, PART -> Optional.of(message);
       case HOLDINGS -> {
-        var holdings = Holdings.newBuilder().setUnreadable(message.getHoldings().getUnreadable());
+        var holdings =
+            Holdings.newBuilder()
+                .setUnreadable(message.getHoldings().getUnreadable())
+                .setKnownLevel(message.getHoldings().getKnownLevel());
         if (message.getHoldings().getCopy().getInPieces()) {
           holdings.setCopy(message.getHoldings().getCopy());
         }
@@ -45,13 +48,16 @@ final class Seatless {
     };
   }
 
-  /** An address is only a hint, since whoever answers there must show a certificate. */
+  /**
+   * An address is only a hint, since whoever answers there must show a certificate. A seating of no
+   * epoch is never followed, so its keepers are only those whom a recovery should ask.
+   */
   private static Message addressesIn(Seating told) {
     var hints =
         Seating.newBuilder()
-            .addAllPeers(told.getSeatsList())
-            .addAllPeers(told.getStandbysList())
-            .addAllPeers(told.getKeepersList())
+            .addAllKeepers(told.getSeatsList())
+            .addAllKeepers(told.getStandbysList())
+            .addAllKeepers(told.getKeepersList())
             .addAllPeers(told.getPeersList());
     return Message.newBuilder().setSeating(hints).build();
   }

@@ -14,13 +14,16 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.format.wire.CatalogueCopy;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.Holdings;
+import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
+import org.deskfarm.format.wire.Seating;
 import org.junit.jupiter.api.Test;
 
 class SealTest {
@@ -73,6 +76,17 @@ class SealTest {
   }
 
   @Test
+  void aCopyOpensThoughAnOlderKeeperToldNoLineageButNotIfItToldAnother() throws Exception {
+    CatalogueCopy.Builder sealed = SealedCopy.of(pieces(desktop)).toBuilder();
+
+    sealed.getHeadBuilder().clearLineage();
+    assertThat(opener.open(sealed.build()).getPartsList()).containsExactly(STATE, BATCH);
+
+    sealed.getHeadBuilder().getLineageBuilder().setEpoch(1).addReigns(END);
+    assertThatThrownBy(() -> opener.open(sealed.build())).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void whatARevokedDesktopSealedDoesNotOpen() {
     var knowing = new SealOpener(authority, Pem.der(desktop.certificate)::equals);
 
@@ -92,6 +106,18 @@ class SealTest {
         .isEqualTo(Holdings.getDefaultInstance());
   }
 
+  @Test
+  void aSeatlessPeerMaySayWhichLevelItKnowsAndWhomARecoveryShouldAsk() {
+    assertThat(believed(Holdings.newBuilder().setKnownLevel(2)).getKnownLevel()).isEqualTo(2);
+
+    Contact seat = Contact.newBuilder().setName("7").build();
+    var told = Seating.newBuilder().setEpoch(9).setLeader(seat).addSeats(seat);
+    assertThat(
+            Seatless.credible(Message.newBuilder().setSeating(told).build())
+                .map(Message::getSeating))
+        .contains(Seating.newBuilder().addKeepers(seat).build());
+  }
+
   private static Holdings believed(Holdings.Builder claims) {
     Message message =
         Message.newBuilder().setRecovery(RecoveryMessage.newBuilder().setHoldings(claims)).build();
@@ -105,6 +131,7 @@ class SealTest {
             .setBase(BASE)
             .setBaseParts(1)
             .setAfter(BASE)
+            .setLineage(Lineage.newBuilder().setEpoch(1).addReigns(BASE))
             .setPosition(BASE)
             .build();
     CopyLabel second = first.toBuilder().setNumber(1).setPosition(END).build();

@@ -40,8 +40,6 @@ import picocli.CommandLine.Option;
           + " PCs that return later."
     })
 public final class RecoverCommand extends Subcommand implements Callable<Integer> {
-  private static final String LAST_RESORT =
-      "If every seat and keeper is destroyed, --from-tags brings files back from their holders";
   private static final Duration LEADER_PATIENCE = Duration.ofSeconds(15);
 
   /** For the peers to find the new leader. */
@@ -67,7 +65,9 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   @Option(
       names = "--from",
       paramLabel = "PEER",
-      description = "Take this peer's catalogue, though others have changes that it lacks.")
+      description =
+          "Take this peer's catalogue, though others have changes that it lacks. PEER:log or"
+              + " PEER:copy picks one of its two.")
   private @Nullable String from;
 
   @Option(
@@ -105,55 +105,52 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         return ExitStatus.DONE;
       }
       require(!discardUnnamed, "recover first, and read what it says, before --discard-unnamed");
-      Source source = choose(survey);
-      terminal().result(describe(survey, source));
-      if (!dryRun) {
-        founder(survey, source);
-        recover(rescue, source);
-        terminal()
-            .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
-        salvageAfter(rescue, survey);
-      }
+      recover(rescue, survey);
     }
     return ExitStatus.DONE;
   }
 
-  private void recover(Rescue rescue, Source announced) throws IOException, InterruptedException {
+  private void recover(Rescue rescue, Survey first) throws IOException, InterruptedException {
+    var choice = new SourceChoice(from, before, fromTags);
+    Source announced = choice.among(first);
+    terminal().result(describe(first, announced));
+    SourceChoice.founder(first, announced);
+    Survey survey = dryRun ? first : freeze(rescue, announced);
+    Source source = choice.among(survey);
+    CatalogueCopy opened = null;
+    while (opened == null) {
+      try {
+        opened = rescue.open(source);
+      } catch (Rescue.Unusable unusable) {
+        terminal().message("Passing over a source: " + unusable.getMessage());
+        source = choice.insteadOf(source, survey);
+      }
+    }
+    if (!source.covers(announced) || !announced.covers(source)) {
+      terminal().result(describe(survey, source));
+    }
+    Contact founder = SourceChoice.founder(survey, source);
+    if (!dryRun) {
+      rescue.refound(source, founder, opened, before);
+      terminal()
+          .result("Recovered. Run `deskfarm fsck`, and submit again any job that was running.");
+      salvageAfter(rescue, first);
+    }
+  }
+
+  private static Survey freeze(Rescue rescue, Source announced)
+      throws Unreachable, InterruptedException {
     Survey survey = rescue.freeze();
-    if (survey.leader() == null
-        && !announced.isBlank()
+    if (survey.leader() != null) {
+      throw working(survey);
+    } else if (!announced.isBlank()
         && survey.sources().stream().noneMatch(source -> source.covers(announced))) {
       throw new Unreachable(
           "peer "
               + announced.peer().getName()
               + " stopped answering, so nothing was changed; run this again");
     }
-    do {
-      Source source = choose(survey);
-      try {
-        Contact founder = founder(survey, source);
-        CatalogueCopy opened = rescue.open(source);
-        if (!source.covers(announced) || !announced.covers(source)) {
-          terminal().result(describe(survey, source));
-        }
-        rescue.refound(source, founder, opened, before);
-        return;
-      } catch (Rescue.Unusable unusable) {
-        survey = survey.only(other -> !other.equals(source));
-        if (unusable.hasRevokedSealer()
-            && !fromTags
-            && survey.sources().stream().noneMatch(other -> other.covers(source))) {
-          throw new Refused(
-              Refusal.Reason.INVALID,
-              unusable.getMessage() + ". If not, add --from-tags to go on without that copy");
-        }
-        terminal().message("Passing over a source: " + unusable.getMessage());
-      }
-    } while (!survey.sources().isEmpty() || fromTags);
-    throw new Refused(
-        Refusal.Reason.NOT_FOUND,
-        "no copy that was found can be opened; start more peers, then run this again. "
-            + LAST_RESORT);
+    return survey;
   }
 
   private void salvageAfter(Rescue rescue, Survey survey) throws IOException, InterruptedException {
@@ -218,85 +215,6 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         "there is nothing to recover: peer " + survey.leader() + " leads a quorum");
   }
 
-  private Source choose(Survey survey) throws Unreachable {
-    Survey allowed =
-        survey.only(
-            source ->
-                (from == null || source.peer().getName().equals(from))
-                    && (before == 0
-                        || !source.sealed()
-                        || source.head().getPosition().getIndex() < before));
-    if (survey.answers() == 0) {
-      throw new Unreachable("no peer answers; start as many as you can, then run this again");
-    } else if (survey.leader() != null) {
-      throw working(survey);
-    } else if (survey.sources().isEmpty()) {
-      return blank(survey);
-    } else if (from == null && before == 0 && !survey.fatalEntries().isEmpty()) {
-      var fatal = survey.fatalEntries().firstEntry();
-      throw new Refused(
-          Refusal.Reason.INVALID,
-          "entry %d of the log has twice stopped peer %s. If it lacked memory, give the seats more and restart them. Otherwise leave that entry out, with --before %1$d"
-              .formatted(fatal.getValue(), fatal.getKey()));
-    } else if (from != null) {
-      return allowed
-          .best()
-          .or(() -> allowed.sources().stream().findFirst())
-          .orElseThrow(
-              () ->
-                  new Refused(Refusal.Reason.NOT_FOUND, "no catalogue was found on peer " + from));
-    }
-    return allowed
-        .best()
-        .orElseThrow(
-            () ->
-                new Refused(
-                    Refusal.Reason.INVALID,
-                    "the peers hold different histories, each with changes of its own: "
-                        + String.join(
-                            "; ", survey.branches().stream().map(RecoverCommand::name).toList())
-                        + ". Choose one with --from PEER. The others will be set aside"));
-  }
-
-  /** A PC that is only off may have the whole catalogue, which an empty one would supersede. */
-  private Source blank(Survey survey) {
-    boolean allowed = fromTags || (survey.allAnswered() && survey.unreadable().isEmpty());
-    String none =
-        "the catalogue is on none of the "
-            + Units.count(survey.answers(), "peer")
-            + " that answered";
-    if (!allowed) {
-      throw new Refused(
-          Refusal.Reason.NOT_FOUND, none + "; start more, then run this again. " + LAST_RESORT);
-    }
-    return survey
-        .blank()
-        .orElseThrow(
-            () ->
-                new Refused(
-                    Refusal.Reason.UNAVAILABLE,
-                    none
-                        + ", and none may hold a seat. Start a desktop, or make one with `deskfarm"
-                        + " cluster add-desktop`, then run this again"));
-  }
-
-  private static Contact founder(Survey survey, Source source) {
-    return survey
-        .founder(source)
-        .orElseThrow(
-            () ->
-                new Refused(
-                    Refusal.Reason.UNAVAILABLE,
-                    "peer "
-                        + source.peer().getName()
-                        + (source.sealed()
-                            ? " has a sealed copy, but no peer that answered may hold a seat and"
-                                + " can write to its disk. Start a desktop, or make one with"
-                                + " `deskfarm cluster add-desktop`"
-                            : " has the log, but its disk is full or read-only. Mend that")
-                        + ", then run this again"));
-  }
-
   private Contact address(String peer) {
     require(peer.matches("[^:\\s]+(:\\d{1,5})?"), "--peer is HOST or HOST:PORT");
     String[] parts = peer.split(":", 2);
@@ -304,15 +222,6 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         .setHost(parts[0])
         .setPort(parts.length == 2 ? Integer.parseInt(parts[1]) : PeerOptions.DEFAULT_PORT)
         .build();
-  }
-
-  private static String name(Source source) {
-    long time = source.head().getTimeMillis();
-    return "the %s on peer %s%s"
-        .formatted(
-            source.sealed() ? "sealed copy" : "log",
-            source.peer().getName(),
-            time == 0 ? "" : ", as of " + Units.date(time));
   }
 
   private String describe(Survey survey, Source source) {
@@ -327,11 +236,11 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
             .formatted(
                 Units.count(survey.answers(), "peer"),
                 from == null ? "newest" : "chosen",
-                name(source)));
+                SourceChoice.name(source)));
     lines.add(
         "A put or a job's commit is acknowledged only once three PCs have it, so none is missing"
             + " unless those are all off or destroyed.");
-    if (survey.lacksCommits(source) || (before != 0 && survey.committedFrom(before, source))) {
+    if (SourceChoice.undoes(survey, source, before)) {
       lines.add("Some peer has seen changes that it lacks, which will be undone.");
     }
     if (!survey.unreadable().isEmpty()) {

@@ -50,6 +50,7 @@ final class RaftMemberLifecycle {
   private final boolean willing;
   private final StaleLogGuard doubt;
   private final BranchGuard branch;
+  private final ReplayPause pause;
 
   /** Null if the peer holds no log. Otherwise exactly one of the next two is set. */
   private @Nullable SeatCharter charter;
@@ -66,7 +67,6 @@ final class RaftMemberLifecycle {
   private boolean original;
   private boolean frozen;
   private boolean erasing;
-  private long fatalEntry;
   private int unanswered;
   private Member nextMember;
   private @Nullable Runnable left;
@@ -84,6 +84,7 @@ final class RaftMemberLifecycle {
     this.willing = willing;
     doubt = new StaleLogGuard(loop);
     branch = new BranchGuard(directory);
+    pause = new ReplayPause(loop);
     directory.onBranchChange(() -> loop.execute(this::retireIfStray));
     nextMember = drawMember();
   }
@@ -97,9 +98,9 @@ final class RaftMemberLifecycle {
     if (damaged) {
       distrust("its log is damaged");
     }
-    fatalEntry = disk.fatalEntry();
-    if (fatalEntry != 0) {
-      distrust("entry " + fatalEntry + " of its log has stopped it twice");
+    pause.begin(disk.stops());
+    if (pause.lasts()) {
+      LOG.warn("This seat does not vote yet: {}", pause.reason());
     }
     if (dormant != null) {
       charter = dormant.charter();
@@ -127,7 +128,7 @@ final class RaftMemberLifecycle {
 
   /** Whether the peer has a log that votes, or will if it is needed. */
   boolean seated() {
-    return charter != null && distrust == null && doubt.mayWake() && !unheardOf();
+    return charter != null && distrust == null && doubt.mayWake() && !unheardOf() && !pause.lasts();
   }
 
   /** Why a peer that has a log can't vote. Otherwise empty. */
@@ -136,6 +137,8 @@ final class RaftMemberLifecycle {
       return distrust + ". It votes again once it has a leader, or after `deskfarm admin recover`";
     } else if (seat != null && seat.diskIsStuck()) {
       return "its disk is full or failing, so it can't write its log";
+    } else if (pause.lasts()) {
+      return pause.reason();
     } else if (unheardOf()) {
       return "nobody has heard of the recovery that it began. Run `deskfarm admin recover` again";
     }
@@ -168,9 +171,16 @@ final class RaftMemberLifecycle {
     return damaged;
   }
 
-  /** The entry of the log that this peer has twice died of, or 0. */
+  /**
+   * The entry of the log that this peer has twice been stopped in and has yet to get past, or 0.
+   */
   long fatalEntry() {
-    return fatalEntry;
+    return pause.entry();
+  }
+
+  /** Whether the log is not the one that this peer last wrote, and has not voted since. */
+  boolean copied() {
+    return copied;
   }
 
   /** Takes no part in Raft until {@link #thaw}, so that the log stays as it is. */
@@ -333,6 +343,7 @@ final class RaftMemberLifecycle {
   private boolean readmissible() {
     return dormant != null
         && distrust == null
+        && !pause.lasts()
         && (original || dormant.charter().getAddress().equals(raftTransport.contact()));
   }
 
@@ -421,7 +432,7 @@ final class RaftMemberLifecycle {
     distrust = null;
     damaged = false;
     copied = false;
-    fatalEntry = 0;
+    pause.end();
     branch.reset();
   }
 
@@ -510,6 +521,9 @@ final class RaftMemberLifecycle {
     }
     if (own.getEpoch() < directory.epoch()) {
       retire("its log is from before a recovery");
+    }
+    if (seat != null && seat.applied().getIndex() >= pause.entry()) {
+      pause.end();
     }
     suspendIfUnheardOf();
     if (lone != null && seat != null) {

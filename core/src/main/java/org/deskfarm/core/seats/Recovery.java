@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
@@ -43,6 +44,7 @@ public final class Recovery implements Network.Receiver {
 
   private static final long ROUND_MILLIS = 500;
   private static final int REFOUND_ROUNDS = 120;
+  private static final long EPOCHS_A_SECOND = 1_000_000;
 
   private final Loop loop;
   private final Network network;
@@ -84,8 +86,12 @@ public final class Recovery implements Network.Receiver {
             .mapToLong(source -> source.head().getPosition().getEpoch())
             .max()
             .orElse(0);
-    // From the clock, so that a second attempt outranks a first that nobody here has heard of.
-    frozenFor = Math.max(Math.max(directory.epoch(), newest) + 1, loop.wallClock() / 1_000);
+    // From the clock, so that a second attempt outranks a first that nobody here has heard of. And
+    // by lot, since the peers would take two attempts at the same epoch for one.
+    long byClock = loop.wallClock() / 1_000 * EPOCHS_A_SECOND;
+    frozenFor =
+        Math.max(Math.max(directory.epoch(), newest) + 1, byClock)
+            + loop.random().nextLong(EPOCHS_A_SECOND);
     Set<String> awaited = Set.copyOf(holdings.keySet());
     holdings.clear();
     keepFrozen(frozenFor);
@@ -119,7 +125,11 @@ public final class Recovery implements Network.Receiver {
   @Override
   public void receive(Link from, Message message) {
     RecoveryMessage recovery = message.getRecovery();
-    if (recovery.hasHoldings() && asked.containsKey(from.remote().name())) {
+    if (message.hasSeating() && from.remote().role() == Identity.Role.PEER) {
+      // In a large office, the directory may have forgotten them by the next round.
+      Survey.holdersIn(message.getSeating())
+          .forEach(holder -> asked.putIfAbsent(holder.getName(), holder));
+    } else if (recovery.hasHoldings() && asked.containsKey(from.remote().name())) {
       answeredOn.put(from.remote().name(), from);
       holdings.put(from.remote().name(), recovery.getHoldings());
     } else if (recovery.hasPull() && from.equals(founding)) {
@@ -137,6 +147,11 @@ public final class Recovery implements Network.Receiver {
     if (link.equals(answeredOn.get(link.remote().name()))) {
       holdings.remove(link.remote().name());
     }
+  }
+
+  @Override
+  public void found(Contact peer) {
+    asked.put(peer.getName(), peer);
   }
 
   private void surveyRound(int left, Consumer<Survey> done) {
@@ -159,7 +174,7 @@ public final class Recovery implements Network.Receiver {
   }
 
   private Survey conclude() {
-    return Survey.of(holdings, asked, directory);
+    return Survey.of(holdings, asked, directory.seating());
   }
 
   private void keepFrozen(long epoch) {

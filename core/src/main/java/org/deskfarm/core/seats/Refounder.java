@@ -3,7 +3,9 @@ package org.deskfarm.core.seats;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -12,6 +14,7 @@ import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyPull;
 import org.deskfarm.format.wire.Holdings;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.Readiness;
@@ -43,12 +46,14 @@ final class Refounder {
   private final SeatPorts ports;
   private final Loop loop;
   private final RaftMemberLifecycle lifecycle;
-  private final boolean mayHoldSeat;
+  private final PeerInfo self;
 
   /** The copy, while an administrator is pulling it. */
   private @Nullable CatalogueCopy served;
 
-  private boolean reporting;
+  /** The administrators who wait while the copy is read, and what each has seen. */
+  private final Map<Link, Position> surveyors = new LinkedHashMap<>();
+
   private @Nullable Freeze freeze;
 
   /** One attempt at recovery, for as long as its command runs. */
@@ -69,10 +74,10 @@ final class Refounder {
     }
   }
 
-  Refounder(SeatPorts ports, RaftMemberLifecycle lifecycle, boolean mayHoldSeat) {
+  Refounder(SeatPorts ports, RaftMemberLifecycle lifecycle, PeerInfo self) {
     this.ports = ports;
     this.lifecycle = lifecycle;
-    this.mayHoldSeat = mayHoldSeat;
+    this.self = self;
     loop = ports.loop();
   }
 
@@ -85,9 +90,10 @@ final class Refounder {
       case SURVEY -> {
         freezeFor(message.getFreezeFor(), message.getSurvey());
         // The survey is repeated faster than a large copy is read.
-        if (!reporting) {
-          reporting = true;
-          ports.shelf().fetch(copy -> report(administrator, message.getSurvey(), copy));
+        boolean reading = !surveyors.isEmpty();
+        surveyors.put(administrator, message.getSurvey());
+        if (!reading) {
+          ports.shelf().fetch(this::reportToAll);
         }
       }
       case PULL -> serve(administrator, message.getPull());
@@ -133,12 +139,17 @@ final class Refounder {
     }
   }
 
+  private void reportToAll(CatalogueCopy copy) {
+    surveyors.forEach((administrator, seen) -> report(administrator, seen, copy));
+    surveyors.clear();
+  }
+
   private void report(Link to, Position seen, CatalogueCopy copy) {
-    reporting = false;
     var holdings =
         (freeze != null ? freeze.leadership : leadership(seen))
             .toBuilder()
-                .setMayHoldSeat(mayHoldSeat && ports.disk().writable())
+                .setMayHoldSeat(self.getMayHoldSeat() && ports.disk().writable())
+                .setKnownLevel(self.getRelease().getHighestFeatureLevel())
                 .setFatalEntry(lifecycle.fatalEntry())
                 .setSeen(ports.directory().seen())
                 .setUnreadable(copy.getUnreadable() || lifecycle.damaged());
@@ -147,7 +158,12 @@ final class Refounder {
     }
     StoredSeat log = lifecycle.stored();
     if (log != null) {
-      holdings.setLog(describe(log));
+      CopyHead head = describe(log);
+      holdings
+          .setLog(head)
+          .setSnapshotIndex(
+              log.charter().hasOrigin() ? head.getPosition().getIndex() : log.snapshot().getIndex())
+          .setLogPutBack(lifecycle.copied());
     }
     CopyDownload.send(to, RecoveryMessage.newBuilder().setHoldings(holdings));
   }

@@ -51,14 +51,17 @@ public final class SealedCopy {
       last = piece.getLabel();
       opened.addParts(opener.open(piece));
     }
-    if (last == null
-        || !whole(last)
-        || !last.getLineage().equals(sealed.getHead().getLineage())
-        || !last.getPosition().equals(sealed.getHead().getPosition())) {
+    if (last == null || !whole(last) || !describes(sealed.getHead(), last)) {
       throw new IOException("its end is missing");
     }
     int batches = opened.getPartsCount() - last.getBaseParts();
     return opened.setHead(sealed.getHead().toBuilder().setBatches(batches)).build();
+  }
+
+  /** A keeper of an older release leaves the lineage out of the head. */
+  private static boolean describes(CopyHead head, CopyLabel last) {
+    return head.getPosition().equals(last.getPosition())
+        && (!head.hasLineage() || head.getLineage().equals(last.getLineage()));
   }
 
   static boolean follows(CopyLabel next, CopyLabel last) {

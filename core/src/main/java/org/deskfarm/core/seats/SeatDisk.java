@@ -25,6 +25,11 @@ public interface SeatDisk {
   /** The records of the log, and how far they can be trusted. */
   record Contents(Condition condition, List<SeatRecord> records) {}
 
+  /** So many processes in a row have ended while they replayed this entry of the log. */
+  record Stops(long entry, long times) {
+    public static final Stops NONE = new Stops(0, 0);
+  }
+
   Contents load();
 
   /** False while writes are known to fail, or would. */
@@ -35,9 +40,9 @@ public interface SeatDisk {
   /** Notes, for the next process, which entry of the loaded log is being applied. 0 is none. */
   default void replaying(long index) {}
 
-  /** After {@link #load}: the entry in which the last two processes both ended, or 0. */
-  default long fatalEntry() {
-    return 0;
+  /** After {@link #load}: where the last process ended. */
+  default Stops stops() {
+    return Stops.NONE;
   }
 
   void append(SeatRecord record);

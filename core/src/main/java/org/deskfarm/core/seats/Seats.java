@@ -64,7 +64,7 @@ public final class Seats implements Network.Receiver {
     var ports = new SeatPorts(loop, network, raftTransport, directory, disk, shelf, replicas);
     lifecycle = new RaftMemberLifecycle(ports, self.getMayHoldSeat());
     keeper = new MetadataBackupReceiver(shelf, network.notary());
-    refounder = new Refounder(ports, lifecycle, self.getMayHoldSeat());
+    refounder = new Refounder(ports, lifecycle, self);
     directory.onLeader(_ -> announce());
   }
 

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.core.access.Releases;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Holdings;
@@ -24,24 +25,21 @@ import org.jspecify.annotations.Nullable;
  * @param leader set if the coordinator works, so that there is nothing to recover
  * @param sources in Raft's order, the latest first
  * @param seen the newest commits that those who answered have seen
- * @param contradicted a leader has met someone who has seen a commit that it lacks
+ * @param holdings what each peer that answered said, by its name
  * @param allAnswered no peer that anyone has heard of was silent
  * @param desktops those that answered, may hold a seat and can write to their disks
  * @param silentHolders seats, standbys and keepers that did not answer, and may hold more
- * @param unreadable peers that could not read all that they hold
- * @param fatalEntries for each peer that has twice died of an entry of its log, that entry's index
  */
 public record Survey(
     @Nullable String leader,
     List<Source> sources,
     List<Position> seen,
-    boolean contradicted,
-    int answers,
+    SortedMap<String, Holdings> holdings,
     boolean allAnswered,
     List<Contact> desktops,
-    List<String> silentHolders,
-    List<String> unreadable,
-    SortedMap<String, Long> fatalEntries) {
+    List<String> silentHolders) {
+  private static final int OWN_LEVEL = Releases.own().getHighestFeatureLevel();
+
   /**
    * The newest state of the catalogue that a peer holds.
    *
@@ -71,25 +69,18 @@ public record Survey(
     }
   }
 
-  static Survey of(
-      Map<String, Holdings> answers, Map<String, Contact> contacts, Directory directory) {
+  /** {@code contacts} are of all who were asked, and {@code seating} is the newest known. */
+  public static Survey of(
+      Map<String, Holdings> answers, Map<String, Contact> contacts, Seating seating) {
     List<Source> sources = new ArrayList<>();
     List<Contact> desktops = new ArrayList<>();
-    List<String> unreadable = new ArrayList<>();
-    SortedMap<String, Long> fatalEntries = new TreeMap<>();
-    List<Position> seen = new ArrayList<>(List.of(directory.seen()));
+    List<Position> seen = new ArrayList<>(List.of(seating.getSeen()));
     answers.forEach(
         (name, held) -> {
           Contact peer = requireNonNull(contacts.get(name));
           seen.add(held.getSeen());
           if (held.getMayHoldSeat()) {
             desktops.add(peer);
-          }
-          if (held.getUnreadable()) {
-            unreadable.add(name);
-          }
-          if (held.getFatalEntry() != 0) {
-            fatalEntries.put(name, held.getFatalEntry());
           }
           if (held.hasLog()) {
             sources.add(new Source(peer, held.getLog(), false));
@@ -102,10 +93,8 @@ public record Survey(
         Comparator.comparing((Source source) -> source.head().getPosition(), Positions.ORDER)
             .thenComparing(source -> !source.sealed())
             .reversed());
-    Seating seating = directory.seating();
     List<String> silent =
-        Stream.of(seating.getSeatsList(), seating.getStandbysList(), seating.getKeepersList())
-            .flatMap(List::stream)
+        holdersIn(seating)
             .map(Contact::getName)
             .filter(name -> !answers.containsKey(name))
             .toList();
@@ -113,15 +102,17 @@ public record Survey(
         workingLeader(answers, sources),
         sources,
         seen,
-        answers.values().stream().anyMatch(Holdings::getContradicted),
-        answers.size(),
+        new TreeMap<>(answers),
         seating.getSeatsCount() > 0
             && silent.isEmpty()
             && answers.keySet().containsAll(contacts.keySet()),
         desktops,
-        silent,
-        unreadable,
-        fatalEntries);
+        silent);
+  }
+
+  static Stream<Contact> holdersIn(Seating seating) {
+    return Stream.of(seating.getSeatsList(), seating.getStandbysList(), seating.getKeepersList())
+        .flatMap(List::stream);
   }
 
   /**
@@ -143,6 +134,23 @@ public record Survey(
     return null;
   }
 
+  public int answers() {
+    return holdings.size();
+  }
+
+  /** The peers that could not read all that they hold. */
+  public List<String> unreadable() {
+    return holdings.keySet().stream().filter(name -> heldBy(name).getUnreadable()).toList();
+  }
+
+  /** For each peer that was twice stopped in an entry of its log, that entry's index. */
+  public SortedMap<String, Long> fatalEntries() {
+    SortedMap<String, Long> entries = new TreeMap<>();
+    holdings.forEach((name, held) -> entries.put(name, held.getFatalEntry()));
+    entries.values().removeIf(index -> index == 0);
+    return entries;
+  }
+
   /** The source that has every other's changes. There is none if the histories differ. */
   public Optional<Source> best() {
     List<Position> commits = sources.stream().map(Source::committed).distinct().toList();
@@ -150,7 +158,7 @@ public record Survey(
         sources.stream().filter(source -> commits.stream().allMatch(source::holds)).toList();
     return complete.stream()
         .filter(source -> complete.stream().allMatch(source::covers))
-        .min(Comparator.comparing(source -> founder(source).isEmpty()));
+        .max(Comparator.comparingInt(source -> founder(source).map(this::levelOf).orElse(0)));
   }
 
   /** An empty catalogue, for when no other is left. It stands for a sealed copy. */
@@ -178,18 +186,17 @@ public record Survey(
         leader,
         sources.stream().filter(wanted).toList(),
         seen,
-        contradicted,
-        answers,
+        holdings,
         allAnswered,
         desktops,
-        silentHolders,
-        unreadable,
-        fatalEntries);
+        silentHolders);
   }
 
   /** Whether someone has seen a client's change that this source lacks. */
   public boolean lacksCommits(Source source) {
-    boolean byLeader = contradicted && sources.stream().allMatch(other -> other.covers(source));
+    boolean byLeader =
+        holdings.values().stream().anyMatch(Holdings::getContradicted)
+            && sources.stream().allMatch(other -> other.covers(source));
     return byLeader || !commits().allMatch(source::holds);
   }
 
@@ -207,10 +214,39 @@ public record Survey(
         seen.stream().map(Positions::change), sources.stream().map(Source::committed));
   }
 
-  /** Who can begin a new epoch from this source. */
+  /** Whether a new epoch from this source can be without this entry and all after it. */
+  public boolean canOmit(long index, Source source) {
+    long fixed =
+        source.sealed()
+            ? source.head().getPosition().getIndex()
+            : heldBy(source.peer().getName()).getSnapshotIndex();
+    // An older release tells of no snapshot, and would leave nothing out.
+    return fixed != 0 && fixed < index;
+  }
+
+  /** Whether it is a log that somebody has put in the place of the one that its peer wrote. */
+  public boolean wasPutBack(Source source) {
+    return !source.sealed() && heldBy(source.peer().getName()).getLogPutBack();
+  }
+
+  /** Who can begin a new epoch from this source. A log can't leave its peer. */
   public Optional<Contact> founder(Source source) {
-    return desktops.contains(source.peer())
-        ? Optional.of(source.peer())
-        : desktops.stream().filter(_ -> source.sealed()).findFirst();
+    Optional<Contact> holder = Optional.of(source.peer()).filter(desktops::contains);
+    if (!source.sealed()) {
+      return holder;
+    }
+    // A catalogue's feature level is no higher than the peer that holds it knows.
+    int needed = source.isBlank() ? OWN_LEVEL : Math.min(OWN_LEVEL, levelOf(source.peer()));
+    return Stream.concat(holder.stream(), desktops.stream())
+        .max(Comparator.comparingInt(this::levelOf))
+        .filter(desktop -> levelOf(desktop) >= needed);
+  }
+
+  private int levelOf(Contact peer) {
+    return Math.max(1, heldBy(peer.getName()).getKnownLevel());
+  }
+
+  private Holdings heldBy(String peer) {
+    return requireNonNull(holdings.get(peer));
   }
 }

@@ -39,7 +39,7 @@ public final class VirtualSeatDisk {
   private LongSupplier syncMicros = () -> 1_000;
   private long seatsChangedAt;
   private long replaying;
-  private long diedIn;
+  private SeatDisk.Stops stops = SeatDisk.Stops.NONE;
   private final List<List<SeatRecord>> logsSetAside = new ArrayList<>();
   private final List<ByteString> piecesSetAside = new ArrayList<>();
 
@@ -126,14 +126,13 @@ public final class VirtualSeatDisk {
     private final VirtualLoop loop;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean syncing;
-    private final long fatalEntry;
     private List<ByteString> draft = new ArrayList<>();
     private @Nullable Seating unsaved;
 
     private Mount(VirtualLoop loop) {
       this.loop = loop;
-      fatalEntry = replaying == diedIn ? diedIn : 0;
-      diedIn = replaying;
+      long times = replaying == stops.entry() ? stops.times() + 1 : 1;
+      stops = replaying == 0 ? Stops.NONE : new Stops(replaying, times);
       replaying = 0;
     }
 
@@ -170,8 +169,8 @@ public final class VirtualSeatDisk {
     }
 
     @Override
-    public long fatalEntry() {
-      return fatalEntry;
+    public Stops stops() {
+      return stops;
     }
 
     @Override

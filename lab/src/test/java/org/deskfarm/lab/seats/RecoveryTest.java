@@ -2,18 +2,25 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Network;
 import org.deskfarm.core.seats.Recovery;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.core.seats.Survey;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +78,104 @@ class RecoveryTest {
         .isEqualTo(Recovery.Outcome.FOUNDED);
     assertThat(admin.change()).isEqualTo(2);
     office.awaitFullSeats();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void aSeatThatIsKilledAgainAndAgainInASoundEntryVotesAgainByItself(int kills) {
+    var small = new Office(1, 3);
+    small.client().change();
+    Pc unlucky = small.followers().getFirst();
+    small.followers().getLast().crash();
+    unlucky.crash();
+    for (int kill = 0; kill < kills; kill++) {
+      unlucky.disk.mount(new VirtualLoop(small.timeline)).replaying(2);
+    }
+    unlucky.start();
+
+    assertThat(small.client().await(true, 150_000)).isPresent();
+    small.timeline.runFor(1_000);
+    assertThat(small.admin().survey().fatalEntries()).isEmpty();
+    assertThat(small.seating().getEpoch()).isOne();
+  }
+
+  @Test
+  void anEntryInASnapshotCannotBeLeftOut() {
+    admin.change();
+    office.followers().forEach(Pc::crash);
+    office.timeline.runFor(5_000);
+    survey();
+    admin.recover();
+    admin.change();
+    long entry = office.leader().tally.log.position().getIndex();
+
+    Survey survey = survey();
+    Survey.Source log = survey.only(source -> !source.sealed()).best().orElseThrow();
+
+    assertThat(survey.canOmit(1, log)).isFalse();
+    assertThat(survey.canOmit(entry, log)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 100, 490, 510, 900, 1_100})
+  void ofTwoRecoveriesAtOnceOnlyOneSucceeds(int apartMillis) {
+    admin.change();
+    List<Pc> survivors = office.followers().subList(0, 2);
+    office.pcs.stream().filter(pc -> !survivors.contains(pc)).forEach(Pc::crash);
+    office.timeline.runFor(5_000);
+    List<Recovery.Outcome> outcomes = new ArrayList<>();
+    for (Pc survivor : survivors) {
+      Client one = office.admin();
+      survivors.forEach(pc -> one.directory.found(pc.info.getContact()));
+      one.loop.after(
+          survivors.indexOf(survivor) * (long) apartMillis,
+          () -> one.recovery.survey(_ -> recoverFrom(one.recovery, survivor, outcomes::add)));
+    }
+
+    office.timeline.runFor(120_000);
+
+    assertThat(outcomes)
+        .containsExactlyInAnyOrder(Recovery.Outcome.FOUNDED, Recovery.Outcome.OVERTAKEN);
+    office.assertOneHistory();
+  }
+
+  private static void recoverFrom(Recovery recovery, Pc pc, Consumer<Recovery.Outcome> done) {
+    recovery.freeze(
+        survey -> {
+          if (survey.leader() != null) {
+            done.accept(Recovery.Outcome.OVERTAKEN);
+            return;
+          }
+          Survey.Source log =
+              survey
+                  .only(source -> !source.sealed() && source.peer().getName().equals(pc.name()))
+                  .best()
+                  .orElseThrow();
+          recovery.refound(log, log.peer(), CatalogueCopy.getDefaultInstance(), 0, done);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPeerThatIsNamedOrSaidToBeAKeeperIsAskedHoweverManyOthersAreHeardOf(boolean named) {
+    Pc last = office.pcs.getLast();
+    office.pcs.forEach(Pc::wipe);
+    last.start();
+    var receiver = new Network.InTurn(admin.directory, admin.recovery);
+    if (named) {
+      receiver.found(last.info.getContact());
+    } else {
+      var hint = Seating.newBuilder().addKeepers(last.info.getContact());
+      receiver.receive(admin.port.to(stranger(0)), Message.newBuilder().setSeating(hint).build());
+    }
+    office.timeline.runFor(100);
+    IntStream.range(0, 200).mapToObj(RecoveryTest::stranger).forEach(admin.directory::found);
+
+    assertThat(survey().holdings()).containsKey(last.name());
+  }
+
+  private static Contact stranger(int number) {
+    return Contact.newBuilder().setName("x" + number).setHost("x" + number).setPort(1).build();
   }
 
   @Test

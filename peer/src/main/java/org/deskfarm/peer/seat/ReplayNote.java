@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.deskfarm.core.seats.SeatDisk.Stops;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,8 @@ final class ReplayNote implements AutoCloseable {
   private long suspect;
   private long deaths;
 
-  /** Returns the entry in which the last two processes ended, or 0. The next will try it again. */
-  long open(Path file) {
+  /** The count begins anew if this process ends anywhere else. */
+  Stops open(Path file) {
     ByteBuffer note = ByteBuffer.allocate(BYTES);
     try {
       channel = FileChannel.open(file, CREATE, READ, WRITE);
@@ -36,7 +37,7 @@ final class ReplayNote implements AutoCloseable {
     suspect = note.getLong(0);
     deaths = note.getLong(Long.BYTES) + 1;
     write(0);
-    return deaths >= 2 ? suspect : 0;
+    return suspect == 0 ? Stops.NONE : new Stops(suspect, deaths);
   }
 
   void write(long index) {

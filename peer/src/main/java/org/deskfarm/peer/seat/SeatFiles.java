@@ -53,7 +53,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private final ExecutorService background = thread("seat-snapshots");
 
   private final ReplayNote replayNote = new ReplayNote();
-  private long fatalEntry;
+  private Stops stops = Stops.NONE;
   private volatile boolean failing;
 
   // Only the writer touches these.
@@ -99,7 +99,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       if (Files.notExists(log)) {
         return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
       }
-      fatalEntry = replayNote.open(folder.resolve("replaying"));
+      stops = replayNote.open(folder.resolve("replaying"));
       LogFile.Found found = LogFile.read(log);
       generation = found.generation();
       lastGeneration = Math.max(lastGeneration, generation);
@@ -139,8 +139,8 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   @Override
-  public long fatalEntry() {
-    return fatalEntry;
+  public Stops stops() {
+    return stops;
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
 import org.deskfarm.core.seats.SeatDisk.Contents;
+import org.deskfarm.core.seats.SeatDisk.Stops;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
@@ -162,19 +163,26 @@ class SeatFilesTest {
   }
 
   @Test
-  void anEntryIsFatalOnceTwoProcessesInARowHaveEndedInIt() throws Exception {
+  void theProcessesThatEndInOneEntryInARowAreCounted() throws Exception {
     write(disk -> disk.replace(records(0, 3)));
-    List<Long> verdicts = new ArrayList<>();
-    for (long endedIn : List.of(2L, 1L, 1L, 0L, 0L)) {
+    List<Stops> verdicts = new ArrayList<>();
+    for (long endedIn : List.of(2L, 1L, 1L, 1L, 0L, 0L)) {
       write(
           disk -> {
-            verdicts.add(disk.fatalEntry());
+            verdicts.add(disk.stops());
             disk.replaying(3);
             disk.replaying(endedIn);
           });
     }
 
-    assertThat(verdicts).containsExactly(0L, 0L, 0L, 1L, 0L);
+    assertThat(verdicts)
+        .containsExactly(
+            Stops.NONE,
+            new Stops(2, 1),
+            new Stops(1, 1),
+            new Stops(1, 2),
+            new Stops(1, 3),
+            Stops.NONE);
   }
 
   @Test
