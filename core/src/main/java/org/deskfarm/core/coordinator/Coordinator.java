@@ -216,9 +216,7 @@ public final class Coordinator implements Replica {
     if (quarantine.apply(change, time)) {
       jobs.discardWorkOf(change.getPeer());
       if (catalogue.rules().atLeast(2)) {
-        quarantine
-            .outputsOf(change.getPeer())
-            .forEach(output -> jobs.doubt(output.getJob(), change.getPeer()));
+        jobs.doubt(quarantine.mayHaveWorkedOn(change.getPeer()), change.getPeer());
       }
     }
     return Reply.newBuilder();

@@ -93,7 +93,7 @@ final class JobHistory {
     return fingerprint;
   }
 
-  /** A PC that worked on the output and was then put in quarantine, or empty. */
+  /** A PC that may have worked on the output and was then put in quarantine, or empty. */
   String doubtedPeer() {
     return doubtedPeer;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -141,12 +142,12 @@ public final class JobTable {
     storage.states().dropWorkOf(peer);
   }
 
-  /** A PC that worked on this committed job has been put in quarantine. */
-  public void doubt(long id, String peer) {
-    JobHistory history = histories.get(id);
-    if (history != null) {
-      history.doubt(peer);
-    }
+  /** A PC that may have worked on these committed jobs has been put in quarantine. */
+  public void doubt(LongPredicate doubted, String peer) {
+    histories
+        .all()
+        .filter(job -> job.state() == JobState.COMMITTED && doubted.test(job.id()))
+        .forEach(job -> job.doubt(peer));
   }
 
   /** The PCs whose work for earlier jobs a running job reuses. */

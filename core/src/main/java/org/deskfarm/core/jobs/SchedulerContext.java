@@ -100,9 +100,9 @@ final class SchedulerContext {
     return workers.get(session);
   }
 
-  /** Whether only one peer can work, and no other has left lately. */
-  boolean hasOneWorker() {
-    return workers.size() == 1 && now() - changedAt >= RETURN_MILLIS;
+  /** Whether only one peer can work for the job, and no other has left lately. */
+  boolean hasOneWorker(Job job) {
+    return crews.of(job).size() == 1 && now() - changedAt >= RETURN_MILLIS;
   }
 
   void join(Session session) {

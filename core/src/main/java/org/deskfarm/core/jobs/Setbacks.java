@@ -58,7 +58,7 @@ final class Setbacks {
     return TaskFailed.newBuilder()
         .setTask(attempt.task)
         .setPeer(peer)
-        .setAlone(context.hasOneWorker())
+        .setAlone(context.hasOneWorker(job))
         .setNeedsSecondOpinion(true)
         .setExcused(excused)
         .setKeepMillis(Retries.KEEP_MILLIS)

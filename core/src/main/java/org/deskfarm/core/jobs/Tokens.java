@@ -101,7 +101,9 @@ final class Tokens {
 
   private static @Nullable String flaw(JobHistory committed, JobStorage storage) {
     if (!committed.doubtedPeer().isEmpty()) {
-      return "is the work of PC " + committed.doubtedPeer() + ", which was then put in quarantine";
+      return "may be the work of PC "
+          + committed.doubtedPeer()
+          + ", which was then put in quarantine";
     }
     return storage.hasLostChunks(committed.view().getOutput()) ? "has been lost" : null;
   }

@@ -68,6 +68,11 @@ final class Provenance {
     }
   }
 
+  /** Committed jobs with lower numbers may have been forgotten. */
+  long horizon() {
+    return committed.size() < COMMITTED_KEPT ? 0 : committed.firstKey();
+  }
+
   void runningJobsFailed() {
     running.clear();
   }

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobStatus;
@@ -47,9 +50,14 @@ public final class Quarantine {
     return true;
   }
 
-  /** Of a peer that is in quarantine. */
-  public List<CommittedOutput> outputsOf(String peer) {
-    return requireNonNull(peers.get(peer)).getOutputsList();
+  /** Which committed jobs a peer that is in quarantine may have worked on. */
+  public LongPredicate mayHaveWorkedOn(String peer) {
+    Set<Long> listed =
+        requireNonNull(peers.get(peer)).getOutputsList().stream()
+            .map(CommittedOutput::getJob)
+            .collect(Collectors.toSet());
+    long horizon = provenance.horizon();
+    return job -> job < horizon || listed.contains(job);
   }
 
   /** A result that was on its way to the log when its PC was set aside must not count. */

@@ -39,6 +39,18 @@ class QuarantineTest {
     assertThat(quarantine.all().iterator().next().getOutputsList()).isEmpty();
   }
 
+  @Test
+  void aJobThatIsTooOldToBeRememberedMayBeThePeersWork() {
+    won(1, "bad", JobState.COMMITTED);
+    for (long job = 2; job <= 501; job++) {
+      won(job, job == 300 ? "bad" : "good", JobState.COMMITTED);
+    }
+
+    quarantine.apply(ADD, 5);
+
+    assertThat(quarantine.mayHaveWorkedOn("bad")).accepts(1, 300).rejects(2, 501);
+  }
+
   private void won(long job, String peer, JobState state) {
     quarantine.follow(
         JobRecord.newBuilder().setJob(job).setWon(TaskWon.newBuilder().setPeer(peer)).build(),

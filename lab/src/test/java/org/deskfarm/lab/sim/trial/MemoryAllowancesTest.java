@@ -39,6 +39,15 @@ class MemoryAllowancesTest {
     scene.awaitCommit(job);
   }
 
+  @EverySeed
+  void aBrokenJobThatFitsOnePcFails(long seed) {
+    Scene scene = office(seed, new Office.Plan(5, 1, 1, 0), pc -> pc == 4 ? 8 * GB : GB);
+
+    long job = scene.submit(needing(3 * GB, scene.job(Code.Kind.BROKEN, 500, 2)));
+
+    assertThat(scene.awaitEnd(job).getFailure()).contains("the code is broken");
+  }
+
   /** The large job's tasks are long or short, maps or reduces, and smaller or larger. */
   @EverySeed
   void aSmallJobSoonGetsMemoryAndNoPcIsOverdrawn(long seed) {
