@@ -56,7 +56,7 @@ public final class Store {
   private Optional<PutResult> unchanged(Source source, String remote, PutOptions options)
       throws IOException, InterruptedException {
     try {
-      OpenedFiles stored = names.openWithText(remote);
+      OpenedFiles stored = names.openForPut(remote);
       return stored.getBase().equals(Paths.tidy(remote))
           ? Comparison.unchanged(source, stored, options, transfers)
           : Optional.empty();

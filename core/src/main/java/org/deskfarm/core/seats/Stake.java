@@ -2,6 +2,7 @@ package org.deskfarm.core.seats;
 
 import org.deskfarm.format.wire.ReplyOrBuilder;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRequest;
 
 /** What an answer vouches for, which decides how many disks must have it first. */
 public enum Stake {
@@ -13,7 +14,8 @@ public enum Stake {
   OUTPUT;
 
   public static Stake of(Request request, ReplyOrBuilder reply) {
-    if (request.getStore().hasCommitPut() && !reply.hasRefusal()) {
+    StoreRequest store = request.getStore();
+    if ((store.hasCommitPut() || store.getOpen().getForPut()) && !reply.hasRefusal()) {
       return PUT;
     }
     return ClientChanges.showsCommit(reply) ? OUTPUT : CATALOGUE;

@@ -68,10 +68,12 @@ class AcknowledgementsTest {
     off.cutPower();
 
     assertThat(office.client().put(60_000)).isFalse();
+    assertThat(office.client().opensForPut(10_000)).isFalse();
     assertThat(office.client().await(true, 100)).isPresent();
     assertThat(office.client().await(false, 100)).isPresent();
     off.start();
     assertThat(office.client().put(5_000)).isTrue();
+    assertThat(office.client().opensForPut(5_000)).isTrue();
   }
 
   @Test

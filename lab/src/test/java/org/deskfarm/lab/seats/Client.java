@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
@@ -91,6 +92,14 @@ final class Client {
     return this.<Optional<Reply>>await(
             done -> ask(Request.newBuilder().setStore(commit), patienceMillis, done))
         .filter(Reply::hasStatus)
+        .isPresent();
+  }
+
+  /** Whether it is told in time of the files that a repeated put would find. */
+  boolean opensForPut(long patienceMillis) {
+    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setForPut(true));
+    return this.<Optional<Reply>>await(
+            done -> ask(Request.newBuilder().setStore(open), patienceMillis, done))
         .isPresent();
   }
 
