@@ -7,12 +7,16 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Member;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a member gives up on its leader, and when it stands itself. A mistake here costs
  * only a pre-vote, which fails unless a majority has given up too.
  */
 final class Elections {
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+
   static final long LEAST_PATIENCE_MILLIS = 600;
   private static final long MOST_PATIENCE_MILLIS = 2_000;
 
@@ -127,6 +131,7 @@ final class Elections {
     if (leaderLink != null
         && silence > patience
         && (silence > BUSY_PATIENCE_MILLIS || !leaderLink.pulsedWithin(patience))) {
+      LOG.info("The leader has been silent for {} ms", silence);
       giveUp();
     } else if (consensus.candidate() && consensus.diskLagMillis() > 0) {
       // Its ballots have not even left yet.

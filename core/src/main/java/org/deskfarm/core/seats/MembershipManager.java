@@ -58,6 +58,7 @@ final class MembershipManager {
   private final Readmissions readmissions;
   private final int term;
   private final Lineage lineage;
+  private final Beats beats;
   private final Invitations invitations = new Invitations();
   private final List<Member> removed = new ArrayList<>();
   private Membership membership = Membership.getDefaultInstance();
@@ -70,7 +71,6 @@ final class MembershipManager {
   private int eveningSteps = EVENING_STEPS;
   private boolean evening;
   private boolean planPending;
-  private long beats;
 
   /** The change that awaits a majority's answer to the beat numbered {@link #pendingBeat}. */
   private @Nullable Membership pending;
@@ -91,6 +91,7 @@ final class MembershipManager {
     loop = ports.loop();
     raftTransport = ports.raftTransport();
     directory = ports.directory();
+    beats = new Beats(loop);
     reachability = new Reachability(loop);
     self = charter.getMember();
     term = consensus.term();
@@ -229,7 +230,8 @@ final class MembershipManager {
       seatingStale = true;
       readmissions.asked(link, member, message);
     }
-    reachability.echoed(member, message.getEcho());
+    long delay = beats.delayOf(message.getEcho().getBeat());
+    reachability.echoed(member, message.getEcho(), delay);
     audit.echoed(member, message.getEcho());
     if (followers.echoed(link, member, message.getEcho())) {
       consensus.resend(member);
@@ -325,13 +327,13 @@ final class MembershipManager {
 
   private void beat() {
     beatAt = loop.now() + BEAT_MILLIS;
-    beats++;
+    long number = beats.next();
     audit.beginIfDue();
     long agreed = clock.now();
     for (Member member : others()) {
       var beat =
           SeatBeat.newBuilder()
-              .setNumber(beats)
+              .setNumber(number)
               .setAgreedMillis(agreed)
               .setProbe(reachability.wantsProbeBy(member))
               .setAcknowledged(consensus.acknowledged(member));
@@ -403,7 +405,7 @@ final class MembershipManager {
     if (pending == null || !pending.getVotersList().equals(next.getVotersList())) {
       pending = next;
       beat();
-      pendingBeat = beats;
+      pendingBeat = beats.last();
     }
     long answers =
         next.getVotersList().stream()

@@ -17,6 +17,11 @@ final class Reachability {
   /** A peer that looks for the leader asks at least once a second. */
   private static final long CURRENT_MILLIS = 1_500;
 
+  /**
+   * If an echo takes longer, a handshake's several round trips may time out with no wall between.
+   */
+  private static final long PROMPT_MILLIS = 400;
+
   private record Complaint(long since, long repeatedAt) {}
 
   private record Verdict(boolean failed, long heardAt) {}
@@ -33,8 +38,12 @@ final class Reachability {
     calledByPeerAt = calledAt;
   }
 
-  void echoed(Member member, SeatEcho echo) {
+  void echoed(Member member, SeatEcho echo, long delayMillis) {
     long now = loop.now();
+    if (delayMillis > PROMPT_MILLIS) {
+      probes.put(member, new Verdict(false, now));
+      return;
+    }
     probes.put(member, new Verdict(echo.getProbeFailed(), now));
     for (String peer : echo.getCutOffList()) {
       cutOff.merge(peer, new Complaint(now, now), (old, _) -> new Complaint(old.since(), now));

@@ -363,6 +363,9 @@ final class Seat {
     }
     standDownIfUnfit(membershipManager);
     if (!membershipManager.hasQuorum() || retiring()) {
+      LOG.info(
+          "This peer steps down: {}",
+          retiring() ? "it asks to be replaced" : "too few seats answer");
       consensus.stepDown(0);
       return;
     }

@@ -2,10 +2,14 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.lab.sim.VirtualNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +95,26 @@ class SeatMovesTest {
     assertThat(voters.working()).hasSize(2).doesNotContain(full.name());
     assertThat(client.await(client.directory::rollCall).reasons().get(full.name()))
         .contains("disk is full");
+  }
+
+  /** The delay stands for a loaded leader, whose messages wait their turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {600, 800})
+  void aLeaderStaysAndFillsSeatsThoughEveryMessageIsLate(int millis) {
+    var office = new Office(1, 20);
+    Stream.generate(office::client).limit(20).forEach(client -> client.keepBusy(0));
+    for (int step = 1; step <= 20; step++) {
+      office.network.weather(new VirtualNetwork.Weather(50L * millis * step, 0, 0, 0, 0));
+      office.timeline.runFor(500);
+    }
+    List<Pc> leavers = office.followers().subList(0, 2);
+
+    leavers.forEach(Pc::crash);
+
+    BooleanSupplier replaced =
+        () -> office.seats().size() == 9 && Collections.disjoint(office.seats(), leavers);
+    assertThat(office.timeline.runUntil(replaced, 60_000)).isTrue();
+    assertThat(office.reigns).isOne();
   }
 
   @Test
