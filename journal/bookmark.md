@@ -25,8 +25,8 @@ A log that ends before it has forgotten something. A log that ends at it hasn't.
 | Sync the bookmark with every commit | A second sync on every commit's path |
 | A command that declares a move | People find out that they need it from the outage |
 
-**Costs.** One small write without a sync for each sync of the log, and a sync at start and stop. A file outside the folder, which a job that runs under the same account can spoil;
-the worst that does is to make a sound log wait for a leader. A disk that is moved to another PC, or a PC's only network card that is replaced, makes a copy once.
+**Costs.** One small write without a sync for each sync of the log, and a sync at start and stop. A file outside the folder.
+A disk that is moved to another PC, or a PC's only network card that is replaced, makes a copy once.
 So does going back to 0.2.0 for long enough that it writes the log anew.
 
 **Not run:** systemd's `CacheDirectory`, a real second PC, and a real power cut. `BookmarkTest` stands in for the last two. Outside Linux there is no boot id or list of cards,

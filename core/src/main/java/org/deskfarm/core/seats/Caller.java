@@ -39,6 +39,8 @@ public final class Caller implements Network.Receiver {
    */
   public static final int REMEMBERED_CHANGES = 256;
 
+  private static final String MAY_BE_MADE = ". The change had been sent, and may have been made";
+
   private final Loop loop;
   private final Network network;
   private final Directory directory;
@@ -64,6 +66,7 @@ public final class Caller implements Network.Receiver {
     long repeatAt;
     @Nullable Link sentOn;
     long sentInTerm;
+    int copies;
 
     Pending(Request request, long patience, Consumer<Reply> answered, Consumer<String> expired) {
       this.request = request;
@@ -139,8 +142,7 @@ public final class Caller implements Network.Receiver {
     held.clear();
     for (Pending call : calls) {
       if (call.request.getStamp() != 0) {
-        call.expired.accept(
-            refused.getMessage() + ". The change had been sent, and may have been made");
+        call.expired.accept(refused.getMessage() + MAY_BE_MADE);
       } else {
         call.answered.accept(reply);
       }
@@ -168,6 +170,8 @@ public final class Caller implements Network.Receiver {
         call.expired.accept(
             "the coordinator no longer remembers whether it made this change, and won't risk making"
                 + " it twice");
+      } else if (reply.getUnheard() && call.request.getStamp() != 0 && call.copies > 1) {
+        call.expired.accept(reply.getRefusal().getMessage() + MAY_BE_MADE);
       } else {
         call.answered.accept(reply);
       }
@@ -249,6 +253,7 @@ public final class Caller implements Network.Receiver {
     Contact leader = directory.leader();
     if (leader != null && !held.contains(call)) {
       Link link = network.to(leader);
+      call.copies++;
       call.sentOn = link;
       call.sentInTerm = directory.published().getTerm();
       call.repeatAt = loop.now() + REPEAT_MILLIS + 2L * directory.size();

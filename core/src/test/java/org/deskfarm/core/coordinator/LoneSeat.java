@@ -11,14 +11,13 @@ import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
-import org.deskfarm.core.seats.Barrier;
+import org.deskfarm.core.seats.FakeLog;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Request;
@@ -26,7 +25,7 @@ import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.Seating;
 
 /** A real leader over a log whose commits take time. Its five seats only say that they are here. */
-final class LoneSeat implements Replica.Log {
+final class LoneSeat extends FakeLog {
   static final Identity ANN = new Identity(Role.USER, "ann");
   static final Identity BOB = new Identity(Role.USER, "bob");
   static final Identity ADMIN = new Identity(Role.ADMIN, "it");
@@ -35,7 +34,6 @@ final class LoneSeat implements Replica.Log {
   private static final long COMMIT_MILLIS = 10;
   private static final long KEEPERS_MILLIS = 50;
 
-  final FakeLoop loop = new FakeLoop(1);
   final Coordinator coordinator = new Coordinator(loop);
   final List<LogRecord> records = new ArrayList<>();
 
@@ -44,8 +42,6 @@ final class LoneSeat implements Replica.Log {
 
   LongSupplier tailBytes = () -> 0;
 
-  private final Barrier barrier = new Barrier(loop, this::commit);
-  private final Seating seating;
   private Replica.Leadership leader;
   private long serial;
 
@@ -65,6 +61,7 @@ final class LoneSeat implements Replica.Log {
 
   /** {@code memoryBytes} is each seat's, or 0 for no limit. */
   LoneSeat(long memoryBytes) {
+    super(new FakeLoop(1));
     var seats = Seating.newBuilder().setLeader(Contact.newBuilder().setName("0"));
     for (int seat = 0; seat < SEATS; seat++) {
       seats.addSeatsBuilder().setName("" + seat);
@@ -112,21 +109,6 @@ final class LoneSeat implements Replica.Log {
   }
 
   @Override
-  public void append(LogRecord record, Consumer<Reply> applied) {
-    barrier.append(record, applied);
-  }
-
-  @Override
-  public void decide(Runnable decision) {
-    barrier.decide(decision);
-  }
-
-  @Override
-  public void read(Runnable read) {
-    loop.execute(read);
-  }
-
-  @Override
   public void whenKept(Runnable action) {
     loop.after(KEEPERS_MILLIS, action);
   }
@@ -137,18 +119,8 @@ final class LoneSeat implements Replica.Log {
   }
 
   @Override
-  public Position position() {
-    return Position.getDefaultInstance();
-  }
-
-  @Override
-  public Seating seating() {
-    return seating;
-  }
-
-  @Override
   public Replica.Voters voters() {
-    List<String> all = Replica.Log.super.voters().all();
+    List<String> all = super.voters().all();
     return new Replica.Voters(
         all, all.stream().filter(seat -> !stuck.contains(seat)).toList(), stuck);
   }
@@ -157,7 +129,8 @@ final class LoneSeat implements Replica.Log {
     return leader.objectionTo(peer);
   }
 
-  private void commit(LogRecord undated, Consumer<Reply> applied) {
+  @Override
+  protected void commit(LogRecord undated, Consumer<Reply> applied) {
     LogRecord record = undated.toBuilder().setTimeMillis(loop.wallClock()).build();
     records.add(record);
     loop.after(COMMIT_MILLIS, () -> applied.accept(coordinator.apply(record)));

@@ -69,6 +69,12 @@ class RevocationsTest {
     }
   }
 
+  @Test
+  void onlyARequestThatIsTurnedAwayUnreadIsMarkedSo() {
+    assertThat(seat.ask(LoneSeat.ANN, revoke("4")).getUnheard()).isTrue();
+    assertThat(seat.ask(ADMIN, Request.newBuilder()).getUnheard()).isFalse();
+  }
+
   private static Request.Builder revoke(String peer) {
     var revoke = Revoke.newBuilder().setPeer(true).setName(peer);
     return Request.newBuilder().setAccess(AccessRequest.newBuilder().setRevoke(revoke));

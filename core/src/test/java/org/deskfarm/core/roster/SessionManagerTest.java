@@ -4,20 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
-import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.seats.FakeLog;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.JobOrder;
-import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
-import org.deskfarm.format.wire.Position;
-import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StartAttempt;
@@ -25,14 +21,14 @@ import org.deskfarm.format.wire.StoreEvent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SessionManagerTest implements Replica.Log, SessionManager.Listener {
+class SessionManagerTest implements SessionManager.Listener {
   private static final long TICK_MILLIS = 50;
 
   private final FakeLoop loop = new FakeLoop(1);
-  private final SessionManager sessionManager = new SessionManager(loop, this, this);
+  private final FakeLog log = new FakeLog(loop);
+  private final SessionManager sessionManager = new SessionManager(loop, log, this);
   private final List<Pc> pcs = new ArrayList<>();
   private long leftAt;
-  private int size;
   private boolean ticking = true;
 
   private final class Pc implements Link {
@@ -178,7 +174,7 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
 
   @Test
   void aLeaderIsPausedOnlyIfItHearsNoReportsEither() {
-    size = pcs.size();
+    log.seating = Seating.newBuilder().setSize(pcs.size()).build();
     loop.run(5_000);
 
     ticking = false;
@@ -240,24 +236,4 @@ class SessionManagerTest implements Replica.Log, SessionManager.Listener {
 
   @Override
   public void reported(Session peer, Report report) {}
-
-  @Override
-  public void append(LogRecord record, Consumer<Reply> applied) {
-    throw new AssertionError("the roster is not logged");
-  }
-
-  @Override
-  public void read(Runnable read) {
-    read.run();
-  }
-
-  @Override
-  public Position position() {
-    return Position.getDefaultInstance();
-  }
-
-  @Override
-  public Seating seating() {
-    return Seating.newBuilder().setSize(size).build();
-  }
 }

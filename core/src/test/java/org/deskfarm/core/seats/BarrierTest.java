@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.Rules;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Move;
-import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreRecord;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -84,7 +81,7 @@ class BarrierTest {
         () -> {
           LogRecord record = large(sent.size(), 1 + loop.random().nextInt(4));
           sent.add(record);
-          Instalments.append(log(barrier), new Rules(), record, _ -> {});
+          Instalments.append(new FakeLog(loop, barrier), new Rules(), record, _ -> {});
         };
     for (int step = 0; step < 3; step++) {
       send.run();
@@ -107,7 +104,7 @@ class BarrierTest {
   @Test
   void aMixtureOfTwoRecordsPiecesIsRefused() {
     var loop = new FakeLoop(1);
-    Replica.Log log = log(barrier(loop));
+    Replica.Log log = new FakeLog(loop, barrier(loop));
     Instalments.append(log, new Rules(), large(1, 2), _ -> {});
     Instalments.append(log, new Rules(), large(2, 2), _ -> {});
     loop.run(1_000);
@@ -121,35 +118,6 @@ class BarrierTest {
   private static LogRecord large(int number, int pieces) {
     var move = Move.newBuilder().setFrom(number + "x".repeat((pieces - 1) * Instalments.BYTES));
     return LogRecord.newBuilder().setStore(StoreRecord.newBuilder().setMove(move)).build();
-  }
-
-  private static Replica.Log log(Barrier barrier) {
-    return new Replica.Log() {
-      @Override
-      public void append(LogRecord record, Consumer<Reply> applied) {
-        barrier.append(record, applied);
-      }
-
-      @Override
-      public void decide(Runnable decision) {
-        barrier.decide(decision);
-      }
-
-      @Override
-      public void read(Runnable read) {
-        read.run();
-      }
-
-      @Override
-      public Position position() {
-        return Position.getDefaultInstance();
-      }
-
-      @Override
-      public Seating seating() {
-        return Seating.getDefaultInstance();
-      }
-    };
   }
 
   private Barrier barrier(FakeLoop loop) {

@@ -63,6 +63,23 @@ class CallerTest implements Network, Link, Directory.Memory {
   }
 
   @Test
+  void beingTurnedAwayIsARefusalOnlyOfAChangeThatWasSentOnce() {
+    var revoked = new Refused(Refusal.Reason.FORBIDDEN, "revoked").toMessage();
+    cancel(1);
+    cancel(2);
+    answer(sent.removeFirst(), Reply.newBuilder().setStamp(7));
+    answer(sent.removeFirst(), Reply.newBuilder().setRefusal(revoked).setUnheard(true));
+    caller.broken(this);
+    loop.run(150);
+    answer(sent.removeFirst(), Reply.newBuilder().setRefusal(revoked).setUnheard(true));
+
+    assertThat(told)
+        .satisfiesExactly(
+            first -> assertThat(first).isEqualTo("revoked"),
+            second -> assertThat(second).startsWith("unknown: revoked"));
+  }
+
+  @Test
   void nothingIsAskedOfTheFirstRelease() {
     caller.checkOfficeFirst();
     ask(JobRequest.newBuilder().setLogs(1));

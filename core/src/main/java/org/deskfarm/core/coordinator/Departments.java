@@ -1,0 +1,38 @@
+package org.deskfarm.core.coordinator;
+
+import org.deskfarm.core.access.Authorizer;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.jobs.JobLeader;
+import org.deskfarm.core.quarantine.QuarantineLeader;
+import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.store.Rules;
+import org.deskfarm.core.store.StoreLeader;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Seating;
+
+/** The parts of a leader that a request may concern. */
+record Departments(
+    Loop loop,
+    Replica.Log log,
+    StoreLeader store,
+    JobLeader jobs,
+    Authorizer authorizer,
+    QuarantineLeader quarantine,
+    Answers answers,
+    Rules rules) {
+  Reply.Builder status() {
+    Seating seating = log.seating();
+    var status =
+        ClusterStatus.newBuilder()
+            .setLeader(seating.getLeader().getName())
+            .addAllSeats(seating.getSeatsList().stream().map(Contact::getName).toList())
+            .addAllStandbys(seating.getStandbysList().stream().map(Contact::getName).toList());
+    store.describe(status);
+    jobs.describe(status);
+    quarantine.describe(status);
+    authorizer.describe(status);
+    return Reply.newBuilder().setStatus(status);
+  }
+}

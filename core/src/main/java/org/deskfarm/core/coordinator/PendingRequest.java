@@ -1,0 +1,225 @@
+package org.deskfarm.core.coordinator;
+
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.deskfarm.core.access.FeatureLevel;
+import org.deskfarm.core.env.DamagedState;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.seats.Instalments;
+import org.deskfarm.core.seats.Stake;
+import org.deskfarm.format.wire.AccessReply;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreRequest;
+
+/** A request on its way to its answer. */
+final class PendingRequest implements Call {
+  private static final long LAST_WORDS_MILLIS = 100;
+
+  private final Departments leader;
+
+  /** The requests that have had to wait for their turn in the log, until they are answered. */
+  private final Map<RequestId, PendingRequest> inTurn;
+
+  private final Request request;
+  private Link link;
+
+  PendingRequest(
+      Departments leader, Map<RequestId, PendingRequest> inTurn, Link link, Request request) {
+    this.leader = leader;
+    this.inTurn = inTurn;
+    this.link = link;
+    this.request = request;
+  }
+
+  void handle() {
+    PendingRequest first = inTurn.get(request.getId());
+    if (request.getGreeting()) {
+      answer(Reply.newBuilder());
+    } else if (first != null && first.caller().equals(caller())) {
+      // Deciding and logging a repeat would only lengthen the wait that caused it.
+      first.link = link;
+    } else {
+      orRefuse(this::dispatch);
+    }
+  }
+
+  @Override
+  public void decide(Runnable decision) {
+    inTurn.put(request.getId(), this);
+    leader.jobs().decide(() -> orRefuse(decision));
+  }
+
+  private void dispatch() {
+    RequestSizes.check(request);
+    switch (request.getKindCase()) {
+      case STORE -> store(request.getStore());
+      case JOB -> leader.jobs().handle(request.getJob(), this);
+      case ACCESS -> access(request.getAccess());
+      case STATUS -> read(leader::status);
+      case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
+    }
+  }
+
+  private void store(StoreRequest asked) {
+    boolean mayAlterInput =
+        switch (asked.getKindCase()) {
+          case COMMIT_PUT, MOVE, REMOVE, RESTORE, SALVAGE -> true;
+          default -> false;
+        };
+    if (mayAlterInput && anyJobMayWait()) {
+      decide(() -> leader.store().handle(asked, this));
+    } else {
+      leader.store().handle(asked, this);
+    }
+  }
+
+  /** A change's refusal is logged, so that every copy of the request gets the same answer. */
+  private void orRefuse(Runnable step) {
+    boolean heard = false;
+    try {
+      leader.authorizer().screen(caller(), request);
+      heard = true;
+      step.run();
+    } catch (Refused refused) {
+      if (heard && request.getStamp() != 0) {
+        change(
+            LogRecord.newBuilder()
+                .setStore(StoreRecord.newBuilder().setRefusal(refused.toMessage())));
+      } else {
+        answer(Reply.newBuilder().setRefusal(refused.toMessage()).setUnheard(!heard));
+      }
+    }
+  }
+
+  private void access(AccessRequest access) {
+    Consumer<Consumer<Reply>> logged =
+        applied ->
+            append(
+                LogRecord.newBuilder().setAccess(leader.authorizer().toLog(access)),
+                reply ->
+                    leader
+                        .log()
+                        .whenKept(
+                            () -> {
+                              if (reply.hasForgotten()) {
+                                answer(reply.toBuilder());
+                              } else {
+                                applied.accept(reply);
+                              }
+                            }));
+    if (access.hasQuarantine()) {
+      leader.quarantine().handle(access.getQuarantine(), this, logged);
+    } else if (access.hasRelianceOn()) {
+      read(
+          () ->
+              Reply.newBuilder()
+                  .setAccess(
+                      AccessReply.newBuilder().setReliance(leader.store().reliance(access))));
+    } else {
+      leader.authorizer().handle(access, this, logged);
+    }
+  }
+
+  @Override
+  public Identity caller() {
+    return link.remote();
+  }
+
+  @Override
+  public void answer(Reply.Builder reply) {
+    inTurn.remove(request.getId(), this);
+    if (reply.getStore().hasMore() && request.getKnownLevel() == 0) {
+      // The first release would take the page for the whole, and the next one looks the same.
+      reply.setRefusal(FeatureLevel.outdatedClient().toMessage());
+    }
+    reply
+        .setId(request.getId())
+        .setSeen(leader.log().position())
+        .setStamp(leader.answers().stamp());
+    link.send(Message.newBuilder().setReply(reply).build());
+  }
+
+  @Override
+  public void read(Supplier<Reply.Builder> read) {
+    leader
+        .log()
+        .read(
+            () -> {
+              try {
+                Reply.Builder reply = Answers.orRefusal(read);
+                answerWhenSafe(reply);
+              } catch (DamagedState damage) {
+                refuseAndStop(damage);
+              }
+            });
+  }
+
+  /** The two waits run side by side. */
+  private void answerWhenSafe(Reply.Builder reply) {
+    var waits = new AtomicInteger(2);
+    Runnable over =
+        () -> {
+          if (waits.decrementAndGet() == 0) {
+            answer(reply);
+          }
+        };
+    leader.store().whenTagged(request, reply, over);
+    leader.log().whenKept(Stake.of(request, reply), over);
+  }
+
+  /** The caller is told first, or nobody might learn that this PC needs looking at. */
+  private void refuseAndStop(DamagedState damage) {
+    String why =
+        "the leader, %s, found damage in its memory and is stopping. Nothing is lost: try again"
+            .formatted(leader.log().seating().getLeader().getName());
+    answer(Reply.newBuilder().setRefusal(new Refused(Reason.UNAVAILABLE, why).toMessage()));
+    leader
+        .loop()
+        .after(
+            LAST_WORDS_MILLIS,
+            () -> {
+              throw damage;
+            });
+  }
+
+  @Override
+  public void change(LogRecord.Builder record) {
+    append(
+        record,
+        reply -> {
+          if (request.hasJob()) {
+            leader.jobs().follow();
+          }
+          answerWhenSafe(reply.toBuilder());
+        });
+  }
+
+  private void append(LogRecord.Builder record, Consumer<Reply> applied) {
+    record
+        .setTimeMillis(leader.loop().wallClock())
+        .setRequest(request.getId())
+        .setStamp(request.getStamp())
+        .setUser(caller().name())
+        .setAdmin(caller().role() == Role.ADMIN);
+    Instalments.append(leader.log(), leader.rules(), record.build(), applied);
+  }
+
+  private boolean anyJobMayWait() {
+    return leader.jobs().anyWaiting()
+        || inTurn.values().stream()
+            .anyMatch(other -> other.request.getJob().getSubmit().getAfterCount() > 0);
+  }
+}
