@@ -65,7 +65,7 @@ final class OtherUsersIT extends OnOneFarm {
 
   @Test
   void aWaitOfManyHoursForEveryPcIsRefused() throws Exception {
-    assertThat(farm.refused("admin", "policy", "owner_idle_seconds=60000"))
+    assertThat(farm.run("admin", "policy", "owner_idle_seconds=60000").expect(2).err())
         .contains("owner_idle_seconds");
   }
 }
