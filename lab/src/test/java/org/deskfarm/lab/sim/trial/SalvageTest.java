@@ -15,6 +15,9 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
 
 /** Files that every log and every keeper's copy has lost, while their holders live. */
 class SalvageTest {
@@ -159,6 +162,32 @@ class SalvageTest {
     admin.salvage(false);
 
     assertThat(chunks(admin, "/recovered/later")).isEqualTo(later);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "holder_absent_at_commit_has_no_tag",
+      rank = Rank.LOST_DATA,
+      summary =
+          "A file is lost if every seat's log, every keeper's copy and two of a chunk's holders are"
+              + " destroyed, and its third holder has been off since before the commit.",
+      failsWith = "Expecting actual not to be empty")
+  void aHolderThatLeftBeforeTheCommitIsEnough() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = new ArrayList<>();
+    List<Reply> answer = new ArrayList<>();
+    scene.user.station.loop.execute(() -> scene.user.put("/put", 9, put, answer::add));
+    office.await("the first chunk is stored", 10_000, () -> put.size() == 2);
+    List<Pc> holders = office.contents.holders(put.getFirst());
+    holders.getFirst().crash();
+    office.await("it is acknowledged", 60_000, () -> !answer.isEmpty());
+    wipeSeats(office);
+    holders.stream().skip(1).forEach(pc -> pc.replaceDisk(new ObjectDisk(pc.disk.id + 1)));
+
+    Rescuer admin = recover(office, List.of());
+
+    assertThat(chunks(admin, "/recovered/put")).isNotEmpty();
   }
 
   private static List<Long> put(Scene scene, String name, int chunks) {
