@@ -165,6 +165,10 @@ final class ObjectStore implements LocalStore {
 
   @Override
   public Condition check(long id) throws InterruptedException {
+    if (!holdings.contains(id)) {
+      // Its lock may be held by an unlinking that hangs.
+      return Condition.ABSENT;
+    }
     locks.lock(id);
     try {
       return checkLocked(id);
@@ -173,9 +177,22 @@ final class ObjectStore implements LocalStore {
     }
   }
 
+  /** The same, but it passes over a copy that another thread is busy with. */
+  void checkUnlessBusy(long id) throws InterruptedException {
+    if (holdings.contains(id) && locks.lockIfSoonFree(id)) {
+      try {
+        var _ = checkLocked(id);
+      } finally {
+        locks.unlock(id);
+      }
+    }
+  }
+
   /** Reads a copy that was set aside, and has it count again if it is sound. */
   Condition checkAgain(long id) throws InterruptedException {
-    locks.lock(id);
+    if (!locks.lockIfSoonFree(id)) {
+      return Condition.UNREADABLE;
+    }
     try {
       Path file = aside.fileOf(id);
       if (file == null || holdings.contains(id)) {

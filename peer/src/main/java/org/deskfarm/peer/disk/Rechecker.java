@@ -49,7 +49,7 @@ final class Rechecker implements Runnable {
     if (++rounds % ROUNDS_PER_LOOK_AT_TRANSFERS == 0) {
       OptionalLong lasting = store.transfers.takeLasting();
       if (lasting.isPresent()) {
-        store.check(lasting.getAsLong());
+        store.checkUnlessBusy(lasting.getAsLong());
       }
     }
     long others = 0;
@@ -75,7 +75,7 @@ final class Rechecker implements Runnable {
     List<Long> ids = holdings.ids();
     Collections.shuffle(ids);
     for (long id : ids.subList(0, (int) Math.min(count, ids.size()))) {
-      store.check(id);
+      store.checkUnlessBusy(id);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.peer.disk;
 
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +90,21 @@ class HungDiskTest extends OfficeTest {
     roundsUntil(() -> copies() == samples.size());
     assertThat(ill.storage.state().getFreeBytes()).isPositive();
     samples.forEach(each -> assertThat(ill.fileOf(each.id())).hasBinaryContent(each.array()));
+  }
+
+  @Test
+  void aDeleteThatHangsTooDoesNotStopTheSearch() throws Exception {
+    ill.volume.mayDelete = new CountDownLatch(1);
+    ill.volume.hung.add(ill.root);
+    var search = new FutureTask<>(() -> {
+      roundsUntil(() -> copies() == 0);
+      return null;
+    });
+    Thread.ofPlatform().daemon().start(search);
+    // The label and then the first of all the copies, which are listed by now.
+    eventually(() -> ill.volume.hanging.get() >= 2);
+    samples.subList(0, 20).forEach(sample -> ill.delete(sample.id()));
+    search.get();
   }
 
   @Test
