@@ -48,6 +48,8 @@ final class Planner {
 
   private static final long SMALL_INPUT_BYTES = 16_000_000;
 
+  private static final long STUCK_TRANSFER_MILLIS = 60_000;
+
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
 
@@ -539,10 +541,15 @@ final class Planner {
         <= waves * speculator.reduces.meanMillis();
   }
 
-  /** Whether a backup here would use the trunk no more than the late attempt does. */
+  /**
+   * Whether a backup here would use the trunk no more than the late attempt does, or that attempt
+   * has stood still for so long that its floor seems unable to help.
+   */
   private boolean suits(WorkerState worker, Attempt late) {
     String floor = worker.session.floor();
     return floor.equals(late.worker.session.floor())
+        || (late.stage != Stage.COMPUTING
+            && context.now() - late.advancedAt > STUCK_TRANSFER_MILLIS)
         || Double.isInfinite(context.trunk.bytesPerSecond())
         || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
   }

@@ -1,6 +1,7 @@
 package org.deskfarm.peer.disk;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.HashSet;
 import java.util.Set;
 

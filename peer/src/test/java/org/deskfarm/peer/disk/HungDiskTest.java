@@ -1,6 +1,5 @@
 package org.deskfarm.peer.disk;
 
-import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -96,10 +96,12 @@ class HungDiskTest extends OfficeTest {
   void aDeleteThatHangsTooDoesNotStopTheSearch() throws Exception {
     ill.volume.mayDelete = new CountDownLatch(1);
     ill.volume.hung.add(ill.root);
-    var search = new FutureTask<>(() -> {
-      roundsUntil(() -> copies() == 0);
-      return null;
-    });
+    var search =
+        new FutureTask<>(
+            () -> {
+              roundsUntil(() -> copies() == 0);
+              return null;
+            });
     Thread.ofPlatform().daemon().start(search);
     // The label and then the first of all the copies, which are listed by now.
     eventually(() -> ill.volume.hanging.get() >= 2);
