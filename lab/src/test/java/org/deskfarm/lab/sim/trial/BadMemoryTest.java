@@ -15,7 +15,7 @@ class BadMemoryTest {
   void aTokenDoesNotJoinTheWorkOfAPcThatWasPutInQuarantine() {
     var scene = new Scene(1, 5);
     SubmitJob.Builder night = scene.job(Code.Kind.STEADY, 500, 2).setToken("may").setReplace(true);
-    long first = scene.submit(night);
+    long first = scene.submit(night.clone());
     scene.awaitWinners(first, false, 1);
     String mapper = scene.winners(first, false).getFirst().getPeer();
     scene.awaitCommit(first);
