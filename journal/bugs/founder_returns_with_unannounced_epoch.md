@@ -10,6 +10,6 @@
 
 **Test.** `LoneEpochTest`: a power cut, a sleep or a cut at each step of the founding, with the old office working or dark at the return.
 
-**Cost.** `admin recover` takes half a second more. If a founder that is still alone restarts, the office waits for a command from the profile that ran the recovery, and `status` says so. If the old seats win, that profile's `.peers` file names an epoch that no longer exists, and must be deleted.
+**Cost.** `admin recover` takes half a second more. If a founder that is still alone restarts, the office waits for a command from the profile that ran the recovery, and `status` says so. If the old seats win, profiles that met the epoch [must hear so from the founder](voided_recovery_locks_profiles_out.md).
 
 **On the way.** One more confirmation only moves the window: whichever message is last can be lost. What remains is the nature of a recovery: once the command has said "Recovered" and the epoch is used or spreads, old seats that ran unaware of it are set aside. The first version kept its witness through a sleep, and answered the questions that had queued up meanwhile; the test caught that.

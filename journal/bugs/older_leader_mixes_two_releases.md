@@ -14,7 +14,7 @@
 
 **Test.** `UpgradeTest.noOlderPcHasAVoteWhileAJobHoldsWorkOfTheNewerRelease`.
 
-**Cost.** Only during a rollout. An office of three or five desktops has two or four seats until the older PC is back and seated, which takes a leader. A failed job with newer work keeps it from its seat for up to 16 hours, unless the job is cancelled.
+**Cost.** Only during a rollout. An office of three or five desktops has two or four seats until the older PC is back and seated, which takes a leader. A failed job with newer work [is given up](failed_job_keeps_standby_from_seat.md) for it.
 
 | Option | Why not |
 |---|---|

@@ -25,6 +25,9 @@ public final class Rollout {
     boolean anyRunning();
 
     boolean anyHoldsNewerWork();
+
+    /** Gives up such work of jobs that have failed, which no task would otherwise displace. */
+    void abandonNewerWork();
   }
 
   private final Loop loop;
@@ -94,6 +97,14 @@ public final class Rollout {
       log.decide(() -> handovers--);
     }
     olderMayVote = olderWorks && handovers == 0 && (olderMayVote || !jobs.anyHoldsNewerWork());
+    if (olderWorks && !olderMayVote && anOlderPcStandsBy()) {
+      jobs.abandonNewerWork();
+    }
+  }
+
+  private boolean anOlderPcStandsBy() {
+    return log.seating().getStandbysList().stream()
+        .anyMatch(standby -> olderMembersSeenAt.containsKey(standby.getName()));
   }
 
   private boolean isLongGone(String olderMember) {

@@ -125,7 +125,18 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
   @Override
   public boolean anyHoldsNewerWork() {
     return Stream.concat(jobs.running().stream(), jobs.suspended().stream())
-        .anyMatch(job -> job.winners.all().anyMatch(job.kept::byLevelTwo));
+        .anyMatch(JobLeader::holdsNewerWork);
+  }
+
+  @Override
+  public void abandonNewerWork() {
+    retries.abandonOne(
+        JobLeader::holdsNewerWork,
+        "its work was the newer release's, and an older PC needed a seat");
+  }
+
+  private static boolean holdsNewerWork(Job job) {
+    return job.winners.all().anyMatch(job.kept::byLevelTwo);
   }
 
   /** To be called when a job's record has been applied. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.deskfarm.core.access.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -106,6 +107,12 @@ final class Retries {
           .filter(Job::expired)
           .findFirst()
           .ifPresent(job -> abandon(job, "its work was kept for 16 hours, which have passed"));
+    }
+  }
+
+  void abandonOne(Predicate<Job> unwanted, String why) {
+    if (!awaitingLog) {
+      jobs.suspended().stream().filter(unwanted).findFirst().ifPresent(job -> abandon(job, why));
     }
   }
 

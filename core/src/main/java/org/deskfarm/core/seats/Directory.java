@@ -336,6 +336,12 @@ public final class Directory implements Network.Receiver {
   void learn(String teller, Seating news) {
     boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
     forgetStray(teller);
+    if (gaveWay(teller, news)) {
+      seating = Seating.getDefaultInstance();
+      seen = Position.getDefaultInstance();
+      rumoured = seen;
+      trusted = false;
+    }
     if (!forkedFrom(news)) {
       follow(teller, news, firstHand);
     } else if (outgrows(news, seating())
@@ -354,6 +360,18 @@ public final class Directory implements Network.Receiver {
         suspect();
       }
     }
+  }
+
+  /**
+   * Whether a client hears from the founder of a {@link LoneEpoch} that it has rejoined the old.
+   */
+  private boolean gaveWay(String teller, Seating news) {
+    return !question.hasSender()
+        && seating.getLone()
+        && seating.getSeatsList().stream().anyMatch(seat -> seat.getName().equals(teller))
+        && news.getEpoch() < seating.getEpoch()
+        && news.hasLeader()
+        && news.getAbstention().isEmpty();
   }
 
   /** Whether the news is of another branch of this epoch, where terms say nothing of age. */

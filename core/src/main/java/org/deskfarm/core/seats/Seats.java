@@ -239,6 +239,7 @@ public final class Seats implements Network.Receiver {
     return seating
         .setSeen(directory.seen())
         .setSeated(lifecycle.seated())
+        .setLone(lead != null && lifecycle.lone() != null)
         .setAbstention(lifecycle.abstention())
         .build();
   }

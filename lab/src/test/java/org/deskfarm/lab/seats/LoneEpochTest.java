@@ -66,6 +66,8 @@ class LoneEpochTest {
 
     assertThat(office.client().change()).isEqualTo(3);
     assertThat(founder.disk.logsSetAside()).hasSize(2);
+    assertThat(admin.survey().leader()).isNotNull();
+    assertThat(admin.change()).isEqualTo(4);
   }
 
   @Test

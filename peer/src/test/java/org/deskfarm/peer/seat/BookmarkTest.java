@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -108,6 +110,28 @@ class BookmarkTest {
   void aBookmarkThatWasRestoredWithTheLogVouchesForNothing() throws Exception {
     replaceByCopy(log());
     replaceByCopy(bookmark());
+
+    assertThat(load()).isEqualTo(Condition.COPIED);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "stale_bookmark_vouches_for_backup",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A seat's folder that is backed up, then run under the last release or on another PC, and"
+              + " then restored, passes for a moved one. It can answer without a put while every PC"
+              + " that has or saw the put is off.",
+      failsWith = "expected: COPIED")
+  void aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark() throws Exception {
+    Path backup = Files.copy(log(), elsewhere.resolve("backup"));
+    var another = new Bookmark(elsewhere.resolve("another"), hardware);
+    try (var disk = new SeatFiles(folder, another, Runnable::run, false)) {
+      disk.load();
+      disk.append(record(3));
+      sync(disk);
+    }
+    Files.move(backup, log(), REPLACE_EXISTING);
 
     assertThat(load()).isEqualTo(Condition.COPIED);
   }

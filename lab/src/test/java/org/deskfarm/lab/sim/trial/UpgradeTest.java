@@ -102,6 +102,23 @@ class UpgradeTest {
   }
 
   @Test
+  void aFailedJobKeepsNoOlderPcFromAnEmptySeat() {
+    Scene scene = withOneOlderPc();
+    Office office = scene.office;
+    Pc older = office.pcs.getLast();
+    office.upgrade.rollOut(0);
+    older.crash();
+    long job = scene.submit(scene.job(Code.Kind.BROKEN, 500, 2));
+    scene.awaitEnd(job);
+    assertThat(holdsNewerWork(scene, job)).isTrue();
+
+    older.start();
+    office.await("it has its seat", 30_000, () -> isSeat(office, older));
+
+    assertThat(holdsNewerWork(scene, job)).isFalse();
+  }
+
+  @Test
   void anOlderSeatKeepsItsVoteThroughAnAbsenceThatHoldsUpNoJob() {
     Office office = withOneOlderPc().office;
     Pc older = office.pcs.getLast();
