@@ -13,3 +13,5 @@
 **Cost.** Between jobs, repair may put 87% of the payload on a trunk, up from 80%. What is restored from the trash may then have to cross.
 
 **On the way.** Making every third copy on its own floor behind a narrow trunk cured the seed too, but three tests hold that a third copy evens out the floors, within the trunk's share. Taking all the shares of the whole trunk moved `NightTest`'s night with departures from 2.83 to 3.27 rooflines, past its bound. It gave the same figure when it applied only before the job, so that figure moves with the random stream. It was taken back. `NarrowTrunkRepairTest` has 461 MB to send, which is 115 s of the share: no order of work can meet two minutes with much more. Of 1,000 seeds from 3,000,000, none then missed the limit, but the slowest took 119 s and the next 97; one of 900 had missed it before parity could change links. The slow ones that were looked at had three floors, 40 Mb/s and 300 MB or more to send from one floor, so the kind is rarer and not gone. Seed 3,000,018 failed on a commit that was not kept, and could not be replayed.
+
+The same searches had two other failures, 3,000,788 and 3,000,107, on commits during this work. Both were the harness's: it removed a state while a job that would write it still ran. In 3,000,788 the trace shows the seed's own fault destroying every copy of a run that was then reported lost. It now waits for the jobs first, and both passed.

@@ -42,6 +42,10 @@ final class FaultyVolume extends SystemVolume {
   final AtomicInteger hanging = new AtomicInteger();
 
   volatile Duration patience = Duration.ofMinutes(1);
+
+  /** The product's own. */
+  final Duration realPatience = super.patience();
+
   final List<String> steps = new CopyOnWriteArrayList<>();
 
   private final Path folder;

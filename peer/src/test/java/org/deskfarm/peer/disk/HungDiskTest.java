@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
@@ -49,8 +50,16 @@ class HungDiskTest extends OfficeTest {
     Path file = ill.fileOf(first);
     Files.delete(file);
     assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    ill.volume.patience = ill.volume.realPatience;
+    var check =
+        new FutureTask<>(
+            () -> {
+              ill.storage.check(first);
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(check);
     try {
-      ill.storage.check(first);
+      check.get(20, TimeUnit.SECONDS);
       assertThat(ill.nextEvent().getDamaged()).isEqualTo(first);
       assertThat(ill.inventory()).doesNotContain(first);
     } finally {

@@ -68,7 +68,9 @@ final class NightlyTraffic implements Users {
             again);
       } else {
         // Or it could come back after the removal, with runs that the faults have destroyed.
-        office.await("its job has ended", 300_000, () -> !inUse(state));
+        if (inUse(state)) {
+          office.await("every job has ended", 300_000, () -> office.ledger.runningJobs().isEmpty());
+        }
         user.<Reply>await("the state was removed", done -> remove(user, state, true, done));
       }
     }
