@@ -11,6 +11,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [What we take from Hadoop, volunteer computing and DHT stores](prior-art.md), and what we don't
 - [The first run](first-run.md), which later versions are measured against
 - [Measuring fairly](measuring.md) beside Spark and Hadoop
+- [What correctness cost](cost-of-correctness.md) the risk job
 - [A bed that can time two builds in turn](desks-bed.md)
 - [Generating claims](claims-generator.md) one file at a time
 - [Names from the field](names.md), and the old ones that earlier entries use
@@ -19,6 +20,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 - [Scripts share nothing](scripts-share-nothing.md), however splits are packed into tasks
 - [Reading a job's output](named-output.md), and [doubtful rows](doubtful-rows.md) in anybody's
+- [Input with two readings](two-readings.md), and what no reader can settle
 - [What the Parquet library is shown](parquet-guards.md)
 - [Two releases in one office](two-releases.md)
 - [Exactly once](exactly-once.md), with maps that are made up as the job runs
@@ -38,6 +40,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 - [A name on three PCs](three-pcs.md) before it is acknowledged
 - [When history is a tree](branches.md): restores, clones and recovery
+- [A bookmark](bookmark.md) that tells a moved log from a restored one, and [the seats' limits](seat-limits.md) that remain
 - [At most once](answers.md), and refused means not made
 - [Deciding in turn](deciding-in-turn.md), on the state that a record is applied to
 - [Weighing requests](weighing-requests.md) before they are logged
@@ -45,6 +48,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Keeping a majority](seat-moves.md) through the storm
 - [Letting a restarted seat keep its log](readmission.md)
 - [Keepers](keepers.md): making an acknowledged change outlive every seat
+- [Tags](tags.md): making a file outlive the keepers too, and [seeds that recover](recovery-seeds.md)
 - [Leaders that are half broken](sick-leaders.md): wrong clocks, closed ports, long actions and new addresses
 - [Sessions](sessions.md): one rule for every late or repeated message
 - [A job's input](job-input.md), by reference, and what fits in a seat
