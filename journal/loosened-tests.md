@@ -24,3 +24,12 @@ All five were planted at once, and each failed the test that was written for it.
 | A second job may name a state in use; a plan outlives its state's shrinking; an old file becomes recent; a kept run keeps its digest | `ReuseTest`, one case each |
 
 A story in the simulator was the first plan for the two copies. It needed a disk that refuses one object and takes all others, or repair mends the part first.
+
+## Tests that this release's fixes loosened
+
+A model that wrote none of the changes read each changed test. These stay looser, and are costs of the fixes:
+
+- `NamedOutputTest` allowed 400 refusals of its random outputs, and now 458. Of those, 182 have one row that tabs would split, which must be refused. None may be read wrongly.
+- Dates of digits alone, and amounts such as `12-`, need an option in `SameRowsTest` and `HeadersTest`. Reading them unaided was a guess that gave wrong answers.
+- `LandlockTest` wants Python's locks to work only where the peer's account may make user namespaces.
+- `SeatsLostIT` finds its file below `/recovered`, not under its old name. [Tags](tags.md) says why.

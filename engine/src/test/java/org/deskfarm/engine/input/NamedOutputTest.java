@@ -64,8 +64,8 @@ class NamedOutputTest {
         assertThat(Records.plainRows(told.build(), parts)).as("%s", lines).isEqualTo(expected);
       }
     }
-    assertThat(refused - oneTabbedRow).isBetween(1, 300);
-    assertThat(refused).isLessThan(460);
+    assertThat(refused - oneTabbedRow).isBetween(1, 276);
+    assertThat(oneTabbedRow).isLessThanOrEqualTo(182);
   }
 
   /** Outside quotes, to split the row as CSV's commas do. */
@@ -84,8 +84,10 @@ class NamedOutputTest {
   @Test
   void anEmptyLastFieldIsAFieldInEveryPart() throws IOException {
     var tabs = TextOptions.newBuilder().setDelimiter("\t").build();
-    assertThat(Records.plainRows(tabs, written(2, List.of("Ames, Ann\t", "Bell, Bo\t"), true)))
-        .containsExactly("Ames, Ann|", "Bell, Bo|");
+    Source[] parts = written(2, List.of("Ames, Ann\t", "Bell, Bo\t"), true);
+    assertThatThrownBy(() -> Records.plainRows(DEFAULTS, parts))
+        .hasMessageContaining("--delimiter");
+    assertThat(Records.plainRows(tabs, parts)).containsExactly("Ames, Ann|", "Bell, Bo|");
     assertThat(read(2, "Ames, Ann\t", "Bell, Bo\tfraud"))
         .containsExactly("Ames, Ann|", "Bell, Bo|fraud");
   }
