@@ -23,6 +23,8 @@ logs and copies or are put back to the backup, a third of them with their object
 | 31 of 400 | [Nobody joined a founder that had been the leader](bugs/old_leader_founds_empty_office.md) |
 | 1 of 200 | The new sweep was started by a change in the catalogue's totals, and missed a damaged copy that was replaced within a second |
 | 1 of 400 | A purged file came back, by a tag that a lost history had sealed. Hence editions |
+| 1 of 1,000 | `--discard-unnamed` went by the tags' dates, so with wrong clocks it freed nothing. It now goes by leases and objects |
+| 1 of 1,000 | [A restored leader crashed](bugs/restored_leader_crashes_on_old_answer.md) |
 
 Two kinds of failure were the check's own. A job that both histories commit is rightly there twice, and the check then followed the copy that it had purged.
 

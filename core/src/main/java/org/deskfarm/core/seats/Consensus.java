@@ -241,6 +241,11 @@ final class Consensus {
         handle(from, skipBack(from, message));
         return;
       }
+      if (message.getAppended().getLastIndex() > lastIndex()) {
+        // Only a log that was put back to a backup lacks what it sent out in this very term.
+        stepDown(term() + 1);
+        return;
+      }
       if (!machine.reigning() && firstCommit.holdsBack(from, message)) {
         return;
       }

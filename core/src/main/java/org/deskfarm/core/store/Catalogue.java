@@ -197,14 +197,11 @@ public final class Catalogue implements JobStorage {
       case RESTORE -> names.restore(record.getRestore(), user, record.getOwned());
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
-      case DISCARD_UNNAMED -> {
-        leases.discardUnknown();
-        holdings.eras.discardUpTo(clock.date);
-      }
+      case DISCARD_UNNAMED -> leases.discardUnknown();
       case ERA -> holdings.eras.begin(record.getEra());
       case DOUBTED -> {
         record.getDoubted().getObjectsList().forEach(leases::doubt);
-        holdings.eras.newEdition(holdings.eras.now(clock.date).getMark());
+        holdings.eras.newEdition(holdings.eras.now().getMark());
       }
       case JOINED -> join(record.getJoined());
       case COPIES -> holdings.apply(record.getCopies());

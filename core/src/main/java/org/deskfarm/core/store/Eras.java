@@ -19,7 +19,6 @@ final class Eras {
   private final List<Era> begun = new ArrayList<>();
 
   private long commits;
-  private long discardedAt;
   private long edition;
 
   void begin(long mark) {
@@ -31,11 +30,6 @@ final class Eras {
 
   void countCommit() {
     commits += begun.isEmpty() ? 0 : 1;
-  }
-
-  /** An administrator has given up whatever lost histories had made by then. */
-  void discardUpTo(long date) {
-    discardedAt = Math.max(discardedAt, date);
   }
 
   /**
@@ -50,14 +44,14 @@ final class Eras {
     edition = begun.isEmpty() ? 0 : chance;
   }
 
-  Era now(long date) {
+  Era now() {
     long mark = begun.isEmpty() ? 0 : begun.getLast().getMark();
-    return Era.newBuilder().setMark(mark).setCommits(commits).setMillis(date).build();
+    return Era.newBuilder().setMark(mark).setCommits(commits).build();
   }
 
   /** Whether a tag of then may be for a commit that this history lacks. */
   boolean isForeign(Era then) {
-    if (then.getMark() == 0 || then.getMillis() <= discardedAt) {
+    if (then.getMark() == 0) {
       return false;
     }
     long end = commits;
@@ -71,9 +65,9 @@ final class Eras {
   }
 
   void save(Snapshot.Writer out) {
-    if (!begun.isEmpty() || discardedAt != 0) {
+    if (!begun.isEmpty()) {
       var fact = ErasFact.newBuilder().addAllBegun(begun).setCommits(commits).setEdition(edition);
-      out.add(StoreFact.newBuilder().setEras(fact.setDiscardedAt(discardedAt)));
+      out.add(StoreFact.newBuilder().setEras(fact));
     }
   }
 
@@ -83,7 +77,6 @@ final class Eras {
       begun.addAll(fact.getBegunList());
       commits = fact.getCommits();
       edition = fact.getEdition();
-      discardedAt = fact.getDiscardedAt();
     }
   }
 }

@@ -45,8 +45,8 @@ final class Leases {
   /** The open leases that are left to these attempts alone. */
   private final Map<Integer, NavigableSet<Long>> narrowed = new TreeMap<>();
 
-  /** Unknown leases that an administrator has given up before this history came to them. */
-  private final IntSortedSet discarded = new IntAVLTreeSet();
+  /** Ranges that were unknown, until an administrator gave up what had no name. */
+  private final NavigableMap<Integer, Integer> discarded = new TreeMap<>();
 
   /** Objects that were undecided, and whose fate is this history's to decide after all. */
   private final LongSet adopted = new LongOpenHashSet();
@@ -62,7 +62,7 @@ final class Leases {
   int open() {
     do {
       last++;
-    } while (isUnknown(last) || discarded.contains(last));
+    } while (isUnknown(last) || isIn(discarded, last));
     open.add(last);
     return last;
   }
@@ -112,7 +112,7 @@ final class Leases {
 
   private boolean isClosed(int lease) {
     return (lease > 0 && lease <= last && !open.contains(lease) && !isUnknown(lease))
-        || discarded.contains(lease);
+        || (isIn(discarded, lease) && !isUnknown(lease));
   }
 
   /** Whether a lost history may have named the object, and this one has not. */
@@ -120,7 +120,12 @@ final class Leases {
     return (isUnknown(ObjectIds.lease(object)) || doubted.contains(object)) && !isAdopted(object);
   }
 
-  boolean isAdopted(long object) {
+  /** Whether no lost history has a say in its fate any more. */
+  boolean isSettled(long object) {
+    return isAdopted(object) || isIn(discarded, ObjectIds.lease(object));
+  }
+
+  private boolean isAdopted(long object) {
     return adopted.contains(object);
   }
 
@@ -146,9 +151,16 @@ final class Leases {
   }
 
   void discardUnknown() {
-    discarded.addAll(unknown.tailMap(last, false).keySet());
+    unknown.forEach(
+        (first, end) -> {
+          if (!isIn(discarded, first) || !isIn(discarded, end)) {
+            discarded.subMap(first, true, end, true).clear();
+            discarded.put(first, end);
+          }
+        });
     unknown.clear();
-    adopted.clear();
+    adopted.addAll(doubted);
+    adopted.removeIf((long object) -> isIn(discarded, ObjectIds.lease(object)));
     doubted.clear();
     discards++;
   }
@@ -157,7 +169,7 @@ final class Leases {
   boolean isNewlyForeign(int lease) {
     return lease > last
         && !isUnknown(lease)
-        && !discarded.contains(lease)
+        && !isIn(discarded, lease)
         && unknown.size() + discarded.size() < MOST_UNKNOWN;
   }
 
@@ -178,21 +190,25 @@ final class Leases {
     int part = Math.max(1, (ObjectIds.LAST_LEASE - last) / RECOVERY_PARTS);
     int end = last + part + random.nextInt(part);
     unknown.subMap(last, false, end, true).clear();
-    discarded.headSet(end + 1).clear();
     unknown.put(last + 1, end);
     last = end;
   }
 
   private boolean isUnknown(int lease) {
-    var range = unknown.floorEntry(lease);
+    return isIn(unknown, lease);
+  }
+
+  private static boolean isIn(NavigableMap<Integer, Integer> ranges, int lease) {
+    var range = ranges.floorEntry(lease);
     return range != null && lease <= range.getValue();
   }
 
   void save(Snapshot.Writer out) {
     var fact = LeasesFact.newBuilder().setLast(last).addAllOpen(open);
     unknown.forEach((first, end) -> fact.addUnknown(first).addUnknown(end));
+    discarded.forEach((first, end) -> fact.addDiscarded(first).addDiscarded(end));
     narrowed.values().forEach(fact::addAllLastAttempts);
-    out.add(StoreFact.newBuilder().setLeases(fact.addAllDiscarded(discarded)));
+    out.add(StoreFact.newBuilder().setLeases(fact));
     save(adopted, LeasesFact.Builder::addAllAdopted, out);
     save(doubted, LeasesFact.Builder::addAllDoubted, out);
   }
@@ -217,7 +233,9 @@ final class Leases {
     for (int i = 0; i < fact.getUnknownCount(); i += 2) {
       unknown.put(fact.getUnknown(i), fact.getUnknown(i + 1));
     }
-    discarded.addAll(fact.getDiscardedList());
+    for (int i = 0; i < fact.getDiscardedCount(); i += 2) {
+      discarded.put(fact.getDiscarded(i), fact.getDiscarded(i + 1));
+    }
     while (in.at(StoreFact.KindCase.LEASES)) {
       LeasesFact more = in.next().getLeases();
       adopted.addAll(more.getAdoptedList());

@@ -96,7 +96,7 @@ final class TagCourier {
 
     private final TagWalk walk;
     private final CopyLabel label;
-    private final Era era = catalogue.holdings.eras.now(catalogue.clock.date);
+    private final Era era = catalogue.holdings.eras.now();
     private final Set<Sent> awaited = new HashSet<>();
     private long awaitedBytes;
 

@@ -92,6 +92,6 @@ final class TagReader {
         .filter(batch -> catalogue.holdings.eras.isForeign(batch.getEra()))
         .flatMap(batch -> batch.getTagsList().stream())
         .mapToLong(SealedTag::getObject)
-        .filter(id -> !catalogue.leases.isAdopted(id) && !catalogue.holdings.isCommitted(id));
+        .filter(id -> !catalogue.leases.isSettled(id) && !catalogue.holdings.isCommitted(id));
   }
 }
