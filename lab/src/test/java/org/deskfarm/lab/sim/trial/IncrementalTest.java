@@ -117,7 +117,8 @@ class IncrementalTest {
               + " input is large or slow to map, and the change touches none that is sampled.",
       failsWith = "stale bytes")
   void aChangeInOneOfManySlowSplitsIsNoticed() {
-    var scene = new Scene(1, 5);
+    // Only a chunk's first record is fickle, so one chunk gives one changed split in 400.
+    var scene = new Scene(1, new Office.Plan(5, 1, 4, 0), 1);
     run(scene, job(scene, Code.Kind.FICKLE).setMaps(400));
 
     long job = scene.submit(job(scene, Code.Kind.FICKLE).setMaps(400));
@@ -210,7 +211,7 @@ class IncrementalTest {
   private static void awaitEnd(Scene scene, long job, Consumer<ModelAttempt> meddler) {
     scene.office.await(
         "the job ends",
-        600_000,
+        300_000,
         () -> {
           scene.running().filter(attempt -> attempt.name.getCheck()).forEach(meddler);
           return scene.office.ledger.outcome(job) != null;
