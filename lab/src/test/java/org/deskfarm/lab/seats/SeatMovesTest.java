@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,12 +21,52 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeatMovesTest {
   @Test
   void twoSoundPcsOfThreeCarryOnWheneverTheThirdIsLostDuringAMove() {
+    loseTheThirdDuringAMove(Pc::crash);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "readdressed_seat_and_lost_disk_stop_office",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "Three desktops are left with no leader if one loses its disk just as another returns"
+              + " from a power cut at a new address.",
+      failsWith = "an answer from the two sound PCs")
+  void theyCarryOnAlsoIfTheMoverHadAPowerCut() {
+    loseTheThirdDuringAMove(
+        mover -> {
+          mover.cutPower();
+          // Like an image, such a log has no bookmark that vouches for it.
+          mover.disk = mover.disk.image();
+        });
+  }
+
+  @Test
+  @KnownBug(
+      slug = "moved_seat_folder_stops_office",
+      rank = Rank.OUTAGE,
+      summary =
+          "A seat whose folder is moved after a power cut, or to another PC or account, passes for"
+              + " a restored one. If a majority needs it, the office waits until every seat is on.",
+      failsWith = "an answer from the majority")
+  void aSeatThatWasMovedWithoutItsBookmarkVotes() {
+    var office = new Office(1, 3);
+    Pc moved = office.followers().getFirst();
+    office.followers().getLast().crash();
+    moved.cutPower();
+    moved.disk = moved.disk.fileCopy();
+    moved.start();
+
+    assertThat(office.client().await(false, 60_000)).as("an answer from the majority").isPresent();
+  }
+
+  private static void loseTheThirdDuringAMove(Consumer<Pc> stop) {
     for (int millis = 0; millis < 10; millis++) {
       var office = new Office(1, 3);
       office.client().change();
       Pc mover = office.followers().getFirst();
       Pc lost = office.followers().getLast();
-      mover.crash();
+      stop.accept(mover);
       mover.moveTo("elsewhere");
       mover.start();
       // The move may pass through two seats, which is the worst moment.
