@@ -48,7 +48,7 @@ final class Jigsaw {
   void add(Position position, Tag tag) {
     newest.merge(
         objectOf(tag),
-        new Dated(position, tag),
+        new Dated(position, withReadings(tag)),
         (one, other) -> AGE.compare(one.position, other.position) >= 0 ? one : other);
   }
 
@@ -102,6 +102,17 @@ final class Jigsaw {
     }
     whole.sort(Comparator.comparingLong(some -> -some.getFirst().getFiles(0).getCreatedMillis()));
     return new Solution(whole, incomplete, later.size());
+  }
+
+  private static Tag withReadings(Tag tag) {
+    Tag.Builder whole = tag.toBuilder();
+    for (int file = 1; file < tag.getFilesCount(); file++) {
+      if (tag.getFiles(file).getSameReading()) {
+        var reading = whole.getFiles(file - 1).getManifest().getReading();
+        whole.getFilesBuilder(file).clearSameReading().getManifestBuilder().setReading(reading);
+      }
+    }
+    return whole.build();
   }
 
   /** A file can do without its unpacked text. */

@@ -4,17 +4,18 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.TextOptions;
 
 /** Works out the tags of some files as they were at one moment, a few at a time. */
 final class TagWalk {
@@ -30,7 +31,7 @@ final class TagWalk {
 
   private final ObjectTable table;
   private final long edition;
-  private final MessageDigest sha256 = sha256();
+  private final MessageDigest sha256 = Digests.sha256();
   private final Deque<Named> files = new ArrayDeque<>();
 
   /** Files of one chunk come last, since any other may turn out to share their object. */
@@ -99,6 +100,7 @@ final class TagWalk {
 
   private Made beginning(List<Named> sharers) {
     var tag = Tag.newBuilder();
+    TextOptions reading = null;
     for (Named named : sharers) {
       PackedManifest packed = named.file.packed();
       Manifest.Builder manifest = packed.head().addChunks(packed.chunk(0));
@@ -106,8 +108,15 @@ final class TagWalk {
       if (text != null) {
         manifest.setUnpacked(text.head());
       }
+      // Thousands of small files can share an object, and options with many columns.
+      boolean sameReading = manifest.hasReading() && manifest.getReading().equals(reading);
+      reading = manifest.hasReading() ? manifest.getReading() : null;
+      if (sameReading) {
+        manifest.clearReading();
+      }
       tag.addFiles(
           TaggedFile.newBuilder()
+              .setSameReading(sameReading)
               .setPath(Paths.join(named.folder.path, named.name))
               .setOwner(named.file.owner)
               .setCreatedMillis(named.file.createdMillis)
@@ -155,13 +164,5 @@ final class TagWalk {
     Inode.Origin origin = folder.origin;
     boolean output = origin != null ? !origin.altered() : Outputs.isKnownByObjects(folder, table);
     return output ? folder.files().mapToLong(file -> file.packed().size()).sum() : 0;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }
