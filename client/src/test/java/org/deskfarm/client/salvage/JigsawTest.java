@@ -11,6 +11,8 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class JigsawTest {
@@ -54,6 +56,21 @@ class JigsawTest {
     assertThat(files(jigsaw.solve(_ -> true)))
         .extracting(TaggedFile::getOutputBytes)
         .containsExactly(0L, 0L);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "late_parts_of_output_never_come_back",
+      rank = Rank.LOST_DATA,
+      summary =
+          "After the catalogue is lost, the parts of an output that late PCs bring never come back,"
+              + " if a file was added to it while they were off.",
+      failsWith = "the part that came late")
+  void theRestOfAnAlteredOutputComesOutOnceTheOtherPartsHaveNames() {
+    add(1, file("/out/part-0", 100, 1).setOutputBytes(20));
+    add(2, file("/out/part-1", 200, 1));
+
+    assertThat(files(jigsaw.solve(id -> id == 100))).as("the part that came late").hasSize(1);
   }
 
   @Test

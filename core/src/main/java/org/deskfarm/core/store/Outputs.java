@@ -5,7 +5,6 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
@@ -109,12 +108,15 @@ final class Outputs {
 
   /** How an output is known that names no job, since it was salvaged or 0.1.0 wrote it. */
   static boolean isKnownByObjects(Inode folder, ObjectTable table) {
-    Collection<Inode> files = folder.children().values();
+    // One pass, which the first file that was put ends: a recovery asks this for each file.
     return folder.children().containsKey(MARKER)
-        && files.stream().noneMatch(node -> node.isFolder() || node.isKeptState())
-        && files.stream()
-            .map(Inode::packed)
-            .allMatch(file -> file.chunkCount() == 0 || table.kind(file.object(0)) == Kind.OUTPUT);
+        && folder.children().values().stream().allMatch(node -> mayBePart(node, table));
+  }
+
+  private static boolean mayBePart(Inode node, ObjectTable table) {
+    return !node.isFolder()
+        && !node.isKeptState()
+        && (node.packed().chunkCount() == 0 || table.kind(node.packed().object(0)) == Kind.OUTPUT);
   }
 
   long writerOf(String path) {

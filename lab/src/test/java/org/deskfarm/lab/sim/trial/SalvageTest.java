@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.OpenFiles;
@@ -188,6 +189,119 @@ class SalvageTest {
     Rescuer admin = recover(office, List.of());
 
     assertThat(chunks(admin, "/recovered/put")).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "gathered_outputs_never_come_back",
+      rank = Rank.LOST_DATA,
+      summary =
+          "After the catalogue is lost, a folder into which two jobs' parts and a `_SUCCESS` were"
+              + " moved never comes back.",
+      failsWith = "the gathered parts")
+  void partsOfTwoJobsComeBackFromOneFolder() {
+    var scene = new Scene(1, PCS);
+    scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
+    scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
+    scene.office.history.letFork();
+    move(scene.user, "/output0/part-00000", "/week/monday");
+    move(scene.user, "/output1/part-00000", "/week/tuesday");
+    move(scene.user, "/output1/_SUCCESS", "/week/_SUCCESS");
+    scene.office.runFor(CALM_MILLIS);
+
+    Rescuer admin = loseCatalogue(scene.office, List.of());
+
+    assertThat(chunks(admin, "/recovered/week/monday")).as("the gathered parts").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovered_output_is_partial",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "After the catalogue is lost, a folder that was put, or an output to which a file was"
+              + " added, can come back without some files, and is not named as incomplete.",
+      failsWith = "all of it or none")
+  void anAlteredOutputComesBackWholeOrNotAtAll() {
+    var scene = new Scene(1, PCS);
+    List<Long> output = output(scene, "/output0");
+    put(scene, "/output0/_NOTE", 1);
+    scene.office.runFor(CALM_MILLIS);
+
+    Rescuer admin = loseCatalogue(scene.office, scene.office.contents.holders(output.getLast()));
+
+    List<Long> back = chunks(admin, "/recovered/output0");
+    assertThat(back.isEmpty() || back.containsAll(output)).as("all of it or none").isTrue();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovered_folder_changes_owner",
+      rank = Rank.SECURITY,
+      summary =
+          "After the catalogue is lost, a folder comes back as the property of whoever owns its"
+              + " newest file.",
+      failsWith = "a put by the folder's owner")
+  void aFolderComesBackToItsOwner() {
+    var scene = new Scene(1, PCS);
+    var ann = new User(scene.office, new Identity(Identity.Role.USER, "ann"));
+    ann.<Reply>await("it is put", done -> ann.put("/claims/may", 1, done));
+    put(scene, "/june", 1);
+    move(scene.user, "/june", "/claims/june");
+    scene.office.runFor(CALM_MILLIS);
+
+    loseCatalogue(scene.office, List.of());
+
+    var again = new User(scene.office, new Identity(Identity.Role.USER, "ann"));
+    Reply reply = again.await("it is put", done -> again.put("/recovered/claims/july", 1, done));
+    assertThat(reply.getRefusal().getMessage()).as("a put by the folder's owner").isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "purged_file_returns_after_recovery",
+      rank = Rank.SECURITY,
+      summary =
+          "A file that a lost history had renamed, and that is purged after the recovery while a"
+              + " holder is off, stays on that holder, and the next `admin recover` brings it"
+              + " back.",
+      failsWith = "holders of the purged file")
+  void aPurgeAfterARecoveryReachesAnAbsentHolder() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/secret", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    Pc restored = office.leader();
+    VirtualSeatDisk backup = restored.seatDisk.image();
+    put(scene, "/other", 1);
+    move(scene.user, "/secret", "/renamed");
+    office.runFor(CALM_MILLIS);
+    List<Pc> absent =
+        office.contents.holders(chunk).stream()
+            .filter(pc -> !pc.equals(restored))
+            .limit(1)
+            .toList();
+    wipeSeats(office);
+    restored.seatDisk = backup;
+    Rescuer admin = recover(office, absent);
+
+    remove(admin.user, "/secret", true);
+    absent.forEach(Pc::start);
+    office.runFor(2 * CALM_MILLIS);
+
+    assertThat(office.contents.holders(chunk)).as("holders of the purged file").isEmpty();
+  }
+
+  private static List<Long> output(Scene scene, String name) {
+    scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 8)));
+    scene.office.runFor(CALM_MILLIS);
+    List<Long> chunks = scene.office.ledger.names.chunks(name);
+    scene.office.history.letFork();
+    return chunks;
+  }
+
+  private static void move(User user, String from, String to) {
+    change(user, StoreRequest.newBuilder().setMove(Move.newBuilder().setFrom(from).setTo(to)));
   }
 
   private static List<Long> put(Scene scene, String name, int chunks) {
