@@ -33,3 +33,8 @@ A model that wrote none of the changes read each changed test. These stay looser
 - Dates of digits alone, and amounts such as `12-`, need an option in `SameRowsTest` and `HeadersTest`. Reading them unaided was a guess that gave wrong answers.
 - `LandlockTest` wants Python's locks to work only where the peer's account may make user namespaces.
 - `SeatsLostIT` finds its file below `/recovered`, not under its old name. [Tags](tags.md) says why.
+
+## A test that failed by chance
+
+`GatheringTest` made a range's file by hand, and waited for the gathering to delete it. If the range was released before the gathering's thread had once planned for it, the gathering knew of no such file, and the test timed out.
+A real file is written only by a read that was planned. The test now waits for one round of planning before it makes the file. Its assertions and its time limit are unchanged.

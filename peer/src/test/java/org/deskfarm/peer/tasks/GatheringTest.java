@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Band;
@@ -33,8 +34,10 @@ class GatheringTest {
 
   @Test
   void aRangesFileGoesOnceItIsNeitherOrderedNorBeingReduced() throws Exception {
+    var questions = new Semaphore(0);
     Requests noMaps =
         _ -> {
+          questions.release();
           Thread.sleep(10);
           Reply.Builder reply = Reply.newBuilder();
           reply.getJobBuilder().getMapOutputsBuilder().setComplete(true);
@@ -55,6 +58,9 @@ class GatheringTest {
       gathering.order(List.of(0));
       for (int range = 0; range < 3; range++) {
         gathering.await(range, range, _ -> {});
+        // A range has a file only once reads were planned for it, as they are after each answer.
+        questions.drainPermits();
+        questions.acquire(2);
         Files.createFile(folder.resolve(Integer.toString(range)));
       }
 
