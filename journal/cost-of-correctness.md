@@ -24,6 +24,20 @@ Times are seconds, in the order of the runs. A warm time is the median of three 
 | A job after the storm | 2.58, 3.05, 3.32 | 2.63, 3.02, 2.84 |
 
 - A put takes 5 to 10% longer.
-- **The first warm jobs took about twice as long in three runs of six, and the cause is not known.** Their CPU time was usual. Their maps spent 164 and 320 s storing, against 47 to 72.
-  The jobs that followed were as quick as the old build's. The old build was as slow once in six, but its host was busy then. A guess, not tested: the disk is still writing what the put left.
+- The first warm jobs took about twice as long in three runs of six. Their CPU time was usual, and their maps spent 164 and 320 s storing, against 47 to 72. See below.
 - The bed sizes a storm by the calm jobs, so those two runs got a shorter one. Only the first storm can be compared with the old build's.
+
+## The slow first jobs are the machine's disk
+
+Each run put 8 GB, synced, and ran eight jobs, reading `/proc/diskstats` around each.
+
+| | 984e075f | a985d333 |
+|---|---|---|
+| First job | **12.08, 13.87, 12.22** | 4.20, 4.56, **11.61** |
+| Second job | 3.53, 3.94, 3.26 | 2.62, 2.72, **6.79** |
+| Median of the other six | 2.51, 2.91, 2.84 | 2.69, 2.92, 2.93 |
+| Put | 11.1, 8.1, 8.7 | 8.7, 9.1, 9.2 |
+
+Both builds have slow jobs, and this time the old one had more. In a slow first job the virtual disk took about 440 MB for each second that it was busy, against 1,200 to 1,700 in the others,
+and it was sent no more flushes. Why the disk is slow at times can't be seen from inside the machine.
+The first guess was that it was still writing what the put had left. That is wrong as far as this machine's own cache goes, which had been synced.
