@@ -8,19 +8,30 @@
 
 **Why no fix is complete.** Take a run that leaves some split unmapped, and two mappers: one pure, and one that differs only on that split, and only tonight.
 Both have the same code and shipped files as last night, and give the same results in every task that runs. So the system does the same for both, and for one of
-them that is wrong. Only mapping every split tells them apart, and that is a full run.
+them that is wrong. Only mapping every split tells them apart, and that is a full run, which the feature promises not to make. Watching the first night's maps doesn't help:
+`if today() - claim.date > 30` reads the clock, as every interpreter does.
 
 | Other way | Why not |
 |---|---|
-| Record what a map reads, and compare that | The clock is read without a system call. Files and libraries differ between PCs, a server's answer can't be compared without asking again, and Windows has no confinement to build on |
-| Deny maps the clock and outside files | Interpreters need both to start |
+| Record what every map opens, with seccomp's notifications | An `open` that waits for the watcher can fail with EINTR, which changes what a sound script does. A watcher inside the worker can deadlock with its safepoints. Read from the manual pages, not tried |
+| Make every map hermetic | `awk`'s `getline` takes a denied file for an empty one, so the first run itself would differ from a full one |
+| Deny maps the clock, or shift it | It is read without a system call, interpreters need it, and a time namespace doesn't move the date |
+| Refuse Java jobs whose bytecode reads the clock | The reducer and any logging library may, and promise nothing |
 | Check the splits in turn | At 60 TB a round takes about ten years. Fresh draws do nearly as well |
 | Check all whenever the office could do so in a few seconds | In a large office that is terabytes, and nothing is left of the feature |
 
 **Narrowed.** The sample is now 32 MB however many splits that takes, up to 1,024. Splits beyond the usual number wait until one has been compared, and are left out if
 they can't start within 30 s, so slow maps are sampled as before. A small input with a quick map is thus checked whole. [A check that compares nothing](unchecked_kept_runs_count_as_checked.md) no longer passes.
 
-**Test.** `OrdinaryScriptsIT.aChangeOutsideThatTouchesOneSplitIsNotMissed` and `IncrementalTest.everySplitOfASmallInputIsChecked`. What is left is shown by
+**Narrowed again.** The argument says nothing of the usual case, a map that loads its table as it starts. Any split shows that, whichever rows have changed. So the check now runs under a second
+Landlock layer that allows only the task's files and installed software, and no TCP. If it fails there and passes without the layer, nothing is reused. The check's records are never output, so a
+wrong guess about what is software costs only time. The first try broke `$TMPDIR`, whose short name leads through the worker's `/proc`, and a hermetic script now gets the long one.
+
+**Left:** the clock; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for servers).
+
+**Test.** `OrdinaryScriptsIT.aMapThatNeedsAnOutsideTableReusesNothing`, `IncrementalTest.aMapThatNeedsSomethingOutsideReusesNothingThoughItsSampleIsAlike`, the hermetic tests of `ScriptFoldersTest` and `IsolationTest`,
+`OrdinaryScriptsIT.aChangeOutsideThatTouchesOneSplitIsNotMissed` and `IncrementalTest.everySplitOfASmallInputIsChecked`. What is left is shown by
 `IncrementalTest.aChangeInOneOfManySlowSplitsIsNoticed`, which is expected to fail.
 
-**Cost.** An incremental job of many small splits may take up to 30 s and one map longer. Splits of 2 MB or more are drawn as before.
+**Cost.** An incremental job of many small splits may take up to 30 s and one map longer. Splits of 2 MB or more are drawn as before. A pure map is run in full every night if its software lies in an unusual place that is not on `PATH`,
+if it talks to itself over TCP, or if it reads back what it wrote outside `$TMPDIR`. The report says what was denied.

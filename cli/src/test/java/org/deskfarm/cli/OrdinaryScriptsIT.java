@@ -71,6 +71,25 @@ final class OrdinaryScriptsIT extends OnOneFarm {
     assertThat(farm.lines("/rated")).map(String::strip).containsExactly("new");
   }
 
+  @Test
+  void aMapThatNeedsAnOutsideTableReusesNothing() throws Exception {
+    write("table", "usual 1\n");
+    farm.ok("put", write("kinds", "usual\n"), "/kinds");
+    Object[] night = {
+      "stream",
+      "--mapper=join - " + folder.resolve("table"),
+      "--reducer=cat",
+      "--input=/kinds",
+      "--output=/joined",
+      "--replace",
+      "--incremental=/joined.state",
+      "--json"
+    };
+    farm.ok(night);
+
+    assertThat(farm.ok(night).out()).contains("outside the job", "table: Permission denied");
+  }
+
   private static Deskfarm.Result mapOneLine(String name, String files, String mapper)
       throws Exception {
     farm.ok("put", write(name + ".in", "a\n"), "/" + name);

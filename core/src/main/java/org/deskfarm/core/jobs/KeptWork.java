@@ -283,7 +283,12 @@ final class KeptWork {
   boolean judge(PurityVerdict verdict) {
     image.setChecked(true);
     if (!verdict.getDifferingFile().isEmpty() && !image.getImpure()) {
-      note(verdict.getDifferingFile() + " gave other records when it was mapped again");
+      note(
+          verdict.getHermeticFailure().isEmpty()
+              ? verdict.getDifferingFile() + " gave other records when it was mapped again"
+              : "the map needs a file or server outside the job, which may have changed, so ship"
+                  + " that with --files. Without it: "
+                  + verdict.getHermeticFailure());
     }
     return verdict.getDifferingFile().isEmpty();
   }

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a few of an incremental job's kept splits mapped again, and compares their hashes with the
  * kept ones. That catches a map which has changed for much of the input, and can miss one that has
- * changed for little of it. There is no verdict until a split has been compared. A new leader draws
- * its own splits.
+ * changed for little of it, unless it {@link TaskResult#getHermeticFailure needs} an outside file
+ * or server. There is no verdict until a split has been compared. A new leader draws its own
+ * splits.
  */
 final class PurityCheck {
   private static final int LEAST_SPLITS = 2;
@@ -65,6 +66,7 @@ final class PurityCheck {
   private long drawnAt = Long.MIN_VALUE / 2;
   private long backupAt = Long.MAX_VALUE;
   private String differing = "";
+  private String hermeticFailure = "";
   private boolean compared;
 
   PurityCheck(Job job, SchedulerContext context, SplitIndex index) {
@@ -120,7 +122,10 @@ final class PurityCheck {
     TaskResult result = done.getResult();
     if (result.hasOutput()) {
       List<Long> hashes = result.getOutput().getSplitHashesList();
-      if (hashes.size() != 1 || !job.kept.emitsAsBefore(split, hashes.getFirst())) {
+      if (!result.getHermeticFailure().isEmpty()) {
+        differing = job.splits.path(split);
+        hermeticFailure = result.getHermeticFailure();
+      } else if (hashes.size() != 1 || !job.kept.emitsAsBefore(split, hashes.getFirst())) {
         differing = job.splits.path(split);
       }
       compared = true;
@@ -161,7 +166,10 @@ final class PurityCheck {
       backupAt = now + Math.max(now - drawnAt, FIRST_BACKUP_MILLIS);
     }
     return (compared && open.isEmpty()) || !differing.isEmpty()
-        ? PurityVerdict.newBuilder().setDifferingFile(differing).build()
+        ? PurityVerdict.newBuilder()
+            .setDifferingFile(differing)
+            .setHermeticFailure(hermeticFailure)
+            .build()
         : null;
   }
 

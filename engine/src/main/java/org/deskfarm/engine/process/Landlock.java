@@ -39,14 +39,17 @@ final class Landlock {
   private static final long WRITE_FILE = 1 << 1;
   private static final long READ_FILE = 1 << 2;
   private static final long READ_FOLDER = 1 << 3;
+  private static final long MOVE = 1 << 13;
   private static final long TRUNCATE = 1 << 14;
   private static final long FILE_RIGHTS = EXECUTE | WRITE_FILE | READ_FILE | TRUNCATE;
   private static final long ALL_RIGHTS = (TRUNCATE << 1) - 1;
+  private static final long CONNECT_TCP = 1 << 1;
   private static final long SCOPE_SIGNAL = 1 << 1;
 
   /** Linux 6.2. Earlier versions let any file of the account be truncated. */
   private static final int LEAST_VERSION = 3;
 
+  private static final int VERSION_WITH_NETWORK = 4;
   private static final int VERSION_WITH_SCOPES = 6;
 
   private static final Path ROOT = Path.of("/");
@@ -62,11 +65,10 @@ final class Landlock {
 
   private final Set<Path> above = new HashSet<>();
 
-  private Landlock(Arena arena) {
+  private Landlock(Arena arena, long fileRights, long networkRights, long scopes) {
     this.arena = arena;
-    long scopes = version() >= VERSION_WITH_SCOPES ? SCOPE_SIGNAL : 0;
     // An older kernel accepts this longer structure as long as its tail is zero.
-    MemorySegment handled = arena.allocateFrom(JAVA_LONG, ALL_RIGHTS, 0, scopes);
+    MemorySegment handled = arena.allocateFrom(JAVA_LONG, fileRights, networkRights, scopes);
     ruleset = call(SYSCALL, CREATE_RULESET, handled.address(), handled.byteSize());
   }
 
@@ -88,7 +90,19 @@ final class Landlock {
   static void bindThisThread(Platform.Enclosure enclosure, List<Path> readOnly, boolean ownMemory)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      new Landlock(arena).bind(enclosure, readOnly, ownMemory);
+      long scopes = version() >= VERSION_WITH_SCOPES ? SCOPE_SIGNAL : 0;
+      new Landlock(arena, ALL_RIGHTS, 0, scopes).bind(enclosure, readOnly, ownMemory);
+    }
+  }
+
+  /** From Linux 6.7 on, it makes no TCP connection either. */
+  static void readOnlyFrom(List<Path> places) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long network = version() >= VERSION_WITH_NETWORK ? CONNECT_TCP : 0;
+      // Moving a file to another folder is denied wherever it isn't allowed.
+      var rules = new Landlock(arena, READ_FILE | MOVE, network, 0);
+      places.forEach(place -> rules.allow(place, READ_FILE | MOVE));
+      rules.enforce();
     }
   }
 
@@ -122,6 +136,10 @@ final class Landlock {
     allow(ROOT, READ_FOLDER);
     allowAround(ROOT, READ_FILE | EXECUTE);
     DEVICES.forEach(folder -> allowAround(folder, FILE_RIGHTS));
+    enforce();
+  }
+
+  private void enforce() throws IOException {
     if (call(PRCTL, PR_SET_NO_NEW_PRIVS, 1) < 0 || call(SYSCALL, RESTRICT_SELF, ruleset) < 0) {
       throw new IOException("the kernel refused to confine it");
     }

@@ -37,6 +37,13 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public void makeThreadHermetic(List<Path> readable) throws IOException {
+    if (Landlock.isAvailable()) {
+      Landlock.readOnlyFrom(readable);
+    }
+  }
+
+  @Override
   public void hideMemory() {
     CLibrary.call(CLibrary.PRCTL, PR_SET_DUMPABLE, 0);
   }

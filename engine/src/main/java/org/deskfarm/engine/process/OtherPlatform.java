@@ -16,6 +16,9 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public void makeThreadHermetic(List<Path> readable) {}
+
+  @Override
   public void hideMemory() {}
 
   @Override

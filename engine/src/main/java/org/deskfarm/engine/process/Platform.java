@@ -32,6 +32,12 @@ public interface Platform {
   /** Empty if this system can't keep a process out of a folder of its own account. */
   Optional<Launcher> confining(Enclosure enclosure);
 
+  /**
+   * For good, this thread and all that it starts read files only in these places, and make no TCP
+   * connection. Does nothing on a system that can't see to that.
+   */
+  void makeThreadHermetic(List<Path> readable) throws IOException;
+
   /** Closes the memory of this process to others of its account, and keeps it out of core dumps. */
   void hideMemory();
 

@@ -9,6 +9,7 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Alias;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
@@ -17,6 +18,7 @@ import org.deskfarm.engine.process.ShortNames;
 import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.Workload;
 
 /**
  * Runs one task's commands, each as a filter from lines to lines. What Hadoop gives to a task, each
@@ -36,20 +38,21 @@ final class Scripts {
   private final LogTail log;
   private final Path shipped;
   private final Path scratch;
+  private final boolean hermetic;
 
   Scripts(
-      Task task,
+      Workload workload,
       StreamingSettings settings,
       Path shipped,
-      Path scratch,
       TaskContext context,
       LogTail log) {
-    this.task = task;
+    task = workload.getTask();
+    hermetic = workload.getHermetic();
     this.settings = settings;
     this.context = context;
     this.log = log;
     this.shipped = shipped;
-    this.scratch = scratch.toAbsolutePath().normalize();
+    scratch = Path.of(workload.getScratch()).toAbsolutePath().normalize();
   }
 
   /**
@@ -75,7 +78,9 @@ final class Scripts {
       return input.lines();
     }
     Path folder = ShortNames.newFolder(scratch, "");
-    try (Alias alias = Platform.CURRENT.shortName(folder)) {
+    // A short name leads through this process, which is closed to a hermetic one.
+    try (Alias alias =
+        hermetic ? new Alias(folder, () -> {}) : Platform.CURRENT.shortName(folder)) {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
       Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));
       try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
@@ -138,9 +143,11 @@ final class Scripts {
     return builder.command(new Executables(workingFolder, path).resolve(command));
   }
 
-  private static ProcessFamily start(String subject, ProcessBuilder builder) {
+  private ProcessFamily start(String subject, ProcessBuilder builder) {
     try {
-      return new ProcessFamily(builder);
+      return hermetic
+          ? Hermetic.start(builder, List.of(shipped, scratch))
+          : new ProcessFamily(builder);
     } catch (IOException e) {
       throw new TaskException(Blame.HOST, subject + " could not be started: " + e.getMessage(), e);
     }

@@ -68,7 +68,7 @@ public final class StreamingTasks {
     this.shipped = shipped;
     readers = new Readers(task.getProgram().getRecords(), task.getProgram().getText());
     shuffled = new ShuffledLines(settings);
-    scripts = new Scripts(task, settings, shipped, Path.of(workload.getScratch()), context, log);
+    scripts = new Scripts(workload, settings, shipped, context, log);
   }
 
   TaskOutput.Builder mapIntoShuffle(List<Portion> input) throws IOException {

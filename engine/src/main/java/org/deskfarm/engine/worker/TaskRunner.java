@@ -3,11 +3,14 @@ package org.deskfarm.engine.worker;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
+import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.stream.StreamingTasks;
@@ -17,10 +20,12 @@ import org.deskfarm.format.wire.Workload;
 
 /** Finds a task's code, and runs it as Java or as scripts. Serves one {@link Tenant}. */
 final class TaskRunner {
+  private final Path folder;
   private final UnpackedCode code;
   private final Isolator isolator;
 
   TaskRunner(Path folder) {
+    this.folder = folder;
     code = new UnpackedCode(folder);
     isolator = new Isolator(TaskJvm.workingFolder(folder));
   }
@@ -45,6 +50,12 @@ final class TaskRunner {
     if (!workload.getTask().getProgram().getJava().getSelfContained()) {
       // It can start programs. They mustn't signal the peer, and are ended here if that is killed.
       Platform.CURRENT.leaveProcessGroup();
+    }
+    if (workload.getHermetic() && Tenant.needsOwnWorker(workload.getTask())) {
+      // No later task is bound: this thread ends, and one that it leaves behind ends the worker.
+      List<Path> own = new ArrayList<>(List.of(folder, Path.of(workload.getScratch())));
+      workload.getExtentsList().forEach(extent -> own.add(Path.of(extent.getFile())));
+      Hermetic.enter(own);
     }
     return workload.getTask().getProgram().hasJava()
         ? isolator.run(

@@ -68,6 +68,9 @@ class IsolationTest {
             return found;
           }
         }
+        public static class Reading extends Probe {
+          Object probe() throws Exception { return Files.readString(Path.of(parameter("p"))); }
+        }
         public static class Reflective extends Probe {
           Object probe() throws Exception {
             var set = System.class.getMethod("setProperty", String.class, String.class);
@@ -205,6 +208,18 @@ class IsolationTest {
   }
 
   @Test
+  void aHermeticTaskReadsOnlyItsOwnFilesAndTheNextTaskAny(@TempDir Path outside) throws Exception {
+    ScriptFoldersTest.assumeHermetic();
+    shipment.add("own.txt", "3".getBytes(UTF_8));
+    String rates = Files.writeString(outside.resolve("rates"), "4").toString();
+
+    assertThat(output(runHermetic("Reading", "own.txt"))).isEqualTo("3");
+    assertThat(output(run("Reading", rates))).isEqualTo("4");
+    assertThat(starts).hasValue(1);
+    assertThat(runHermetic("Reading", rates).getFailure().getMessage()).contains("Denied", rates);
+  }
+
+  @Test
   void classesWhoseArraysAreUnchangedAreKept() throws Exception {
     assertThat(output(run("Table", ""))).startsWith("4 ").isEqualTo(output(run("Table", "")));
   }
@@ -250,6 +265,11 @@ class IsolationTest {
 
   private TaskResult run(String job, String parameter) throws Exception {
     return workers.run(task(inspect(job), parameter), (_, _) -> {});
+  }
+
+  private TaskResult runHermetic(String job, String parameter) throws Exception {
+    Workload.Builder workload = task(inspect(job), parameter).toBuilder();
+    return workers.run(workload.setHermetic(true).build(), (_, _) -> {});
   }
 
   private String output(TaskResult result) throws IOException {

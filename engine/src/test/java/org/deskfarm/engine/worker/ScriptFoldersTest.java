@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -120,6 +123,58 @@ class ScriptFoldersTest {
     try (Stream<Path> files = Files.find(scratch, 2, (_, file) -> file.isRegularFile())) {
       assertThat(files.map(Path::getParent)).hasSize(2).doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void aHermeticScriptReadsNoOutsideFileAndTheNextScriptDoes() throws Exception {
+    assumeHermetic();
+    String read = "cat " + Files.writeString(folder.resolve("rates"), "4");
+
+    assertThat(run(hermetic(read)).getLog()).contains("rates: Permission denied");
+    assertThat(output(run(script(read)))).isEqualTo("4");
+  }
+
+  @Test
+  void aHermeticScriptHasItsOwnFilesAndInstalledSoftware() throws Exception {
+    shipment.add("big.db", database(17 << 20));
+    Path installed = folder.resolve("tools");
+    Files.writeString(Files.createDirectories(installed.resolve("lib")).resolve("eight"), "8");
+    String rename = "python3 -c 'import os, sys; os.rename(*sys.argv[1:])'";
+    Workload.Builder workload =
+        hermetic(
+            "%s cp %s/lib/eight a && %s a $TMPDIR/b && cat $TMPDIR/b"
+                .formatted(select("big.db", "ro"), installed, rename))
+            .toBuilder();
+    workload
+        .getTaskBuilder()
+        .getProgramBuilder()
+        .getStreamingBuilder()
+        .putEnvironment("PATH", installed.resolve("bin") + ":" + System.getenv("PATH"));
+
+    assertThat(output(run(workload.build()))).isEqualToIgnoringWhitespace("7 8");
+  }
+
+  @Test
+  void aHermeticScriptReachesNoServer() throws Exception {
+    assumeTrue(Version.parse(System.getProperty("os.version")).compareTo(Version.parse("6.7")) > 0);
+    assumeHermetic();
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String ask =
+          "python3 -c 'import socket; socket.create_connection((\"127.0.0.1\", %d)); print(1)'"
+              .formatted(server.getLocalPort());
+
+      assertThat(run(hermetic(ask)).getLog()).contains("Permission denied");
+      assertThat(output(run(script(ask)))).isEqualTo("1");
+    }
+  }
+
+  static void assumeHermetic() {
+    var anything = new Platform.Enclosure(Path.of("/none"), List.of(), List.of());
+    assumeTrue(Platform.CURRENT.confining(anything).isPresent());
+  }
+
+  private Workload hermetic(String script) throws IOException {
+    return script(script).toBuilder().setHermetic(true).build();
   }
 
   private void shipFolder(String file, byte[] content) throws IOException {

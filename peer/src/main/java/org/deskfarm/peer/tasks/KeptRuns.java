@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.Extent;
@@ -18,6 +19,7 @@ import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -30,6 +32,9 @@ final class KeptRuns {
   interface Worker {
     TaskResult run(Workload step) throws InterruptedException;
   }
+
+  private static final Set<Blame> NO_SIGN_OF_NEED = Set.of(Blame.NOBODY, Blame.CORRUPTION);
+  private static final int MOST_DESCRIBED = 300;
 
   private KeptRuns() {}
 
@@ -60,10 +65,46 @@ final class KeptRuns {
     if (workload.getTask().getReduce().hasFold()) {
       return foldAndReduce(workload, worker);
     }
-    TaskResult result = worker.run(workload);
-    return name.getCheck() && result.hasOutput()
-        ? result.toBuilder().setOutput(result.getOutput().toBuilder().clearRuns()).build()
-        : result;
+    return name.getCheck() ? check(workload, worker) : worker.run(workload);
+  }
+
+  /**
+   * A map that needs something from outside its job may have changed for any split, however alike
+   * this one's records are. A second run tells that from a map, or a PC, that fails anyway.
+   */
+  private static TaskResult check(Workload workload, Worker worker)
+      throws IOException, InterruptedException {
+    TaskResult hermetic = worker.run(workload.toBuilder().setHermetic(true).build());
+    TaskResult.Builder result = hermetic.toBuilder();
+    if (hermetic.hasFailure() && !NO_SIGN_OF_NEED.contains(hermetic.getFailure().getBlame())) {
+      Folders.empty(Path.of(workload.getScratch()));
+      result = worker.run(withUpperIds(workload.toBuilder()).build()).toBuilder();
+      if (result.hasOutput()) {
+        result.setHermeticFailure(describe(hermetic));
+      }
+    }
+    if (result.hasOutput()) {
+      result.getOutputBuilder().clearRuns();
+    }
+    return result.build();
+  }
+
+  /** A script names the file that it was denied on its standard error. */
+  private static String describe(TaskResult failed) {
+    String words =
+        failed
+            .getLog()
+            .lines()
+            .filter(line -> line.contains("ermission denied"))
+            .reduce((_, later) -> later)
+            .orElse(failed.getFailure().getMessage());
+    return words.substring(0, Math.min(words.length(), MOST_DESCRIBED)).strip();
+  }
+
+  /** Its objects take the upper half of the attempt's ids. */
+  private static Workload.Builder withUpperIds(Workload.Builder step) {
+    step.getTaskBuilder().setAttempt(step.getTask().getAttempt() + ObjectIds.PER_ATTEMPT / 2);
+    return step;
   }
 
   /**
@@ -80,11 +121,8 @@ final class KeptRuns {
     for (Extent extent : workload.getExtentsList()) {
       (apart.contains(extent.getDigest()) ? reduce : fold).addExtents(extent);
     }
-    // Its objects take the upper half of the attempt's ids.
-    Task.Builder task = fold.getTaskBuilder();
-    task.setAttempt(task.getAttempt() + ObjectIds.PER_ATTEMPT / 2)
-        .getReduceBuilder()
-        .setFolding(true);
+    Task.Builder task = withUpperIds(fold).getTaskBuilder();
+    task.getReduceBuilder().setFolding(true);
     workload
         .getTask()
         .getProgram()

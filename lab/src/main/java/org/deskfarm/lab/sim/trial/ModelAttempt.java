@@ -37,6 +37,9 @@ final class ModelAttempt {
 
   boolean lacksInterpreter;
 
+  /** How the attempt failed while it was hermetic, if it did. */
+  String hermeticFailure = "";
+
   private final ModelWork work;
   private final Office office;
   private final VirtualLoop loop;
@@ -159,7 +162,7 @@ final class ModelAttempt {
           task.hasReduce()
               ? engine.reduce(name.getRange() - order.getBand().getFirstRange(), pieces)
               : engine.map(name.getCheck());
-      done.getResultBuilder().setOutput(output);
+      done.getResultBuilder().setOutput(output).setHermeticFailure(hermeticFailure);
       stage = Stage.STORING;
       ticket.computed();
       store(OutputPlace.of(order, output, pc.info.getContact().getFloor()));

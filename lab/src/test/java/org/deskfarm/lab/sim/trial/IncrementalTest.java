@@ -108,13 +108,26 @@ class IncrementalTest {
     assertThat(checked).hasSizeGreaterThan(80).hasSize(state(scene).getSplitHashesCount());
   }
 
+  @EverySeed
+  void aMapThatNeedsSomethingOutsideReusesNothingThoughItsSampleIsAlike(long seed) {
+    var scene = new Scene(seed, 5);
+    run(scene, job(scene, Code.Kind.NAMED));
+
+    long job = scene.submit(job(scene, Code.Kind.NAMED));
+    awaitEnd(scene, job, check -> check.hermeticFailure = "/srv/rates: Permission denied");
+
+    assertThat(reused(scene.status(job))).isZero();
+    assertThat(scene.status(job).getReuseNote()).contains("--files", "/srv/rates");
+  }
+
   @Test
   @KnownBug(
       slug = "impure_map_missed_by_sample",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "Under `--incremental`, a map that reads an outside table commits stale lines if the"
-              + " input is large or slow to map, and the change touches none that is sampled.",
+          "Under `--incremental`, a map that reads the clock, or an outside table that its sampled"
+              + " splits can do without, commits stale lines if the change touches none of those"
+              + " splits.",
       failsWith = "stale bytes")
   void aChangeInOneOfManySlowSplitsIsNoticed() {
     // Only a chunk's first record is fickle, so one chunk gives one changed split in 400.
