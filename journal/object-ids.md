@@ -21,4 +21,3 @@ is logged as foreign: never opened, and never collected.
 ## Still open
 
 - After a restore that nobody notices, forgotten objects on PCs that were absent until their lease came again are collected.
-- A reader doesn't try another holder when a copy passes its checksums but not its seal. Only an id that an earlier release repeated, or tampering, gives such a copy.

@@ -1,13 +1,21 @@
 package org.deskfarm.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toList;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.client.get.TableDownload;
@@ -113,8 +121,20 @@ public final class Store {
     CopyCheck check =
         wholeStore ? transfers.checkPeers(presentPeers()) : transfers.checkCopies(paths.keySet());
     FsckReport.Builder report = names.fsck(remote, check.unreached()).toBuilder();
-    long damaged = check.damaged().stream().map(DamagedCopy::object).distinct().count();
-    report.setCorrupt(Math.max(report.getCorrupt(), damaged));
+    Set<Long> damaged =
+        check.damaged().stream().map(DamagedCopy::object).collect(toCollection(HashSet::new));
+    Map<String, List<Long>> differing =
+        check.differing().stream()
+            .filter(paths::containsKey)
+            .collect(groupingBy(id -> requireNonNull(paths.get(id)), TreeMap::new, toList()));
+    for (Map.Entry<String, List<Long>> file : differing.entrySet()) {
+      transfers.doubtCopies(file.getKey(), file.getValue());
+      damaged.addAll(file.getValue());
+      report.addProblems(
+          file.getKey()
+              + ": the copies of a chunk differ, and any that fails its seal is being set aside");
+    }
+    report.setCorrupt(Math.max(report.getCorrupt(), damaged.size()));
     for (DamagedCopy copy : check.damaged()) {
       report.addProblems(
           paths.getOrDefault(copy.object(), "parity, trash or a job's data")

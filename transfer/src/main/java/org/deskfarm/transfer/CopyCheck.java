@@ -22,10 +22,14 @@ import org.deskfarm.net.BulkStream;
  * What holders found on reading their copies through.
  *
  * @param sound by object, how many holders found theirs sound. Empty in a check of whole peers
+ * @param differing the objects whose copies passed, but are not all alike. None counts as sound
  * @param unreached the peers that could not be asked, or that left before they had finished
  */
 public record CopyCheck(
-    Map<Long, Integer> sound, List<DamagedCopy> damaged, List<String> unreached) {
+    Map<Long, Integer> sound,
+    List<DamagedCopy> damaged,
+    Set<Long> differing,
+    List<String> unreached) {
   private static final int MOST_PEERS_AT_ONCE = 256;
 
   /** It is out of service now. */
@@ -64,6 +68,8 @@ public record CopyCheck(
     Map<Long, Integer> sound = new ConcurrentHashMap<>();
     Queue<DamagedCopy> damaged = new ConcurrentLinkedQueue<>();
     Queue<String> unreached = new ConcurrentLinkedQueue<>();
+    Map<Long, Long> digests = new ConcurrentHashMap<>();
+    Set<Long> differing = ConcurrentHashMap.newKeySet();
     Semaphore turns = new Semaphore(MOST_PEERS_AT_ONCE);
     Parallel.forEach(
         requests.entrySet(),
@@ -79,6 +85,12 @@ public record CopyCheck(
                   report.getDamagedList().forEach(id -> damaged.add(new DamagedCopy(id, peer)));
                   report.getDamagedList().forEach(passed::remove);
                   report.getAbsentList().forEach(passed::remove);
+                  for (var copy : report.getDigestsMap().entrySet()) {
+                    Long other = digests.putIfAbsent(copy.getKey(), copy.getValue());
+                    if (other != null && !other.equals(copy.getValue())) {
+                      differing.add(copy.getKey());
+                    }
+                  }
                 });
             passed.forEach(id -> sound.merge(id, 1, Integer::sum));
           } catch (BulkStream.Broken e) {
@@ -87,6 +99,8 @@ public record CopyCheck(
             turns.release();
           }
         });
-    return new CopyCheck(sound, List.copyOf(damaged), List.copyOf(unreached));
+    differing.forEach(sound::remove);
+    return new CopyCheck(
+        sound, List.copyOf(damaged), Set.copyOf(differing), List.copyOf(unreached));
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public interface LocalStore {
 
   /** Reads a copy through, and takes it out of service if it fails. */
   Condition check(long id) throws InterruptedException;
+
+  /** The same. If the copy passes, {@code digest} has heard the start of its SHA-256. */
+  Condition check(long id, LongConsumer digest) throws InterruptedException;
 
   /** What a reading of a copy found. */
   enum Condition {

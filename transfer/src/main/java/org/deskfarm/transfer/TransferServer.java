@@ -20,6 +20,7 @@ public final class TransferServer implements Streams.Handler {
   private static final Logger log = LoggerFactory.getLogger(TransferServer.class);
 
   private static final long CHECK_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MOST_DIGESTS_PER_REPORT = 1_000;
 
   private final Holders holders;
   private final LocalStore store;
@@ -79,12 +80,14 @@ public final class TransferServer implements Streams.Handler {
     CheckReport.Builder report = CheckReport.newBuilder();
     long reportedAt = System.nanoTime();
     for (long id : request.getEverything() ? store.objects() : request.getObjectsList()) {
-      switch (store.check(id)) {
-        case SOUND -> {}
+      var digest = new AtomicLong();
+      switch (store.check(id, digest::set)) {
+        case SOUND -> report.putDigests(id, digest.get());
         case DAMAGED, UNREADABLE -> report.addDamaged(id);
         case ABSENT -> report.addAbsent(id);
       }
-      if (System.nanoTime() - reportedAt > CHECK_REPORT_NANOS) {
+      if (System.nanoTime() - reportedAt > CHECK_REPORT_NANOS
+          || report.getDigestsCount() == MOST_DIGESTS_PER_REPORT) {
         stream.sendMessage(report.build().toByteArray());
         report.clear();
         reportedAt = System.nanoTime();

@@ -7,14 +7,18 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.DoubtCopies;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.net.Streams;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +112,18 @@ public final class Transfers {
     return fetch(List.of(piece), Locations.getDefaultInstance(), memory, _ -> {})
         .found()
         .get(piece);
+  }
+
+  /**
+   * Has the holders try their copies of a file's objects with its key. It doesn't wait for them.
+   */
+  public void doubtCopies(String path, Collection<Long> objects) throws InterruptedException {
+    var doubt = DoubtCopies.newBuilder().setPath(path).addAllObjects(objects);
+    try {
+      requests.ask(Request.newBuilder().setStore(StoreRequest.newBuilder().setDoubt(doubt)));
+    } catch (IOException | Refused _) {
+      // The leader is away, or of an earlier release. The next reader will ask again.
+    }
   }
 
   /**

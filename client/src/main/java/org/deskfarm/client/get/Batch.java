@@ -99,7 +99,12 @@ final class Batch {
           transfers.fetchToMemory(pieces, Locations.getDefaultInstance(), _ -> {}).found());
       missing = missing.stream().filter(part -> !fetched.containsKey(part.piece())).toList();
       if (missing.isEmpty()) {
-        return new SealedChunks(fetched, transfers::fetchAnother);
+        return new SealedChunks(
+            fetched,
+            (part, rejected) -> {
+              transfers.doubtCopies(part.file().getPath(), List.of(part.id()));
+              return transfers.fetchAnother(part.piece(), rejected);
+            });
       }
       if (!patience.pause()) {
         Part first = missing.getFirst();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SealedChunks {
   /** Where else a chunk can be had. */
   interface OtherCopies {
-    @Nullable ByteBuffer fetch(Piece piece, List<ByteBuffer> rejected)
+    @Nullable ByteBuffer fetch(Batch.Part part, List<ByteBuffer> rejected)
         throws IOException, InterruptedException;
   }
 
@@ -84,7 +84,7 @@ final class SealedChunks {
         return;
       } catch (DamagedObjectException e) {
         rejected.add(body);
-        ByteBuffer other = others.fetch(part.piece(), rejected);
+        ByteBuffer other = others.fetch(part, rejected);
         if (other == null) {
           throw new ChunkLost(part.file().getPath() + " is damaged: " + e.getMessage());
         }

@@ -1,9 +1,16 @@
 package org.deskfarm.core.jobs;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.deskfarm.core.roster.Timing;
+import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -42,6 +49,9 @@ final class Setbacks {
     int task = Tasks.key(attempt.task);
     String peer = attempt.worker.name();
     TaskFailure failure = result.getFailure();
+    if (failure.getBlame() == Blame.NOBODY && failure.getDamagedObject() != 0) {
+      context.store.doubt(failure.getDamagedObject(), keyOfDamaged(attempt, failure));
+    }
     boolean excused = job.atLevelTwo();
     if (excused && foundDamage(task, failure)) {
       blocklist.gaveUp(task, peer);
@@ -90,6 +100,26 @@ final class Setbacks {
         && (failure.getBlame() == Blame.NOBODY || (map != null && map.getKeptFrom() != 0))
         && damage.merge(new Damage(task, failure.getDamagedObject()), 1, Integer::sum)
             <= EXCUSES_PER_OBJECT;
+  }
+
+  /** Empty unless the object is one that the task reads. */
+  private ByteString keyOfDamaged(Attempt attempt, TaskFailure failure) {
+    Task task = job.task(attempt.id, attempt.task);
+    Predicate<Chunk> damaged = chunk -> chunk.getObject().getId() == failure.getDamagedObject();
+    for (Split split : task.getMap().getSplitsList()) {
+      if (Splits.read(split).anyMatch(damaged)) {
+        return split.getKey();
+      }
+    }
+    for (ShippedFile file : task.getShippedList()) {
+      if (file.getManifest().getChunksList().stream().anyMatch(damaged)) {
+        return file.getManifest().getKey();
+      }
+    }
+    if (!task.hasReduce() || writerOf(failure) == null) {
+      return ByteString.EMPTY;
+    }
+    return task.getStateKey().isEmpty() ? task.getKey() : task.getStateKey();
   }
 
   private @Nullable Winner writerOf(TaskFailure failure) {

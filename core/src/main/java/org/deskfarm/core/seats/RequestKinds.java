@@ -10,7 +10,8 @@ final class RequestKinds {
     return switch (request.getKindCase()) {
       case STORE ->
           switch (request.getStore().getKindCase()) {
-            case LIST, OPEN, PLACE, LOCATE, FSCK, CENSUS, NEXT_PAGE, UNNAMED, KIND_NOT_SET -> false;
+            case LIST, OPEN, PLACE, LOCATE, FSCK, CENSUS, NEXT_PAGE, UNNAMED, DOUBT, KIND_NOT_SET ->
+                false;
             default -> true;
           };
       case JOB ->

@@ -198,7 +198,7 @@ public final class KeptStates {
     return manifest.build();
   }
 
-  private static KeptState parse(Inode file) {
+  static KeptState parse(Inode file) {
     try {
       return KeptState.parseFrom(file.keptState());
     } catch (InvalidProtocolBufferException e) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.Locations;
@@ -32,6 +33,9 @@ public interface ObjectLocations {
    * wait. Returns whether that is under way. It may be asked again and again.
    */
   boolean restore(long object);
+
+  /** Has its holders try their copies with the key of its file or job, unless that is empty. */
+  void doubt(long object, ByteString key);
 
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);

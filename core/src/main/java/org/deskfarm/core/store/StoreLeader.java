@@ -3,6 +3,7 @@ package org.deskfarm.core.store;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Reliance;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.ReplyOrBuilder;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Request;
@@ -57,6 +59,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final Decisions decisions;
   private final MemoryLimit memory;
   private final Demands demands;
+  private final SealChecks seals;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
@@ -73,6 +76,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
     demands = new Demands(catalogue);
+    seals = new SealChecks(catalogue, locator);
     queries = new StoreQueries(loop, catalogue, sessionManager, members, locator, placer);
     replicaReports =
         new ReplicaReports(
@@ -134,6 +138,10 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
           demands.readByClient(request.getLocate().getObjectsList());
         }
         queries.locate(request.getLocate(), call);
+      }
+      case DOUBT -> {
+        seals.order(request.getDoubt());
+        call.answer(Reply.newBuilder());
       }
       case FSCK -> queries.fsck(request.getFsck(), call);
       case CENSUS -> queries.census(request.getCensus(), call);
@@ -301,6 +309,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   @Override
   public boolean restore(long object) {
     return replicaReports.repairer.restore(object);
+  }
+
+  @Override
+  public void doubt(long object, ByteString key) {
+    seals.order(object, key);
   }
 
   @Override

@@ -136,6 +136,7 @@ final class FakePeer {
         office.loop.after(
             millis + (acquire.getParity() ? computingMillis : 0), () -> finish(acquire));
       }
+      case CHECK_SEAL -> {}
       case TAGS -> throw new AssertionError("it never offered to keep tags");
       case KIND_NOT_SET -> throw new AssertionError("an empty order");
     }

@@ -135,6 +135,7 @@ final class StandIn implements Directory.Memory {
                 node.tell(StoreEvent.newBuilder().setAcquired(object).build());
               });
         }
+        case CHECK_SEAL -> {}
         case TAGS -> throw new IllegalArgumentException("it never offered to keep tags");
         case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
       }

@@ -65,6 +65,7 @@ final class PcStorage implements Storage {
       case DELETE -> order.getDelete().getObjectsList().forEach(pc::erase);
       case VERIFY -> process.tell(StoreEvent.newBuilder().setSound(order.getVerify()));
       case ACQUIRE -> acquire(order.getAcquire());
+      case CHECK_SEAL -> {}
       case TAGS -> throw new IllegalArgumentException("it never offered to keep tags");
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }

@@ -156,6 +156,7 @@ final class Desk implements Link {
       }
       case VERIFY -> report(StoreEvent.newBuilder().setSound(order.getVerify()));
       case ACQUIRE -> acquire(order.getAcquire());
+      case CHECK_SEAL -> {}
       case TAGS -> throw new IllegalArgumentException("it never offered to keep tags");
       case KIND_NOT_SET -> throw new IllegalArgumentException("an empty order");
     }

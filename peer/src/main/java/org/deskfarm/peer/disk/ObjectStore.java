@@ -14,11 +14,13 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.transfer.Bytes;
 import org.deskfarm.transfer.LocalStore;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +56,13 @@ final class ObjectStore implements LocalStore {
     this.volume = volume;
     this.holdings = holdings;
     readings = new Readings(volume);
-    folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id)));
+    folder.listDamaged().forEach(id -> aside.add(id, folder.damagedFileOf(id), null));
     for (long id : folder.list()) {
       try {
         holdings.add(id, volume.size(folder.fileOf(id)), () -> true);
       } catch (IOException e) {
         log.warn("This PC's copy of object {} can't be read: {}", ObjectIds.name(id), e.toString());
-        aside.add(id, folder.fileOf(id));
+        aside.add(id, folder.fileOf(id), null);
       }
     }
   }
@@ -133,7 +135,7 @@ final class ObjectStore implements LocalStore {
     try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
       holdings.promise(object.getSize(), 0);
       try {
-        checked(object.getId(), temporary).writeTo(_ -> {});
+        read(temporary).checkedBy(ObjectVerifier.ofObject(object.getId())).writeTo(_ -> {});
         syncAdopted(channel);
         var _ = install(object, temporary, () -> true);
       } finally {
@@ -165,13 +167,28 @@ final class ObjectStore implements LocalStore {
 
   @Override
   public Condition check(long id) throws InterruptedException {
+    return check(new Examination(id));
+  }
+
+  @Override
+  public Condition check(long id, LongConsumer digest) throws InterruptedException {
+    return check(new Examination(id, null, digest));
+  }
+
+  /** The same, but the copy must also open with its key. */
+  void checkSeal(SealCheck seal) throws InterruptedException {
+    var _ = check(new Examination(seal.getObject().getId(), seal, null));
+  }
+
+  private Condition check(Examination examination) throws InterruptedException {
+    long id = examination.id();
     if (!holdings.contains(id)) {
       // Its lock may be held by an unlinking that hangs.
       return Condition.ABSENT;
     }
     locks.lock(id);
     try {
-      return checkLocked(id);
+      return checkLocked(examination);
     } finally {
       locks.unlock(id);
     }
@@ -181,7 +198,7 @@ final class ObjectStore implements LocalStore {
   void checkUnlessBusy(long id) throws InterruptedException {
     if (holdings.contains(id) && locks.lockIfSoonFree(id)) {
       try {
-        var _ = checkLocked(id);
+        var _ = checkLocked(new Examination(id));
       } finally {
         locks.unlock(id);
       }
@@ -199,7 +216,7 @@ final class ObjectStore implements LocalStore {
         discardSetAside(id);
         return Condition.ABSENT;
       }
-      IOException fault = faultOf(id, file);
+      IOException fault = faultOf(new Examination(id, aside.sealOf(id), null), file);
       if (fault != null) {
         return conditionFor(fault);
       }
@@ -274,7 +291,7 @@ final class ObjectStore implements LocalStore {
     locks.lock(id);
     try {
       // Objects are immutable: a good copy is never replaced, so no writer can overwrite another's.
-      if (checkLocked(id) == Condition.SOUND && holdings.contains(id)) {
+      if (checkLocked(new Examination(id)) == Condition.SOUND && holdings.contains(id)) {
         if (Files.mismatch(synced, folder.fileOf(id)) >= 0) {
           throw new IOException("it has another object of the id " + ObjectIds.name(id));
         }
@@ -301,17 +318,18 @@ final class ObjectStore implements LocalStore {
     }
   }
 
-  private Condition checkLocked(long id) throws InterruptedException {
+  private Condition checkLocked(Examination examination) throws InterruptedException {
+    long id = examination.id();
     if (!holdings.contains(id)) {
       return Condition.ABSENT;
     }
     Path file = folder.fileOf(id);
-    IOException fault = faultOf(id, file) == null ? null : faultOf(id, file);
+    IOException fault = faultOf(examination, file) == null ? null : faultOf(examination, file);
     if (fault == null) {
       return Condition.SOUND;
     }
     // First, so that no report has the copy neither held nor set aside.
-    aside.add(id, file);
+    aside.add(id, file, examination.seal());
     if (!holdings.removeAsDamaged(id)) {
       aside.remove(id);
       return Condition.ABSENT;
@@ -326,7 +344,7 @@ final class ObjectStore implements LocalStore {
         found == Condition.DAMAGED ? "is damaged" : "can't be read",
         fault.getMessage());
     if (found == Condition.DAMAGED) {
-      aside.add(id, folder.quarantine(id));
+      aside.add(id, folder.quarantine(id), examination.seal());
     }
     return found;
   }
@@ -335,17 +353,20 @@ final class ObjectStore implements LocalStore {
     return fault instanceof DamagedObjectException ? Condition.DAMAGED : Condition.UNREADABLE;
   }
 
-  private @Nullable IOException faultOf(long id, Path file) throws InterruptedException {
+  private @Nullable IOException faultOf(Examination examination, Path file)
+      throws InterruptedException {
     try {
-      readings.await(file, gotBytes -> checked(id, file).writeTo(_ -> gotBytes.run()));
+      readings.await(
+          file,
+          gotBytes -> {
+            try (FileChannel copy = volume.openToRead(file)) {
+              examination.run(copy, gotBytes);
+            }
+          });
       return null;
     } catch (IOException e) {
       return e;
     }
-  }
-
-  private Bytes checked(long id, Path file) {
-    return read(file).checkedBy(ObjectVerifier.ofObject(id));
   }
 
   private Bytes read(Path file) {

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.Holders;
 import org.deskfarm.transfer.LocalStore;
@@ -37,6 +40,9 @@ final class OrderExecutor {
 
   /** The first is being read. They take turns, and never hold up a copy that is to be fetched. */
   private final Deque<Long> unverified = new ArrayDeque<>();
+
+  /** The same for copies that are to be tried with their keys, each once however many ask. */
+  private final SequencedSet<SealCheck> doubted = new LinkedHashSet<>();
 
   OrderExecutor(
       ObjectStore store,
@@ -66,6 +72,11 @@ final class OrderExecutor {
         unverified.add(order.getVerify());
         if (unverified.size() == 1) {
           background.execute(() -> verify(order.getVerify()));
+        }
+      }
+      case CHECK_SEAL -> {
+        if (doubted.add(order.getCheckSeal()) && doubted.size() == 1) {
+          background.execute(() -> checkSeal(order.getCheckSeal()));
         }
       }
       case TAGS -> tags.execute(order.getTags());
@@ -105,6 +116,24 @@ final class OrderExecutor {
     Long next = unverified.peek();
     if (next != null) {
       background.execute(() -> verify(next));
+    }
+  }
+
+  private void checkSeal(SealCheck seal) {
+    try {
+      store.checkSeal(seal);
+    } catch (InterruptedException _) {
+      // The peer is stopping.
+    } finally {
+      sealChecked();
+    }
+  }
+
+  private synchronized void sealChecked() {
+    doubted.removeFirst();
+    if (!doubted.isEmpty()) {
+      SealCheck next = doubted.getFirst();
+      background.execute(() -> checkSeal(next));
     }
   }
 

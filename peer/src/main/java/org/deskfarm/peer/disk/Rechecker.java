@@ -57,9 +57,7 @@ final class Rechecker implements Runnable {
       Condition found = store.checkAgain(due.id());
       if (found == Condition.UNREADABLE && due.rested() == 1) {
         others += OTHERS_CHECKED;
-      } else if (found.failed()
-          && due.rested() == SetAside.LONGEST_REST
-          && !store.readings.diskIsHung()) {
+      } else if (found.failed() && hasHadItsChance(due, found) && !store.readings.diskIsHung()) {
         holdings.offerToDelete(due.id());
       }
     }
@@ -69,6 +67,12 @@ final class Rechecker implements Runnable {
     } else if (others > 0) {
       checkSome(others);
     }
+  }
+
+  /** A restart forgets the key, and would count a copy again that fails nothing but its seal. */
+  private static boolean hasHadItsChance(SetAside.Due due, Condition found) {
+    return due.rested() == SetAside.LONGEST_REST
+        || (due.failedWithKey() && found == Condition.DAMAGED);
   }
 
   private void checkSome(long count) throws InterruptedException {

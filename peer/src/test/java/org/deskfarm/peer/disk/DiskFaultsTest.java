@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,8 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.object.ObjectBuffer;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.object.Seals;
 import org.deskfarm.format.wire.DeleteObjects;
 import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.CopyCheck;
@@ -144,6 +149,39 @@ class DiskFaultsTest extends OfficeTest {
 
     Files.write(peer(1).fileOf(held.id()), held.array());
     assertThat(office.client.fetchAnother(piece, List.of(wrong))).isEqualTo(sound);
+  }
+
+  @Test
+  void aCopyThatFailsOnlyItsSealStaysAsideUntilItOpens() throws Exception {
+    Sample held = samples.getFirst();
+    var buffer = new ObjectBuffer(1000);
+    var writer = new ObjectWriter(held.id(), new byte[] {1}, buffer).compress(false);
+    writer.write(new byte[1000], 0, 1000);
+    writer.endSection();
+    assertThat(writer.finish()).isEqualTo(held.ref());
+    Files.write(
+        peer(0).fileOf(held.id()), new Sample(held.ref(), buffer.bytes(), List.of()).array());
+    CopyCheck check = office.client.checkCopies(ids());
+    assertThat(check.differing()).containsExactly(held.id());
+    assertThat(check.soundOn(1)).hasSameElementsAs(ids().subList(1, 20));
+
+    for (Sample sample : samples.reversed()) {
+      SealCheck seal = Seals.checkOf(sample.ref(), ByteString.copyFrom(Sample.KEY));
+      peer(0).storage.execute(StoreOrder.newBuilder().setCheckSeal(seal).build());
+    }
+    eventually(() -> Files.exists(setAside(held)));
+    rounds(peer(0), 4);
+    assertThat(events(peer(0)))
+        .containsOnly(
+            StoreEvent.newBuilder().setDamaged(held.id()).build(),
+            StoreEvent.newBuilder().setSetAside(held.id()).build());
+    assertThat(peer(0).inventory()).hasSameElementsAs(ids().subList(1, 20));
+
+    Files.write(setAside(held), held.array());
+    rounds(peer(0), SetAside.LONGEST_REST);
+    assertThat(events(peer(0)))
+        .map(event -> event.getAcquired().getId())
+        .containsExactly(held.id());
   }
 
   @Test

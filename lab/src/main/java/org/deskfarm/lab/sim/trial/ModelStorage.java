@@ -58,6 +58,7 @@ final class ModelStorage implements Storage {
       case DELETE -> order.getDelete().getObjectsList().forEach(this::delete);
       case VERIFY -> verify(order.getVerify());
       case ACQUIRE -> new Acquisition(order.getAcquire()).start();
+      case CHECK_SEAL -> read(order.getCheckSeal().getObject().getId());
       case TAGS -> tags.execute(order.getTags());
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }
