@@ -10,6 +10,6 @@
 
 **Test.** `LandlockTest.sharedMemoryIsAChildsOwnOrElseClosed`, for both kinds of system, and `ConfinedScriptsIT.aJobCannotReadWhatAnotherUsersLeftInSharedMemory`.
 
-**Cost.** Without namespaces, as on Ubuntu 24.04 by default, Python's `multiprocessing` fails on confined PCs. That was tested by turning them off in the launcher, and not on Ubuntu. A job sees other accounts' files as owned by `nobody`.
+**Cost.** Without namespaces, as on Ubuntu 24.04 by default, Python's `multiprocessing` failed on confined PCs, [until its calls were diverted](multiprocessing_fails_without_namespaces.md). A job sees other accounts' files as owned by `nobody`.
 
 **On the way.** Allowing writes but no reads fails, since a semaphore is opened for both. Clearing the folder between jobs does nothing for two that run at once.

@@ -51,9 +51,9 @@ public final class Confinement {
     if (!launcher.equals(Optional.of(Launcher.PLAIN))) {
       platform.hideMemory();
       if (launcher.isPresent() && !OwnSharedMemory.isAvailable()) {
-        log.warn(
-            "This account may not make user namespaces, so jobs get no /dev/shm, which Python's"
-                + " multiprocessing needs. See docs/security.md.");
+        log.info(
+            "This account may not make user namespaces, so a job's /dev/shm takes only semaphores"
+                + " and shared memory, which are kept on the disk. See docs/security.md.");
       }
     }
     return launcher;

@@ -37,12 +37,14 @@ final class CLibrary {
   }
 
   /** Each is called with five words, of which it reads those that it needs. */
-  private static MethodHandle function(String name, int fixedArguments) {
+  static MethodHandle function(String name, int fixedArguments, Linker.Option... more) {
+    Linker.Option[] options = Arrays.copyOf(more, more.length + 1);
+    options[more.length] = Linker.Option.firstVariadicArg(fixedArguments);
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name),
         FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-        Linker.Option.firstVariadicArg(fixedArguments));
+        options);
   }
 
   static int call(MethodHandle function, long... given) {

@@ -44,6 +44,11 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public void provideSharedMemory(Path folder) throws IOException {
+    DivertedSharedMemory.divertIfClosed(folder);
+  }
+
+  @Override
   public void hideMemory() {
     CLibrary.call(CLibrary.PRCTL, PR_SET_DUMPABLE, 0);
   }

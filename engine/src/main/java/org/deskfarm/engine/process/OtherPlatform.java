@@ -19,6 +19,9 @@ final class OtherPlatform implements Platform {
   public void makeThreadHermetic(List<Path> readable) {}
 
   @Override
+  public void provideSharedMemory(Path folder) {}
+
+  @Override
   public void hideMemory() {}
 
   @Override

@@ -38,6 +38,12 @@ public interface Platform {
    */
   void makeThreadHermetic(List<Path> readable) throws IOException;
 
+  /**
+   * If confinement has closed the system's place for semaphores and shared memory, this thread and
+   * all that it starts from now on keep theirs in the given folder. Call it once.
+   */
+  void provideSharedMemory(Path folder) throws IOException;
+
   /** Closes the memory of this process to others of its account, and keeps it out of core dumps. */
   void hideMemory();
 

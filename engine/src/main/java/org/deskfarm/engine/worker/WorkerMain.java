@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
@@ -35,6 +36,7 @@ public final class WorkerMain {
   private volatile boolean alone;
 
   private volatile boolean ending;
+  private boolean sharedMemoryProvided;
 
   private WorkerMain(Link link, long nurseryBytes) {
     this.link = link;
@@ -88,6 +90,9 @@ public final class WorkerMain {
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void start(Workload workload) {
+    if (!workload.getTask().getProgram().getJava().getSelfContained()) {
+      provideSharedMemory();
+    }
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
     running.put(attempt, task);
@@ -99,6 +104,18 @@ public final class WorkerMain {
         .name("task")
         .priority(Thread.MIN_PRIORITY)
         .start(() -> run(workload.getTask().getJob(), attempt, task));
+  }
+
+  /** On the thread that starts the tasks, which inherit it. Most do well without. */
+  private void provideSharedMemory() {
+    if (!sharedMemoryProvided) {
+      sharedMemoryProvided = true;
+      try {
+        Platform.CURRENT.provideSharedMemory(folder.resolve("shm"));
+      } catch (IOException e) {
+        System.err.println("Tasks have no /dev/shm on this PC: " + e.getMessage());
+      }
+    }
   }
 
   private void run(long job, long attempt, RunningTask task) {

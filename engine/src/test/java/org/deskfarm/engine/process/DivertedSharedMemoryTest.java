@@ -1,0 +1,158 @@
+package org.deskfarm.engine.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.engine.worker.Workers;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.StreamingProgram;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Workload;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scripts on a PC that confines them, and allows no namespaces. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+class DivertedSharedMemoryTest {
+  @TempDir Path folder;
+  private Path scratch;
+  private LocalWorkloads workloads;
+  private Workers workers;
+
+  @BeforeEach
+  void start() throws IOException {
+    assumeTrue(Landlock.isAvailable(), "this kernel has Landlock");
+    Path peer = folder.resolve("peer");
+    scratch = peer.resolve("scratch");
+    var enclosure =
+        new Platform.Enclosure(peer, List.of(), List.of(scratch, peer.resolve("workers")));
+    workers = new Workers(new LandlockLauncher(enclosure, false), peer.resolve("workers"), 2);
+    workloads = new LocalWorkloads(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    if (workers != null) {
+      workers.close();
+    }
+  }
+
+  @Test
+  void pythonHasPoolsLocksAndSharedValuesHoweverItStartsProcesses() throws Exception {
+    Path script =
+        Files.writeString(
+            folder.resolve("pools.py"),
+            """
+            import multiprocessing
+            from multiprocessing.shared_memory import SharedMemory
+            def count(total, block):
+                for _ in range(1000):
+                    with total.get_lock():
+                        total.value += 1
+                shared = SharedMemory(block)
+                shared.buf[0] = 7
+                shared.close()
+            if __name__ == "__main__":
+                for method in ("fork", "spawn", "forkserver"):
+                    context = multiprocessing.get_context(method)
+                    with context.Pool(2) as pool:
+                        mapped = sum(pool.map(abs, range(-10, 0)))
+                    total, block = context.Value("i"), SharedMemory(create=True, size=1)
+                    both = [context.Process(target=count, args=(total, block.name)) for _ in "ab"]
+                    [process.start() for process in both]
+                    [process.join() for process in both]
+                    print(method, mapped, total.value, block.buf[0])
+                    block.close()
+                    block.unlink()
+            """);
+
+    assertThat(python("ann", script.toString()).lines())
+        .containsExactly("fork 55 2000 7", "spawn 55 2000 7", "forkserver 55 2000 7");
+  }
+
+  @Test
+  void twoUsersHaveTheirOwnUnderOneNameAndNeitherReachesThePcs() throws Exception {
+    Path real = Files.createTempFile(OwnSharedMemory.FOLDER, "diverted-test-", "");
+    try {
+      Files.writeString(real, "the PC's");
+      String swap =
+          """
+          import os, sys
+          path, new = sys.argv[1:]
+          try:
+              print(open(path).read())
+          except PermissionError:
+              pass
+          file = os.open(path, os.O_RDWR | os.O_CREAT)
+          print(os.read(file, 99))
+          os.pwrite(file, new.encode(), 0)
+          if new == "gone":
+              os.unlink(path)
+          """;
+
+      assertThat(python("ann", "-c", swap, real + "", "hers")).isEqualTo("b''");
+      assertThat(python("bob", "-c", swap, real + "", "gone")).isEqualTo("b''");
+      assertThat(python("ann", "-c", swap, real + "", "more")).isEqualTo("b'hers'");
+      assertThat(real).hasContent("the PC's");
+    } finally {
+      Files.delete(real);
+    }
+  }
+
+  @Test
+  void callsFailAsTheyWouldAndOtherPathsAreLeftAlone() throws Exception {
+    String script =
+        """
+        import errno, os
+        def attempt(action, *arguments):
+            try:
+                action(*arguments)
+                print("done")
+            except OSError as failure:
+                print(errno.errorcode[failure.errno])
+        for place in ("/dev/shm/\\xe9\\udcff", "own"):
+            attempt(os.open, place, os.O_RDWR)
+            attempt(os.open, place, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+            attempt(os.open, place, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+            attempt(os.link, place, place + "2")
+            attempt(os.unlink, place + "2")
+            attempt(os.unlink, place + "2")
+        print(*os.listdir())
+        """;
+    String each = "ENOENT done EEXIST done done ENOENT ";
+
+    assertThat(python("ann", "-c", script).replace('\n', ' ')).isEqualTo(each + each + "own");
+  }
+
+  private String python(String user, String... arguments) throws Exception {
+    var mapper =
+        StreamingProgram.newBuilder().addMapper("python3").addAllMapper(List.of(arguments));
+    var program = Program.newBuilder().setStreaming(mapper).setMemoryBytes(400_000_000);
+    Workload.Builder workload = workloads.generator(program.build(), 0, 0, 100).toBuilder();
+    Path part = workers.partOf(scratch, workload.getTaskBuilder().setUser(user).build());
+    Path usual = Path.of(workload.getScratch());
+    Path own = Files.move(usual, Files.createDirectories(part).resolve(usual.getFileName()));
+    Files.createSymbolicLink(usual, own);
+    workload.setScratch(own.toString());
+
+    TaskResult result = workers.run(workload.build(), (_, _) -> {});
+
+    assertThat(result.hasOutput()).as(result.toString()).isTrue();
+    var bytes = new ByteArrayOutputStream();
+    workloads.copyOutput(result.getOutput(), bytes);
+    return bytes.toString(UTF_8).replace("\t", "").strip();
+  }
+}
