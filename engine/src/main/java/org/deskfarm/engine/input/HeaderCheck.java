@@ -17,6 +17,12 @@ final class HeaderCheck {
       Pattern.compile("[-+(\\p{Sc}\\h.]*+\\d(?:[-+\\d\\h.,:/'%)\\p{Sc}]|[eET](?=[-+\\d])|Z$)*+");
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  /** Mail addresses, links, UUIDs and digests, which are no column's name. */
+  private static final Pattern IDENTIFIER =
+      Pattern.compile(
+          "(?i)[^@\\s]++@[\\w-]++\\.[\\w.-]++|[a-z][a-z\\d]*+://\\S++|[\\da-f][\\da-f-]{31,}+");
+
   private static final Set<String> NULLS =
       Set.of("", "-", "na", "n/a", "nan", "null", "none", "\\n");
 
@@ -106,7 +112,7 @@ final class HeaderCheck {
   }
 
   private static String shape(String value) {
-    return DIGITS.matcher(value).replaceAll("#");
+    return IDENTIFIER.matcher(value).matches() ? "@" : DIGITS.matcher(value).replaceAll("#");
   }
 
   static boolean isFigure(String value) {

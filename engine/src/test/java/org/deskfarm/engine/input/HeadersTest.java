@@ -30,6 +30,9 @@ class HeadersTest {
         "1,10\n",
         "north,2024-05-07\nsouth,2024-05-08\n",
         "P001,roof\nP002,pipe\n",
+        "al,al@example.org\nbo,b.o@mail.example.org\n",
+        "https://example.org/a,roof\nhttp://example.org/b?c=d,pipe\n",
+        "0f8fad5b-d9cb-469f-a165-70867728950e,roof\n7c9e6679-7425-40de-944b-e07fc1f90ae7,pipe\n",
         "alice,london\nbob,paris\ncarol,london\n",
         "NA,\"1,250.00\"\n2,3\n"
       })
@@ -44,6 +47,7 @@ class HeadersTest {
       strings = {
         "id,paid\n1,10\n",
         "name,city\nalice,london\n",
+        "e-mail,url\nal@example.org,https://example.org\n",
         ",paid\n0,10\n",
         "origin,12,24\n2019,100,180\n",
         "q1,q2\n5,6\n"
