@@ -6,11 +6,15 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** The functions of Linux's C library that the JDK doesn't offer. */
+/**
+ * The functions of the C library that the JDK doesn't offer. One that this system lacks throws when
+ * called.
+ */
 final class CLibrary {
   static final MethodHandle SYSCALL = function("syscall", 1);
   static final MethodHandle PRCTL = function("prctl", 1);
@@ -41,10 +45,11 @@ final class CLibrary {
     Linker.Option[] options = Arrays.copyOf(more, more.length + 1);
     options[more.length] = Linker.Option.firstVariadicArg(fixedArguments);
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-        options);
+    var type =
+        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+    return linker
+        .downcallHandle(type, options)
+        .bindTo(linker.defaultLookup().find(name).orElse(MemorySegment.NULL));
   }
 
   static int call(MethodHandle function, long... given) {

@@ -20,8 +20,10 @@ final class LinuxOutputPipe implements OutputPipe {
   private final Path identity;
 
   LinuxOutputPipe(Consumer<File> redirection) throws IOException {
-    descriptor = LinuxPipe.open();
-    File name = LinuxPipe.name(descriptor);
+    int[] ends = UnixPipe.open();
+    CLibrary.call(CLibrary.CLOSE, ends[1]);
+    descriptor = ends[0];
+    File name = UnixPipe.name(descriptor);
     identity = Files.readSymbolicLink(name.toPath());
     readingEnd = new FileInputStream(name);
     redirection.accept(name);

@@ -97,7 +97,7 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
-    return new LinuxPipe(reader);
+    return portable.pipeInto(reader);
   }
 
   @Override
@@ -117,7 +117,7 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public void leaveProcessGroup() {
-    CLibrary.call(CLibrary.SETPGID, 0, 0);
+    portable.leaveProcessGroup();
     endWithThisProcess(ProcessHandle.current().pid(), true);
   }
 

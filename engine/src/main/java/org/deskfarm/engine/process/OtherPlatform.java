@@ -2,6 +2,7 @@ package org.deskfarm.engine.process;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,10 @@ import java.util.stream.Stream;
 
 /** Little but what the JDK can do: orphans aren't found, and only Windows measures memory. */
 final class OtherPlatform implements Platform {
+  /** macOS has no setsid, but comes with Perl. */
+  private static final List<String> IN_OWN_GROUP =
+      List.of("/usr/bin/perl", "-e", "setpgrp; exec {$ARGV[0]} @ARGV; exit 127", "--");
+
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
     return Optional.empty();
@@ -53,7 +58,7 @@ final class OtherPlatform implements Platform {
 
   @Override
   public InputPipe pipeInto(ProcessBuilder reader) throws IOException {
-    return WINDOWS ? new WindowsPipe(reader) : new InputPipe() {};
+    return WINDOWS ? new WindowsPipe(reader) : new UnixPipe(reader);
   }
 
   @Override
@@ -63,7 +68,9 @@ final class OtherPlatform implements Platform {
 
   @Override
   public List<String> inOwnSession(List<String> command) {
-    return command;
+    return WINDOWS || !Files.isExecutable(Path.of(IN_OWN_GROUP.getFirst()))
+        ? command
+        : Stream.concat(IN_OWN_GROUP.stream(), command.stream()).toList();
   }
 
   @Override
@@ -72,7 +79,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public void leaveProcessGroup() {}
+  public void leaveProcessGroup() {
+    if (!WINDOWS) {
+      CLibrary.call(CLibrary.SETPGID, 0, 0);
+    }
+  }
 
   @Override
   public void adoptOrphans() {

@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 /** What running other people's programs needs from the operating system. */
 public interface Platform {
   boolean WINDOWS = File.separatorChar == '\\';
+  boolean LINUX = System.getProperty("os.name").equals("Linux");
 
-  Platform CURRENT =
-      System.getProperty("os.name").equals("Linux") ? new LinuxPlatform() : new OtherPlatform();
+  Platform CURRENT = LINUX ? new LinuxPlatform() : new OtherPlatform();
 
   /**
    * Whether this is a pipe, socket or device. On Windows the JDK calls every reparse point "other",
@@ -70,15 +70,17 @@ public interface Platform {
   /** An output of a process that is about to be started, which is redirected if need be. */
   OutputPipe pipeFrom(Consumer<File> redirection) throws IOException;
 
-  /** A command that becomes the given one, in a new session: a signal to its group stays there. */
+  /**
+   * A command that becomes the given one, in a new session or group: a signal to that stays there.
+   */
   List<String> inOwnSession(List<String> command);
 
   /** Whether a descendant is in the session that another began; false if that can't be told. */
   boolean isInSession(ProcessHandle descendant, long leader);
 
   /**
-   * From now on, what this process and its children send to their group spares its parent, and the
-   * group ends with it.
+   * From now on, what this process and its children send to their group spares its parent. On Linux
+   * the group ends with it.
    */
   void leaveProcessGroup();
 

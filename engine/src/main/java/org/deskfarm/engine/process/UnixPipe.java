@@ -14,34 +14,37 @@ import java.lang.foreign.MemorySegment;
  * A pipe whose reading end stays open here too, which shows what is left in it. A named pipe would
  * be simpler, but a script that opened /dev/stdin after the last write would wait for ever.
  */
-final class LinuxPipe implements InputPipe {
+final class UnixPipe implements InputPipe {
   private final int descriptor;
   private final FileInputStream readingEnd;
   private final FileOutputStream writingEnd;
 
-  LinuxPipe(ProcessBuilder reader) throws IOException {
-    descriptor = open();
-    File name = name(descriptor);
-    writingEnd = new FileOutputStream(name);
-    readingEnd = new FileInputStream(name);
-    reader.redirectInput(name);
+  UnixPipe(ProcessBuilder reader) throws IOException {
+    int[] ends = open();
+    descriptor = ends[0];
+    try {
+      writingEnd = new FileOutputStream(name(ends[1]));
+    } finally {
+      CLibrary.call(CLibrary.CLOSE, ends[1]);
+    }
+    readingEnd = new FileInputStream(name(descriptor));
+    reader.redirectInput(name(descriptor));
   }
 
-  /** The reading end of a new pipe that has no writer yet. */
-  static int open() throws IOException {
+  /** The reading end of a new pipe, and its writing end. */
+  static int[] open() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment ends = arena.allocate(JAVA_INT, 2);
       if (CLibrary.call(CLibrary.PIPE, ends.address()) < 0) {
         throw new IOException("no pipe could be made");
       }
-      CLibrary.call(CLibrary.CLOSE, ends.getAtIndex(JAVA_INT, 1));
-      return ends.getAtIndex(JAVA_INT, 0);
+      return ends.toArray(JAVA_INT);
     }
   }
 
-  /** Java can only reach a descriptor by its name, under which either end can be opened. */
+  /** Java can only reach a descriptor by its name, under which Linux opens either end. */
   static File name(int descriptor) {
-    return new File("/proc/self/fd/" + descriptor);
+    return new File(Platform.LINUX ? "/proc/self/fd" : "/dev/fd", Integer.toString(descriptor));
   }
 
   @Override
