@@ -166,6 +166,7 @@ native code could forge its worker's report. A result that failed a check is nev
 | Rows of numbers in a job's output | Fletcher's checksum of each column as it arrives. Each sealed table is decoded and compared | The task runs again |
 | `get` and `cat` | Each chunk against the checksum of its text, which files stored by 0.1.0 lack; and the chunks must tile the file | Exit status 1. `get` leaves no file |
 | A map's input, where it is stored by column | Each table and its decoded numbers, after its last row | The task runs again |
+| A map's Parquet input | Each column that was used, against a second decoding after the last row | The task runs again |
 | Records, from a map's emit to the reduce | [Counts and sums of hashes](../docs/formats/shuffle.md) | The task runs again |
 | Parity | Each block's XOR fold, carried through the arithmetic | It is built again |
 | Manifests, log entries and snapshots in a seat's memory | CRC32C, at each use | The peer stops, and starts again from its disk. A command may fail once |

@@ -42,6 +42,12 @@ public final class TaskException extends RuntimeException {
         cause);
   }
 
+  /** Decoded input failed its check. */
+  public static TaskException rowsChanged(String file) {
+    return new TaskException(
+        Blame.CORRUPTION, "Rows of " + file + " changed in this PC's memory, which may be faulty.");
+  }
+
   /** Trouble with the engine's own files: a damaged object, or else this PC's disk. */
   public static TaskException of(IOException e) {
     return e instanceof DamagedObjectException damage

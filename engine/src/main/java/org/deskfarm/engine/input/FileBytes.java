@@ -13,6 +13,9 @@ interface FileBytes {
   /** Exactly so many bytes, which must lie within the file. */
   byte[] read(long position, int length) throws IOException;
 
+  /** What is read from now on comes from the disk, and not from what was kept in memory. */
+  default void forget() {}
+
   static FileBytes of(byte[] bytes) {
     return new FileBytes() {
       @Override

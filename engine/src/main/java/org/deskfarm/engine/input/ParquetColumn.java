@@ -44,6 +44,8 @@ final class ParquetColumn {
   final boolean isDate;
 
   private final ParquetFile file;
+  private final ColumnSchema schema;
+  private final List<RowGroup> groups;
   private final ColumnReader reader;
   private final PhysicalType type;
   private final Runnable accented;
@@ -66,10 +68,15 @@ final class ParquetColumn {
 
   private long end;
 
+  /** Of the batches that have been passed, each taken after its last use. */
+  private final BatchDigest used = new BatchDigest();
+
   /** {@code accented} is run for each batch of strings that aren't all ASCII. */
   ParquetColumn(ParquetFile file, ColumnSchema schema, List<RowGroup> groups, Runnable accented) {
     this.accented = accented;
     this.file = file;
+    this.schema = schema;
+    this.groups = groups;
     type = schema.type();
     LogicalType logical = schema.logicalType();
     unsigned = logical instanceof LogicalType.IntType whole && !whole.isSigned();
@@ -88,6 +95,9 @@ final class ParquetColumn {
   /** Returns where a row is in the batch. A batch that has been passed can't be had again. */
   int seek(long row) {
     while (row >= end) {
+      if (end > 0) {
+        used.add(reader, type);
+      }
       if (!file.call(this::nextBatch)) {
         throw file.refusal("the Parquet file is damaged: a column has too few values");
       }
@@ -97,6 +107,25 @@ final class ParquetColumn {
       }
     }
     return (int) (row - start);
+  }
+
+  /**
+   * Ends the reading, and tells whether a second decoding gives the values that were used. The
+   * library's pages and dictionaries have no checksum, and lie in memory for long.
+   */
+  boolean wasIntact() {
+    if (end == 0) {
+      return true;
+    }
+    used.add(reader, type);
+    file.release(reader);
+    ColumnReader again = file.open(schema, groups);
+    var fresh = new BatchDigest();
+    for (long rows = 0; rows < end && file.call(again::nextBatch); rows += again.getRecordCount()) {
+      fresh.add(again, type);
+    }
+    file.release(again);
+    return fresh.value() == used.value();
   }
 
   boolean isText() {

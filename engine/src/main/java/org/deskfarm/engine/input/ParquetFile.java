@@ -161,6 +161,17 @@ final class ParquetFile implements Closeable {
         });
   }
 
+  /** Has the columns that are opened from now on read the file's bytes afresh. */
+  void forget() {
+    bytes.forget();
+  }
+
+  /** Closes a reader before the file, to free its pages. */
+  void release(ColumnReader values) {
+    opened.remove(values);
+    shut(values);
+  }
+
   /** Calls the library, whose failures mean that the file is malformed, unless a read failed. */
   <T> T call(Callable<T> library) {
     try {
@@ -183,14 +194,16 @@ final class ParquetFile implements Closeable {
   @Override
   public void close() {
     try (context) {
-      opened.forEach(
-          each ->
-              call(
-                  () -> {
-                    each.close();
-                    return each;
-                  }));
+      opened.forEach(this::shut);
     }
+  }
+
+  private void shut(AutoCloseable part) {
+    call(
+        () -> {
+          part.close();
+          return part;
+        });
   }
 
   private TaskException refusal(ColumnSchema column, String problem) {

@@ -10,6 +10,7 @@ import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,9 @@ final class ParquetRows implements RowInput {
   @Override
   public boolean next() {
     row = Math.min(row + 1, rows);
+    if (row == rows) {
+      requireIntact();
+    }
     return row < rows;
   }
 
@@ -190,6 +194,18 @@ final class ParquetRows implements RowInput {
     file.close();
   }
 
+  /** After the last row. */
+  private void requireIntact() {
+    file.forget();
+    for (int place = 0; place < columns.length; place++) {
+      ParquetColumn values = columns[place];
+      columns[place] = null;
+      if (values != null && !values.wasIntact()) {
+        throw TaskException.rowsChanged(path);
+      }
+    }
+  }
+
   /** A batch is the library's, whole, so no row can be left out of it. */
   private void refuseRowsThatStartWith(List<String> prefixes) {
     ParquetColumn first = new ParquetColumn(file, file.column(0), groups, () -> {});
@@ -241,6 +257,9 @@ final class ParquetRows implements RowInput {
       row = first + size - 1;
       for (int each = 0; each < size; each++) {
         share.addRecord(ParquetRows.this);
+      }
+      if (size == 0) {
+        requireIntact();
       }
       return size > 0;
     }

@@ -59,6 +59,11 @@ final class StoredBytes implements FileBytes {
     return bytes;
   }
 
+  @Override
+  public synchronized void forget() {
+    decoded.clear();
+  }
+
   private byte[] whole(Chunk chunk) throws IOException {
     byte[] body = decoded.get(chunk);
     if (body == null) {

@@ -17,7 +17,6 @@ import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Figures;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.table.TableColumn;
-import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,9 +114,7 @@ public final class TableRows implements Row {
   /** Checks that what has been read is still as it was decoded. */
   public void requireIntact() {
     if (!table.isIntact() || !batch.isIntact()) {
-      throw new TaskException(
-          Blame.CORRUPTION,
-          "Rows of " + file() + " changed in this PC's memory, which may be faulty.");
+      throw TaskException.rowsChanged(file());
     }
   }
 

@@ -10,12 +10,16 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
+import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +129,29 @@ class ParquetTest {
         .hasMessageContaining("in.parquet: the Parquet file is cut short");
     assertThatThrownBy(() -> readers.lines(Source.ofBytes("in.parquet", whole)))
         .hasMessageContaining("--csv-columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBitThatFlipsInADecodedValueFailsTheTask(boolean inBatches) throws Exception {
+    Source source = Source.ofBytes("in.parquet", file("pyarrow"));
+    try (RowInput rows = readers.rows(source, List.of())) {
+      RowBatch batch = rows.batches();
+      var share = SampleShare.of(MapTask.getDefaultInstance(), List.of(source)).getFirst();
+      Callable<Boolean> next = inBatches ? () -> batch.next(share) : rows::next;
+      assertThat(next.call()).isTrue();
+      Text note = (inBatches ? batch.row(0) : rows).peekText(Column.named("note"));
+
+      note.bytes()[note.offset()] ^= 2;
+
+      assertThatThrownBy(
+              () -> {
+                while (next.call()) {}
+              })
+          .isInstanceOfSatisfying(
+              TaskException.class,
+              e -> assertThat(e.failure().getBlame()).isEqualTo(Blame.CORRUPTION));
+    }
   }
 
   private RowInput open(byte[] file) throws IOException {
