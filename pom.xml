@@ -220,6 +220,9 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- One class at a time for each eight cores. -->
           <forkCount>0.125C</forkCount>
+          <environmentVariables>
+            <CACHE_DIRECTORY>${project.build.directory}</CACHE_DIRECTORY>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>
@@ -235,6 +238,9 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- One cluster at a time for each eight cores. -->
           <forkCount>0.125C</forkCount>
+          <environmentVariables>
+            <CACHE_DIRECTORY>${project.build.directory}</CACHE_DIRECTORY>
+          </environmentVariables>
           <systemPropertyVariables>
             <deskfarm.launcher>${project.basedir}/../deskfarm</deskfarm.launcher>
             <deskfarm.version>${project.version}</deskfarm.version>

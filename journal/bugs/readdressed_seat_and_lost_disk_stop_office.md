@@ -1,4 +1,4 @@
-# A readdressed seat and a lost disk left three desktops with no leader
+# A readdressed seat and a lost disk left three desktops with no leader (open only with no bookmark)
 
 **Found by** a model, as tester of the journal's suspects.
 
@@ -6,10 +6,18 @@
 
 **Cause.** A log at a new address might be a clone's, so it was not [readmitted](../readmission.md). Leaving and joining passes through a group that can lose nobody.
 
-**Fix.** A log that [the bookmark](../bookmark.md) vouches for is no clone's, and is readmitted wherever it runs. The membership never changes.
+**Fix.** A log that [the bookmark](../bookmark.md) shows to be on the PC that wrote it is no clone's, and is readmitted wherever it runs. The membership never changes.
+The first fix also asked that the bookmark be exact, which it isn't after a power cut. But readmission is safe for an old log, so it is enough that the bookmark names this boot or one of this PC's network cards.
 
-**Test.** `SeatMovesTest.twoSoundPcsOfThreeCarryOnWheneverTheThirdIsLostDuringAMove`.
+**Tests.** `SeatMovesTest.twoSoundPcsOfThreeCarryOnWheneverTheThirdIsLostDuringAMove` and `theyCarryOnAlsoIfTheMoverHadAPowerCut`, and `BookmarkTest.aBookmarkThatAPowerCutLeftBehindKnowsItsPcByItsCardAndVouchesForNoCopy`.
 
-**Cost.** Where the system lists no network cards, a clone of a whole disk that was made at an orderly stop can be readmitted at another address while its original is off. After a power cut, or with no bookmark, a readdressed seat leaves and joins as before.
+**The simulator** used to load every log as an original. Now a disk is one only once a process has run on it, also if it is a clone, and every other PC can't be known again after a power cut.
 
-**On the way.** Adding the PC as a standby before dropping its seat doesn't help: it holds one log, so for a while it counts as neither.
+**Still open.** A PC whose bookmark is gone, or that has restarted and lists no card, can't be told from a clone. Readmitting a clone can give two leaders, so it leaves and joins, and a disk that is lost in that moment means `admin recover`, which loses nothing.
+`SeatMovesTest.theyCarryOnAlsoIfTheMoverLostItsBookmark` is expected to fail.
+
+| Option | Why not |
+|---|---|
+| Add the PC as a standby before dropping its seat | It holds one log, so for a while it counts as neither |
+| Shrink to the leader alone | The same window, for the leader's disk |
+| Leave it dormant, as a reserve | A put waits for three PCs |

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -20,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Request;
@@ -86,13 +85,8 @@ public final class Credentials {
 
   /** Tells this cluster from every other: the start of the SHA-256 of its authority's key. */
   public String cluster() {
-    try {
-      byte[] digest =
-          MessageDigest.getInstance("SHA-256").digest(authority.getPublicKey().getEncoded());
-      return HexFormat.of().formatHex(digest, 0, Long.BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform has SHA-256", e);
-    }
+    byte[] digest = Digests.sha256().digest(authority.getPublicKey().getEncoded());
+    return HexFormat.of().formatHex(digest, 0, Long.BYTES);
   }
 
   public Instant expires() {

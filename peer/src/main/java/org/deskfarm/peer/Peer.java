@@ -67,6 +67,12 @@ public final class Peer implements Closeable {
 
   /** Starts the peer whose settings, keys and data are in this folder. */
   public Peer(Path peerFolder, Limits limits) throws IOException, InterruptedException {
+    this(peerFolder, Bookmark.accountCaches(), limits);
+  }
+
+  /** {@code caches} is for the seat's bookmark, and must lie outside the peer's folder. */
+  public Peer(Path peerFolder, Path caches, Limits limits)
+      throws IOException, InterruptedException {
     Path folder = peerFolder.toAbsolutePath();
     PeerConfig config = PeerConfig.read(folder);
     Credentials credentials = Credentials.read(folder);
@@ -81,7 +87,7 @@ public final class Peer implements Closeable {
     seatFiles =
         new SeatFiles(
             folder.resolve(SEAT),
-            Bookmark.of(credentials.cluster(), config.name()),
+            Bookmark.of(caches, credentials.cluster(), config.name()),
             loop,
             config.founder());
     Optional<Launcher> launcher = Confinement.of(folder);
@@ -154,6 +160,11 @@ public final class Peer implements Closeable {
         }
       }
     }
+  }
+
+  /** Takes a person's word that the folder was moved here, and has not run since it left. */
+  public static void declareMoved(Path folder) throws IOException {
+    SeatFiles.declareMoved(folder.resolve(SEAT));
   }
 
   /**

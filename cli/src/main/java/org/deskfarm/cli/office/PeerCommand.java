@@ -105,6 +105,15 @@ public final class PeerCommand extends AccessCommand {
   }
 
   @Command(
+      name = "moved",
+      description =
+          "Say that this peer's folder was moved, and is no backup, so that its seat votes.")
+  void moved(@Mixin PeerFolder folder) throws IOException {
+    Peer.declareMoved(folder.path());
+    terminal().message("Noted. Start or restart this peer, and never start the old folder again.");
+  }
+
+  @Command(
       name = "list",
       sortOptions = false,
       description = "List PCs, with their places, their releases and when they were last seen.")

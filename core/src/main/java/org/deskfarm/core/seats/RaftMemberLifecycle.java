@@ -64,6 +64,7 @@ final class RaftMemberLifecycle {
 
   private boolean damaged;
   private boolean copied;
+  private boolean keepCopy;
   private boolean original;
   private boolean frozen;
   private boolean erasing;
@@ -94,7 +95,7 @@ final class RaftMemberLifecycle {
     dormant = StoredSeat.read(contents.records());
     damaged = contents.condition() == SeatDisk.Condition.DAMAGED;
     copied = contents.condition() == SeatDisk.Condition.COPIED;
-    original = contents.condition() == SeatDisk.Condition.LATEST;
+    original = contents.condition() == SeatDisk.Condition.ORIGINAL;
     if (damaged) {
       distrust("its log is damaged");
     }
@@ -299,7 +300,11 @@ final class RaftMemberLifecycle {
       return false;
     }
     if ((removal || distrust == null) && branch.submitTo(message)) {
-      disk.setAside(log().records());
+      // A copy that was written anew would pass for an original after a restart.
+      keepCopy = copied;
+      if (!copied) {
+        disk.setAside(log().records());
+      }
     }
     return true;
   }
@@ -385,8 +390,7 @@ final class RaftMemberLifecycle {
       disk.append(SeatRecord.newBuilder().setCharter(stored.charter()).build());
     }
     if (copied) {
-      copied = false;
-      disk.replace(stored.records());
+      write(stored.records(), false);
     } else {
       disk.append(SeatRecord.newBuilder().setVote(vote).build());
     }
@@ -424,16 +428,21 @@ final class RaftMemberLifecycle {
 
   /** A log that is superseded, or can't be read, may have changes that no other has. */
   private void replaceLog(List<SeatRecord> records, boolean superseded) {
-    if (superseded || damaged) {
+    write(records, superseded || damaged);
+    distrust = null;
+    damaged = false;
+    pause.end();
+    branch.reset();
+  }
+
+  private void write(List<SeatRecord> records, boolean keepOld) {
+    if (keepOld || keepCopy) {
       disk.setAside(records);
     } else {
       disk.replace(records);
     }
-    distrust = null;
-    damaged = false;
     copied = false;
-    pause.end();
-    branch.reset();
+    keepCopy = false;
   }
 
   private void run(StoredSeat stored) {

@@ -12,9 +12,12 @@ public interface SeatDisk {
   enum Condition {
     /** Every record that was ever reported synced is there. There may be none. */
     INTACT,
-    /** The same, and this very PC is known to have written it last, wherever it now lies. */
-    LATEST,
-    /** As INTACT, but it is a copy of the file that was written, so there may have been more. */
+    /** The same, and it is known to be no clone, whatever address its PC now has. */
+    ORIGINAL,
+    /**
+     * As INTACT, but it is a copy of the file that was written, so there may have been more. It
+     * must be replaced before anything is appended.
+     */
     COPIED,
     /** Synced records are missing or unreadable. Those before the damage are given. */
     DAMAGED,

@@ -59,12 +59,13 @@ final class StaleLogGuard {
 
   /** Why it may not. */
   String reason() {
-    return "its log is a copy, as from a backup, and may lack changes. It votes "
+    return "its log is a copy, which may be from a backup and lack changes. It votes "
         + (unheard.isEmpty()
             ? "if no leader calls within " + LONE_COPY_MILLIS / 1_000 + " s of its start"
             : "once these are on too: "
                 + String.join(", ", unheard)
-                + ". If they are gone for good, run `deskfarm admin recover`");
+                + ". If its folder was only moved, run `deskfarm peer moved` there and restart it."
+                + " If they are gone for good, run `deskfarm admin recover`");
   }
 
   /** Where this log ends, if others should wait for it. Otherwise a place before all logs. */

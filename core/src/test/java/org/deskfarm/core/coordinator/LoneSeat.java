@@ -136,6 +136,15 @@ final class LoneSeat extends FakeLog {
     loop.after(COMMIT_MILLIS, () -> applied.accept(coordinator.apply(record)));
   }
 
+  /** A PC that holds no seat says hello, and goes on reporting. */
+  void join(String peer) {
+    join(Contact.newBuilder().setName(peer).build(), 0);
+  }
+
+  int members() {
+    return leader.members();
+  }
+
   private void join(Contact seat, long memoryBytes) {
     var line = new Line(new Identity(Role.PEER, seat.getName()));
     var info =

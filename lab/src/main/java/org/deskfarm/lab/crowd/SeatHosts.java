@@ -44,7 +44,7 @@ final class SeatHosts implements AutoCloseable {
       authority.issue(new Identity(Identity.Role.PEER, contact.getName())).write(folder);
       if (contact.equals(contacts.getFirst())) {
         configure(contact, true);
-        try (var _ = new Peer(folder, Peer.Limits.NONE)) {
+        try (var _ = new Peer(folder, root, Peer.Limits.NONE)) {
           while (!Files.exists(folder.resolve("seat/log"))) {
             Thread.sleep(50);
           }
@@ -96,6 +96,7 @@ final class SeatHosts implements AutoCloseable {
                 root.resolve(name).toString())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(root.resolve(name + ".log").toFile()));
+    builder.environment().put("CACHE_DIRECTORY", root.toString());
     if (cores.isEmpty()) {
       // The JVM would size its thread pools for this machine, and not for a desktop.
       builder

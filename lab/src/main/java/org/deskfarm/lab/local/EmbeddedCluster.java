@@ -23,7 +23,7 @@ public final class EmbeddedCluster implements Closeable {
         IntStream.range(0, size).boxed().toList(),
         number -> {
           provisioner.equip(number, plan, tuning);
-          peers.add(new Peer(layout.disk(number), Peer.Limits.NONE));
+          peers.add(new Peer(layout.disk(number), layout.run(number), Peer.Limits.NONE));
         });
     new Readiness(layout, _ -> {}).awaitEveryone();
   }

@@ -53,6 +53,8 @@ final class ProcessGroup {
             .redirectErrorStream(true);
     // The C library would otherwise keep a heap for nearly every thread.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    // Its bookmark outlasts a wipe, and goes with the cluster.
+    builder.environment().put("CACHE_DIRECTORY", layout.run(peer).toString());
     Process process = builder.start();
     try {
       PrivateFiles.write(layout.pid(peer), process.pid() + "\n");

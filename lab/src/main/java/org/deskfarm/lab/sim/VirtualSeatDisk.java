@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -34,6 +33,10 @@ public final class VirtualSeatDisk {
   private final Deque<Runnable> unsynced = new ArrayDeque<>();
   private List<SeatRecord> log = new ArrayList<>();
   private SeatDisk.Condition condition;
+
+  /** Whether the last process to use this disk is known to have run on this PC. */
+  private boolean bookmarked;
+
   private List<ByteString> copy = new ArrayList<>();
   private Seating remembered = Seating.getDefaultInstance();
   private LongSupplier syncMicros = () -> 1_000;
@@ -56,8 +59,7 @@ public final class VirtualSeatDisk {
   public VirtualSeatDisk image() {
     var image = new VirtualSeatDisk(timeline, false);
     image.log = new ArrayList<>(log);
-    image.condition =
-        condition == SeatDisk.Condition.LATEST ? SeatDisk.Condition.INTACT : condition;
+    image.condition = condition;
     image.copy = new ArrayList<>(copy);
     image.remembered = remembered;
     image.syncMicros = syncMicros;
@@ -72,6 +74,19 @@ public final class VirtualSeatDisk {
     copied.condition =
         copied.condition == SeatDisk.Condition.INTACT ? SeatDisk.Condition.COPIED : condition;
     return copied;
+  }
+
+  /** As on a PC whose caches were emptied, or that restarted and has no card to be known by. */
+  public void loseBookmark() {
+    bookmarked = false;
+  }
+
+  /** A person's word that this copy is the latest. */
+  public void declareMoved() {
+    if (condition == SeatDisk.Condition.COPIED) {
+      condition = SeatDisk.Condition.INTACT;
+      bookmarked = true;
+    }
   }
 
   /** Makes the log unreadable from a random record on. */
@@ -160,7 +175,9 @@ public final class VirtualSeatDisk {
 
     @Override
     public Contents load() {
-      return new Contents(condition, List.copyOf(log));
+      boolean original = bookmarked && condition == Condition.INTACT;
+      bookmarked = true;
+      return new Contents(original ? Condition.ORIGINAL : condition, List.copyOf(log));
     }
 
     @Override
@@ -186,7 +203,7 @@ public final class VirtualSeatDisk {
       unsynced.add(
           () -> {
             log = new ArrayList<>(records);
-            condition = Condition.LATEST;
+            condition = Condition.INTACT;
           });
       sync(() -> {});
     }

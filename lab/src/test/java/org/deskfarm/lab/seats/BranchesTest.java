@@ -173,6 +173,30 @@ class BranchesTest {
   }
 
   @Test
+  void aCopyWhoseLastChangeALeaderLacksIsStillACopyAfterARestart() {
+    var office = new Office(1, 3);
+    Pc restored = office.leader();
+    List<Pc> others = office.followers();
+    others.forEach(Pc::cutPower);
+    office.client().put(500);
+    restored.cutPower();
+    others.forEach(Pc::start);
+    office.timeline.runFor(10_000);
+    // No entry is committed, so the leader's beats come with no consent.
+    others.forEach(pc -> pc.disk.syncsTake(() -> 3_600_000_000L));
+    restored.disk = restored.disk.fileCopy();
+    restored.start();
+    office.timeline.runFor(800);
+
+    office.pcs.forEach(Pc::cutPower);
+    restored.start();
+
+    Client client = office.client();
+    assertThat(client.await(client.directory::rollCall).reasons().get(restored.name()))
+        .contains("is a copy");
+  }
+
+  @Test
   @KnownBug(
       slug = "seats_from_disk_images_answer_without_put",
       rank = Rank.WRONG_ANSWER,

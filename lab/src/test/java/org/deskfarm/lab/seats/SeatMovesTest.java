@@ -25,39 +25,43 @@ class SeatMovesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "readdressed_seat_and_lost_disk_stop_office",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Three desktops are left with no leader if one loses its disk just as another returns"
-              + " from a power cut at a new address.",
-      failsWith = "an answer from the two sound PCs")
   void theyCarryOnAlsoIfTheMoverHadAPowerCut() {
-    loseTheThirdDuringAMove(
-        mover -> {
-          mover.cutPower();
-          // Like an image, such a log has no bookmark that vouches for it.
-          mover.disk = mover.disk.image();
-        });
+    loseTheThirdDuringAMove(Pc::cutPower);
   }
 
   @Test
   @KnownBug(
-      slug = "moved_seat_folder_stops_office",
-      rank = Rank.OUTAGE,
+      slug = "readdressed_seat_and_lost_disk_stop_office",
+      rank = Rank.HANG_OR_CRASH,
       summary =
-          "A seat whose folder is moved after a power cut, or to another PC or account, passes for"
-              + " a restored one. If a majority needs it, the office waits until every seat is on.",
-      failsWith = "an answer from the majority")
-  void aSeatThatWasMovedWithoutItsBookmarkVotes() {
+          "Three desktops need `admin recover` if one loses its disk in the moment that another,"
+              + " which has lost its bookmark, returns at a new address.",
+      failsWith = "an answer from the two sound PCs")
+  void theyCarryOnAlsoIfTheMoverLostItsBookmark() {
+    loseTheThirdDuringAMove(
+        mover -> {
+          mover.cutPower();
+          mover.disk.loseBookmark();
+        });
+  }
+
+  @Test
+  void aSeatThatWasMovedSaysWhatSettlesItAndThenVotes() {
     var office = new Office(1, 3);
     Pc moved = office.followers().getFirst();
     office.followers().getLast().crash();
     moved.cutPower();
     moved.disk = moved.disk.fileCopy();
     moved.start();
+    Client client = office.client();
+    assertThat(client.await(client.directory::rollCall).reasons().get(moved.name()))
+        .contains("deskfarm peer moved");
 
-    assertThat(office.client().await(false, 60_000)).as("an answer from the majority").isPresent();
+    moved.disk.declareMoved();
+    moved.crash();
+    moved.start();
+
+    assertThat(client.await(false, 60_000)).as("an answer from the majority").isPresent();
   }
 
   private static void loseTheThirdDuringAMove(Consumer<Pc> stop) {

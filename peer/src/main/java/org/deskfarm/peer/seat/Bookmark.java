@@ -11,16 +11,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
-import org.deskfarm.core.seats.SeatDisk.Condition;
 import org.deskfarm.format.wire.LogBookmark;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How far this PC has written its seat's log, noted outside the peer's folder. A folder that was
- * moved is like one that was restored, except that only the first still reaches the bookmark. A PC
- * that has none goes by {@link FileIdentities} alone.
+ * How far this PC has written its seat's log, noted outside the peer's folder. It can show that a
+ * log is a copy, but never that a copy is the latest: the log may have gone on elsewhere. A PC that
+ * has none goes by {@link FileIdentities} alone.
  */
 public final class Bookmark {
   private static final Logger LOG = LoggerFactory.getLogger(Bookmark.class);
@@ -38,22 +37,27 @@ public final class Bookmark {
   private boolean inUseElsewhere;
   private boolean copy;
 
+  /** Until it has been moved, it goes on saying what it said when it was found. */
+  private boolean following;
+
   Bookmark(Path path, Hardware hardware) {
     this.path = path;
     this.hardware = hardware;
   }
 
-  /** It is among the account's caches, which backups tend to leave out. */
-  public static Bookmark of(String cluster, String peer) {
-    Path caches =
-        Stream.of("CACHE_DIRECTORY", "XDG_CACHE_HOME")
-            .map(System::getenv)
-            .filter(folder -> folder != null && !folder.isEmpty())
-            .map(Path::of)
-            .findFirst()
-            .orElse(Path.of(System.getProperty("user.home"), ".cache"));
+  public static Bookmark of(Path caches, String cluster, String peer) {
     return new Bookmark(
         caches.resolve("deskfarm-bookmarks").resolve(cluster + "-" + peer), Hardware.ofThisPc());
+  }
+
+  /** Backups tend to leave these out. */
+  public static Path accountCaches() {
+    return Stream.of("CACHE_DIRECTORY", "XDG_CACHE_HOME")
+        .map(System::getenv)
+        .filter(folder -> folder != null && !folder.isEmpty())
+        .map(Path::of)
+        .findFirst()
+        .orElse(Path.of(System.getProperty("user.home"), ".cache"));
   }
 
   void open() {
@@ -65,12 +69,14 @@ public final class Bookmark {
         release();
       } else {
         found = read(file);
-        written.addAllNetworkCards(hardware.networkCards()).setWrittenTo(FileIdentities.of(path));
+        written
+            .setBoot(hardware.boot())
+            .addAllNetworkCards(hardware.networkCards())
+            .setWrittenTo(FileIdentities.of(path));
         copy = FileIdentities.isCopy(path, found.getWrittenTo());
       }
     } catch (IOException e) {
-      LOG.info(
-          "Can't use {}, so a moved folder will pass for a restored one: {}", path, e.toString());
+      LOG.info("Can't use {}, so some restores will go unnoticed: {}", path, e.toString());
       release();
     }
   }
@@ -79,30 +85,55 @@ public final class Bookmark {
     return found.getGeneration();
   }
 
-  /** What a log is that is whole, given what it shows by itself. */
-  Condition judge(LogFile.Found log) {
-    int order =
-        log.generation() == found.getGeneration()
-            ? Long.compare(log.end(), found.getLength())
-            : Long.compare(log.generation(), found.getGeneration());
-    if (inUseElsewhere || order < 0 || writtenOnAnotherPc()) {
-      return Condition.COPIED;
-    }
+  /** Whether the log is certainly not the one to vote from, whatever anybody says of it. */
+  boolean rulesOut(LogFile.Found log) {
+    return inUseElsewhere || compare(log) < 0;
+  }
+
+  /** Whether the log has left this PC's hands, or has been changed without moving the bookmark. */
+  boolean doubts(LogFile.Found log, long changedNanos) {
     // It isn't synced with the log, so a power cut may have taken its last changes.
-    boolean current = found.getBoot().isEmpty() || found.getBoot().equals(hardware.boot());
-    return order == 0 && current && !copy ? Condition.LATEST : log.condition();
+    boolean exact = !found.getWriting() && (found.getResting() || isOfThisBoot());
+    return writtenOnAnotherPc()
+        || (exact && (compare(log) != 0 || changedNanos > found.getChangedNanos()));
+  }
+
+  /** Only by what an image of a disk doesn't carry. */
+  boolean writtenOnThisPc() {
+    return !copy && (isOfThisBoot() || sharesANetworkCard());
+  }
+
+  /** Keeps its evidence against a copy across a restart of the PC. */
+  void hold() {
+    if (found.getVersion() == VERSION) {
+      write(found.toBuilder().setWriting(false).setResting(true), true);
+    }
+  }
+
+  /** Must be called before the log is written. */
+  void loosen() {
+    if (following) {
+      boolean rested = written.getResting();
+      write(written.setWriting(true).setResting(false), rested);
+    }
   }
 
   /** Must be called before anybody is told of what has been written. */
-  void move(long generation, long length) {
-    boolean restful = written.getBoot().isEmpty();
-    write(written.setGeneration(generation).setLength(length).setBoot(hardware.boot()), restful);
+  void move(Path log, long generation, long length) {
+    written.setGeneration(generation).setLength(length);
+    try {
+      written.setChangedNanos(FileIdentities.changedNanos(log)).setWriting(false);
+    } catch (IOException _) {
+      written.setWriting(true);
+    }
+    write(written, !following);
+    following = true;
   }
 
-  /** Makes the bookmark hold across a restart of the PC, until it next moves. */
+  /** Makes the bookmark exact across a restart of the PC. */
   void rest() {
-    if (!written.getBoot().isEmpty()) {
-      write(written.clearBoot(), true);
+    if (following && !written.getResting()) {
+      write(written.setResting(true), true);
     }
   }
 
@@ -111,10 +142,24 @@ public final class Bookmark {
     release();
   }
 
+  private int compare(LogFile.Found log) {
+    return log.generation() == found.getGeneration()
+        ? Long.compare(log.end(), found.getLength())
+        : Long.compare(log.generation(), found.getGeneration());
+  }
+
+  private boolean isOfThisBoot() {
+    return found.getBoot().equals(hardware.boot());
+  }
+
+  private boolean sharesANetworkCard() {
+    return !Collections.disjoint(found.getNetworkCardsList(), hardware.networkCards());
+  }
+
   private boolean writtenOnAnotherPc() {
     return found.getNetworkCardsCount() > 0
         && !hardware.networkCards().isEmpty()
-        && Collections.disjoint(found.getNetworkCardsList(), hardware.networkCards());
+        && !sharesANetworkCard();
   }
 
   private void write(LogBookmark.Builder bookmark, boolean sync) {
@@ -133,7 +178,7 @@ public final class Bookmark {
     } catch (IOException e) {
       LOG.warn("Can't write {}, so it is given up: {}", path, e.toString());
       release();
-      // One that stays behind would vouch for a backup.
+      // One that stays behind would condemn the log.
       var _ = path.toFile().delete();
     }
   }

@@ -15,7 +15,7 @@ final class FileIdentities {
 
   static FileIdentity of(Path file) throws IOException {
     // Windows has no inode to offer, and gives a file the creation time of the one it replaces.
-    if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+    if (!hasInode(file)) {
       return FileIdentity.getDefaultInstance();
     }
     return FileIdentity.newBuilder()
@@ -37,9 +37,20 @@ final class FileIdentities {
             || isBackdated(file));
   }
 
+  /** When anything last changed the file. No program can set this. It is 0 on Windows. */
+  static long changedNanos(Path file) throws IOException {
+    return hasInode(file)
+        ? ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS)
+        : 0;
+  }
+
+  private static boolean hasInode(Path file) {
+    return file.getFileSystem().supportedFileAttributeViews().contains("unix");
+  }
+
   /** A restore that overwrites a file gives it the backup's date, but can't set when it changed. */
   private static boolean isBackdated(Path file) throws IOException {
-    long changed = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
+    long changed = TimeUnit.NANOSECONDS.toMillis(changedNanos(file));
     return changed - Files.getLastModifiedTime(file).toMillis() > TOUCH_MILLIS;
   }
 }

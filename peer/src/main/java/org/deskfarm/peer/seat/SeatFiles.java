@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.SeatRecord;
@@ -28,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SeatFiles implements SeatDisk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SeatFiles.class);
+  private static final String LOG_FILE = "log";
   private static final Duration RETRY = Duration.ofMillis(500);
 
   private interface Write {
@@ -78,7 +78,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     this.folder = folder;
     this.loop = loop;
     this.founder = founder;
-    log = folder.resolve("log");
+    log = folder.resolve(LOG_FILE);
   }
 
   @Override
@@ -111,17 +111,50 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     }
   }
 
-  private Condition takeUp(LogFile.Found found) {
-    steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
-    Condition condition = found.records().isEmpty() ? Condition.INTACT : bookmark.judge(found);
-    if (condition != Condition.COPIED && !found.records().isEmpty()) {
-      bookmark.move(generation, found.end());
+  /** Has the next start take the log in this folder for the latest, though it is a copy. */
+  public static void declareMoved(Path folder) throws IOException {
+    Path log = folder.resolve(LOG_FILE);
+    if (Files.notExists(log)) {
+      throw new IOException(folder + " holds no seat's log, so there is nothing to declare");
     }
-    if (condition == Condition.LATEST && found.condition() == Condition.COPIED) {
-      // It was moved. A power cut may leave the bookmark behind, so it must speak for itself again.
-      compact(found.records());
+    LogFile.Found found = LogFile.read(log);
+    if (found.condition() == Condition.DAMAGED) {
+      throw new IOException(log + " is damaged or can't be read, so it can't vote");
     }
-    return condition;
+    new MoveNote(log, found).write();
+  }
+
+  private Condition takeUp(LogFile.Found found) throws IOException {
+    if (found.records().isEmpty()) {
+      steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
+      return Condition.INTACT;
+    }
+    var note = new MoveNote(log, found);
+    boolean ruledOut = bookmark.rulesOut(found);
+    if (note.exists() && ruledOut) {
+      LOG.warn("{} was not just moved: this PC has written a later one, or is running one", log);
+    } else if (note.exists()) {
+      // In a new file it speaks for itself again.
+      replace(found.records());
+      swap(() -> persist(note::delete));
+      return Condition.ORIGINAL;
+    }
+    if (ruledOut
+        || found.condition() == Condition.COPIED
+        || bookmark.doubts(found, FileIdentities.changedNanos(log))) {
+      // It is left as it is, since mending would wipe out the dates that give it away.
+      bookmark.hold();
+      return Condition.COPIED;
+    }
+    bookmark.move(log, generation, found.end());
+    steps.add(new Swap(() -> persist(() -> mend(found))));
+    return bookmark.writtenOnThisPc() ? Condition.ORIGINAL : Condition.INTACT;
+  }
+
+  private void mend(LogFile.Found found) throws IOException {
+    bookmark.loosen();
+    LogFile.mend(log, found.end(), found.unsynced());
+    bookmark.move(log, generation, found.end());
   }
 
   /** For a process that is about to end, as its PC may then be switched off. */
@@ -260,8 +293,9 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           if (file == null) {
             file = LogFile.open(log);
           }
+          bookmark.loosen();
           file.append(records);
-          bookmark.move(generation, file.length());
+          bookmark.move(log, generation, file.length());
         });
     if (compaction != null) {
       compaction.tail.addAll(records);
@@ -293,9 +327,10 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     persist(
         () -> {
           closeFile();
+          bookmark.loosen();
           draft.install(log);
           generation = drafted;
-          bookmark.move(generation, draft.length());
+          bookmark.move(log, generation, draft.length());
         });
   }
 

@@ -10,16 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that are moved, restored or cloned, on a PC that remembers how far it wrote. */
@@ -33,28 +32,44 @@ class BookmarkTest {
     write(disk -> disk.replace(records(0, 3)));
   }
 
-  @Test
-  void aLogThatWasMovedIsTheLatestAlsoAfterTheRestartOfItsPc() throws Exception {
-    write(disk -> disk.append(record(3)));
+  @ParameterizedTest
+  @ValueSource(strings = {"card", "another PC's card"})
+  void aLogThatWasMovedIsACopyUntilSomebodySaysSoAndThenNeedsNoNote(String card) throws Exception {
     replaceByCopy(log());
-    hardware = new Hardware("tuesday", List.of("card", "a second card"));
+    hardware = new Hardware("tuesday", List.of(card));
+    assertThat(load()).isEqualTo(Condition.COPIED);
 
-    assertThat(load()).isEqualTo(Condition.LATEST);
+    SeatFiles.declareMoved(folder);
+    try (var disk = open(folder)) {
+      assertThat(disk.load().condition()).isEqualTo(Condition.ORIGINAL);
+      disk.append(record(3));
+      sync(disk);
+    }
+
+    assertThat(folder).isDirectoryNotContaining("glob:**/moved-*");
+    assertThat(load()).isEqualTo(Condition.ORIGINAL);
+    assertThat(LogFile.read(log()).records()).isEqualTo(records(0, 4));
   }
 
   @Test
-  @Timeout(60)
-  void aLogThatWasMovedSoonNeedsNoBookmark() throws Exception {
+  void theNoteOfAMoveSaysNothingOfABackupThatCarriesIt() throws Exception {
+    replaceByCopy(log());
+    SeatFiles.declareMoved(folder);
+
     replaceByCopy(log());
 
-    try (var disk = open(folder)) {
-      disk.load();
-      do {
-        sync(disk);
-      } while (LogFile.read(log()).condition() == Condition.COPIED);
-    }
+    assertThat(load()).isEqualTo(Condition.COPIED);
+  }
 
-    assertThat(LogFile.read(log()).records()).isEqualTo(records(0, 3));
+  @Test
+  void nobodysWordOutweighsABookmarkThatIsFurtherOn() throws Exception {
+    Path backup = Files.copy(log(), elsewhere.resolve("backup"));
+    write(disk -> disk.append(record(3)));
+    Files.move(backup, log(), REPLACE_EXISTING);
+
+    SeatFiles.declareMoved(folder);
+
+    assertThat(load()).isEqualTo(Condition.COPIED);
   }
 
   @ParameterizedTest
@@ -67,7 +82,7 @@ class BookmarkTest {
 
     assertThat(List.of(load(), load())).containsOnly(Condition.COPIED);
     write(disk -> disk.replace(records(0, 3)));
-    assertThat(load()).isEqualTo(Condition.LATEST);
+    assertThat(load()).isEqualTo(Condition.ORIGINAL);
   }
 
   @Test
@@ -86,7 +101,7 @@ class BookmarkTest {
   }
 
   @Test
-  void aBookmarkThatAPowerCutLeftBehindVouchesForNothingAndCondemnsNothing() throws Exception {
+  void aBookmarkThatAPowerCutLeftBehindKnowsItsPcByItsCardAndVouchesForNoCopy() throws Exception {
     byte[] backup = Files.readAllBytes(log());
     byte[] behind;
     try (var disk = open(folder)) {
@@ -95,8 +110,12 @@ class BookmarkTest {
       disk.append(record(3));
       sync(disk);
     }
-    hardware = new Hardware("tuesday", hardware.networkCards());
 
+    hardware = new Hardware("tuesday", hardware.networkCards());
+    Files.write(bookmark(), behind);
+    assertThat(load()).isEqualTo(Condition.ORIGINAL);
+
+    hardware = new Hardware("tuesday", List.of());
     Files.write(bookmark(), behind);
     assertThat(load()).isEqualTo(Condition.INTACT);
 
@@ -107,6 +126,21 @@ class BookmarkTest {
   }
 
   @Test
+  void aProcessThatIsKilledAtAnyMomentLeavesAnOriginal() throws Exception {
+    for (int round = 0; round < 60; round++) {
+      try (var disk = open(folder)) {
+        assertThat(disk.load().condition()).isEqualTo(Condition.ORIGINAL);
+        disk.append(record(round));
+        disk.sync(() -> {});
+        if (round % 3 == 0) {
+          disk.replace(records(0, 3));
+        }
+        LockSupport.parkNanos(round * 100_000L);
+      }
+    }
+  }
+
+  @Test
   void aBookmarkThatWasRestoredWithTheLogVouchesForNothing() throws Exception {
     replaceByCopy(log());
     replaceByCopy(bookmark());
@@ -114,25 +148,26 @@ class BookmarkTest {
     assertThat(load()).isEqualTo(Condition.COPIED);
   }
 
-  @Test
-  @KnownBug(
-      slug = "stale_bookmark_vouches_for_backup",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A seat's folder that is backed up, then run under the last release or on another PC, and"
-              + " then restored, passes for a moved one. It can answer without a put while every PC"
-              + " that has or saw the put is off.",
-      failsWith = "expected: COPIED")
-  void aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark() throws Exception {
-    Path backup = Files.copy(log(), elsewhere.resolve("backup"));
-    var another = new Bookmark(elsewhere.resolve("another"), hardware);
-    try (var disk = new SeatFiles(folder, another, Runnable::run, false)) {
-      disk.load();
-      disk.append(record(3));
-      sync(disk);
+  /** As under the last release, on another PC, or with another cache folder. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark(boolean inPlace, boolean madeLater)
+      throws Exception {
+    long bookmarked = FileIdentities.changedNanos(log());
+    if (madeLater) {
+      appendWithAnotherBookmark(3);
     }
-    Files.move(backup, log(), REPLACE_EXISTING);
+    byte[] backup = Files.readAllBytes(log());
+    appendWithAnotherBookmark(4);
+    do {
+      Files.write(log(), backup);
+    } while (FileIdentities.changedNanos(log()) == bookmarked);
+    if (!inPlace) {
+      replaceByCopy(log());
+    }
 
+    assertThat(load()).isEqualTo(Condition.COPIED);
+    hardware = new Hardware("tuesday", hardware.networkCards());
     assertThat(load()).isEqualTo(Condition.COPIED);
   }
 
@@ -143,7 +178,7 @@ class BookmarkTest {
       byte[] flipped = whole.clone();
       flipped[position] ^= 0x10;
       Files.write(bookmark(), flipped);
-      assertThat(load()).isIn(Condition.INTACT, Condition.LATEST);
+      assertThat(load()).isIn(Condition.INTACT, Condition.ORIGINAL);
     }
   }
 
@@ -163,6 +198,15 @@ class BookmarkTest {
       Files.copy(log(), twin.resolve("log"));
 
       assertThat(clone.load().condition()).isEqualTo(Condition.COPIED);
+    }
+  }
+
+  private void appendWithAnotherBookmark(int number) throws Exception {
+    var another = new Bookmark(elsewhere.resolve("another"), hardware);
+    try (var disk = new SeatFiles(folder, another, Runnable::run, false)) {
+      disk.load();
+      disk.append(record(number));
+      sync(disk);
     }
   }
 

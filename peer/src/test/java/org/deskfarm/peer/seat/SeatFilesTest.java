@@ -195,6 +195,8 @@ class SeatFilesTest {
     Files.setLastModifiedTime(log(), FileTime.from(Instant.now().minusSeconds(60)));
 
     assertThat(load(false).condition()).isEqualTo(Condition.COPIED);
+    write(_ -> {});
+    assertThat(load(false).condition()).as("after an orderly stop").isEqualTo(Condition.COPIED);
   }
 
   @Test

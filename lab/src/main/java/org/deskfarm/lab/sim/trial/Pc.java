@@ -110,6 +110,10 @@ final class Pc {
   void cutPower() {
     stop("loses power", false);
     disk.undoUnsyncedDeletes(office.now());
+    // Every other PC has no network card by which its bookmark would know it again.
+    if (name().hashCode() % 2 == 0) {
+      seatDisk.loseBookmark();
+    }
   }
 
   /** Gives notice first. */
