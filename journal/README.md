@@ -40,7 +40,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 - [A name on three PCs](three-pcs.md) before it is acknowledged
 - [When history is a tree](branches.md): restores, clones and recovery
-- [A bookmark](bookmark.md) that tells a moved log from a restored one, and [the seats' limits](seat-limits.md) that remain
+- [A bookmark](bookmark.md) that tells a restored log from an original, and [the seats' limits](seat-limits.md) that remain
 - [At most once](answers.md), and refused means not made
 - [Deciding in turn](deciding-in-turn.md), on the state that a record is applied to
 - [Weighing requests](weighing-requests.md) before they are logged

@@ -4,7 +4,7 @@ A seat's log may vote without a leader only if it has forgotten nothing. The fir
 that was written over the log, and stopped an office whose folder had only been moved.
 
 **The bookmark** is the log's generation, length and time of change, among the account's caches. It is written after each sync, before anybody is told.
-A log that ends before it has forgotten something. So may one that anything else has written to since.
+A log that ends before it has forgotten something. So has one that ends at it, but was written to since.
 
 ## It only condemns
 
@@ -21,6 +21,7 @@ The bookmark still vouches for one thing: that a file which is no copy is on the
 | The process is killed between the log and the bookmark | It is marked before each write, and a marked one isn't exact |
 | A copy is found, and then the PC restarts | The bookmark is synced as exact, and the log is not even mended, until it is written anew |
 | A disk's image is started on another PC | It names the permanent addresses of the network cards. With none in common, the log is a copy |
+| 0.2.0 runs meanwhile, and writes the log anew with no generation | Such a log is compared by its epoch, term and index |
 | Two folders of one peer run on one PC | The second finds it locked |
 | It is missing, damaged or can't be written | The inode decides |
 
@@ -34,7 +35,7 @@ The bookmark still vouches for one thing: that a file which is no copy is on the
 | A flag of `peer run` for a move | It would stay in the service's file, and vouch for the next restore |
 
 **Costs.** Two small writes without a sync and one `stat` for each sync of the log, and a sync at start and stop. A file outside the folder.
-Each of these makes a copy once, which matters only if the office has no majority without it: a move, `chown` or `chmod` of the log, a hard link to it, a run under 0.2.0,
+Each of these makes a copy once, which matters only if the office has no majority without it: a move, `chown` or `chmod` of the log, a hard link to it,
 and the replacement of a PC's only network card.
 
 **Not run:** systemd's `CacheDirectory`, a real second PC, a real power cut, and the list of cards outside Linux. `BookmarkTest` stands in for the second and third.

@@ -4,9 +4,9 @@ import java.util.Comparator;
 import org.deskfarm.format.wire.Position;
 
 /** The order of places in the log. */
-final class Positions {
+public final class Positions {
   /** Raft's order of logs: one that ends in a later term is newer, even if it is shorter. */
-  static final Comparator<Position> ORDER =
+  public static final Comparator<Position> ORDER =
       Comparator.comparingLong(Position::getEpoch)
           .thenComparingInt(Position::getTerm)
           .thenComparingLong(Position::getIndex);

@@ -11,7 +11,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.seats.Positions;
 import org.deskfarm.format.wire.LogBookmark;
+import org.deskfarm.format.wire.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,7 @@ public final class Bookmark {
         found = read(file);
         written
             .setBoot(hardware.boot())
+            .setReach(found.getReach())
             .addAllNetworkCards(hardware.networkCards())
             .setWrittenTo(FileIdentities.of(path));
         copy = FileIdentities.isCopy(path, found.getWrittenTo());
@@ -90,12 +93,12 @@ public final class Bookmark {
     return inUseElsewhere || compare(log) < 0;
   }
 
-  /** Whether the log has left this PC's hands, or has been changed without moving the bookmark. */
+  /** Whether the log has left this PC, or has been written to and is no further for it. */
   boolean doubts(LogFile.Found log, long changedNanos) {
     // It isn't synced with the log, so a power cut may have taken its last changes.
     boolean exact = !found.getWriting() && (found.getResting() || isOfThisBoot());
     return writtenOnAnotherPc()
-        || (exact && (compare(log) != 0 || changedNanos > found.getChangedNanos()));
+        || (exact && compare(log) == 0 && changedNanos > found.getChangedNanos());
   }
 
   /** Only by what an image of a disk doesn't carry. */
@@ -119,8 +122,11 @@ public final class Bookmark {
   }
 
   /** Must be called before anybody is told of what has been written. */
-  void move(Path log, long generation, long length) {
+  void move(Path log, long generation, long length, Position reach) {
     written.setGeneration(generation).setLength(length);
+    if (Positions.ORDER.compare(reach, written.getReach()) > 0) {
+      written.setReach(reach);
+    }
     try {
       written.setChangedNanos(FileIdentities.changedNanos(log)).setWriting(false);
     } catch (IOException _) {
@@ -143,6 +149,10 @@ public final class Bookmark {
   }
 
   private int compare(LogFile.Found log) {
+    int byContents = Positions.ORDER.compare(LogReach.of(log.records()), found.getReach());
+    if (log.generation() == 0 && byContents != 0) {
+      return byContents;
+    }
     return log.generation() == found.getGeneration()
         ? Long.compare(log.end(), found.getLength())
         : Long.compare(log.generation(), found.getGeneration());

@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.core.seats.SeatDisk;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.FolderSync;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private @Nullable Compaction compaction;
   private long generation;
   private long lastGeneration;
+  private Position reach = Position.getDefaultInstance();
 
   /** A compacted log that is being written, and the records that have been added since. */
   private static final class Compaction {
@@ -102,6 +104,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       stops = replayNote.open(folder.resolve("replaying"));
       LogFile.Found found = LogFile.read(log);
       generation = found.generation();
+      reach = LogReach.of(found.records());
       lastGeneration = Math.max(lastGeneration, generation);
       return new Contents(
           found.condition() == Condition.DAMAGED ? Condition.DAMAGED : takeUp(found),
@@ -146,7 +149,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       bookmark.hold();
       return Condition.COPIED;
     }
-    bookmark.move(log, generation, found.end());
+    bookmark.move(log, generation, found.end(), reach);
     steps.add(new Swap(() -> persist(() -> mend(found))));
     return bookmark.writtenOnThisPc() ? Condition.ORIGINAL : Condition.INTACT;
   }
@@ -154,7 +157,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private void mend(LogFile.Found found) throws IOException {
     bookmark.loosen();
     LogFile.mend(log, found.end(), found.unsynced());
-    bookmark.move(log, generation, found.end());
+    bookmark.move(log, generation, found.end(), reach);
   }
 
   /** For a process that is about to end, as its PC may then be switched off. */
@@ -201,6 +204,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
         () -> {
           compaction = null;
           long next = ++lastGeneration;
+          reach = LogReach.of(records);
           persist(
               () -> {
                 LogFile draft = LogFile.draft(folder, records, next);
@@ -288,6 +292,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     if (records.isEmpty()) {
       return;
     }
+    reach = LogReach.extend(reach, records);
     persist(
         () -> {
           if (file == null) {
@@ -295,7 +300,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           }
           bookmark.loosen();
           file.append(records);
-          bookmark.move(log, generation, file.length());
+          bookmark.move(log, generation, file.length(), reach);
         });
     if (compaction != null) {
       compaction.tail.addAll(records);
@@ -330,7 +335,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           bookmark.loosen();
           draft.install(log);
           generation = drafted;
-          bookmark.move(log, generation, draft.length());
+          bookmark.move(log, generation, draft.length(), reach);
         });
   }
 

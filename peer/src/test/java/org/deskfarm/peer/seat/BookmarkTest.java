@@ -12,8 +12,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
+import org.deskfarm.format.wire.SeatRecord;
+import org.deskfarm.format.wire.SeatVote;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -150,7 +153,7 @@ class BookmarkTest {
 
   /** As under the last release, on another PC, or with another cache folder. */
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  @CsvSource({"false, false", "false, true", "true, false"})
   void aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark(boolean inPlace, boolean madeLater)
       throws Exception {
     long bookmarked = FileIdentities.changedNanos(log());
@@ -169,6 +172,27 @@ class BookmarkTest {
     assertThat(load()).isEqualTo(Condition.COPIED);
     hardware = new Hardware("tuesday", hardware.networkCards());
     assertThat(load()).isEqualTo(Condition.COPIED);
+  }
+
+  @Test
+  void aLogThatWentOnInItsOwnFileWithoutThisBookmarkIsNoCopy() throws Exception {
+    appendWithAnotherBookmark(3);
+
+    assertThat(load()).isEqualTo(Condition.ORIGINAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, COPIED", "7, COPIED", "8, ORIGINAL"})
+  void aLogThatTheLastReleaseWroteAnewMustBeFurtherOn(int term, Condition expected)
+      throws Exception {
+    write(disk -> disk.append(vote(7)));
+    write(disk -> disk.replace(List.of()));
+    try (LogFile earlier = LogFile.draft(folder, List.of())) {
+      earlier.append(Stream.concat(records(0, 3).stream(), Stream.of(vote(term))).toList());
+      earlier.install(log());
+    }
+
+    assertThat(List.of(load(), load())).containsOnly(expected);
   }
 
   @Test
@@ -208,6 +232,10 @@ class BookmarkTest {
       disk.append(record(number));
       sync(disk);
     }
+  }
+
+  private static SeatRecord vote(int term) {
+    return SeatRecord.newBuilder().setVote(SeatVote.newBuilder().setTerm(term)).build();
   }
 
   private void replaceByCopy(Path file) throws IOException {
