@@ -111,7 +111,7 @@ final class KeeperFeed {
     }
     asking = false;
     // A draft that is current would have been installed, had the keeper no copy of a later history.
-    refused = answer.getDraft() && SealedCopy.current(answer.getLast());
+    refused = answer.getDraft() && SealedCopy.current(answer.getLast()) && isOwn(answer);
 
     repeats = sent == null || answer.getLast().equals(sent) ? 0 : repeats;
     kept = answer;
@@ -124,6 +124,16 @@ final class KeeperFeed {
       base = baseParts < base.parts().size() ? base : null;
     }
     return base != null || !SealedCopy.current(answer.getLast());
+  }
+
+  /** Whether the keeper has found that this leader's history lacks a change which it keeps. */
+  boolean disowns(Kept answer) {
+    return answer.getDisowns() && isOwn(answer);
+  }
+
+  /** A draft outlasts its leader, and what the keeper says of it is no verdict on the next one. */
+  private boolean isOwn(Kept answer) {
+    return answer.getLast().getLineage().equals(lineage);
   }
 
   /** The keeper is awake, and its disk is at work on the piece. */

@@ -109,7 +109,7 @@ final class MetadataBackupSender {
     KeeperFeed feed = feeds.get(from.remote().name());
     if (feed != null) {
       boolean lacking = feed.answered(answer);
-      if (answer.getDisowns()) {
+      if (feed.disowns(answer)) {
         disownedBy(from.remote().name());
       }
       sendSnapshots();

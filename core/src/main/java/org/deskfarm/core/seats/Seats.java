@@ -166,10 +166,7 @@ public final class Seats implements Network.Receiver {
     boolean founding = lifecycle.lone() != null && !isSelf(from) && !message.hasReport();
     if (seat == null || lead == null || (founding && seen.getEpoch() < lifecycle.epoch())) {
       redirect(from, message);
-    } else if (message.hasRequest() && lead.backupSender().disowned()) {
-      seat.contradict();
-      refuse(from, message);
-    } else if (seat.includes(seen)) {
+    } else if (seat.includes(seen) && !(message.hasRequest() && lead.backupSender().disowned())) {
       if (founding && (message.hasHello() || RequestKinds.isChange(message.getRequest()))) {
         lifecycle.establish();
       }
