@@ -86,15 +86,23 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   private boolean trustRevoked;
 
   @Option(
+      names = "--incomplete",
+      description =
+          "Also bring back, below /recovered-incomplete, the whole files of puts and outputs that"
+              + " lack some.")
+  private boolean incomplete;
+
+  @Option(
       names = "--discard-unnamed",
       description =
           "Afterwards, delete for good all that a lost history left and that has no name, on absent"
-              + " PCs too.")
+              + " PCs too. Implies --incomplete.")
   private boolean discardUnnamed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(before >= 0, "--before is the number of an entry");
+    incomplete |= discardUnnamed;
     Path authorityFile = authority != null ? authority : profile().resolveSibling(Authority.FILE);
     var keys = new Rescue.Keys(authorityFile, trustRevoked);
     try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList(), keys)) {
@@ -163,11 +171,19 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
       if (status.getFeatureLevel() >= 2) {
         Salvager salvager = rescue.salvager(cluster.requests());
         Findings found = salvager.search();
-        salvager.bringBack();
+        bringBack(salvager);
         if (SalvageReport.showsLoss(found) || found.otherObjects() > 0) {
-          terminal().result(SalvageReport.of(found, true) + "\n" + SalvageReport.ADVICE);
+          terminal()
+              .result(SalvageReport.of(found, true, incomplete) + "\n" + SalvageReport.ADVICE);
         }
       }
+    }
+  }
+
+  private void bringBack(Salvager salvager) throws Unreachable, InterruptedException {
+    salvager.bringBack();
+    if (incomplete) {
+      salvager.bringBackIncomplete();
     }
   }
 
@@ -188,9 +204,9 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
         throw working(survey);
       }
       if (!dryRun) {
-        salvager.bringBack();
+        bringBack(salvager);
       }
-      terminal().result(SalvageReport.of(found, !dryRun));
+      terminal().result(SalvageReport.of(found, !dryRun, incomplete));
       if (discardUnnamed && !dryRun) {
         salvager.discardUnnamed();
         terminal().result("Whatever still has no name will be deleted, and can't come back.");

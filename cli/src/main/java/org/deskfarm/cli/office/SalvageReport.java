@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.salvage.Salvager.Findings;
-import org.deskfarm.core.store.Salvages;
+import org.deskfarm.core.store.RecoveredFolders;
 
 /** What {@code admin recover} says of the files that the catalogue had lost. */
 final class SalvageReport {
@@ -20,7 +20,7 @@ final class SalvageReport {
     return found.files() + found.nameless() + found.incomplete().size() + found.doubts().size() > 0;
   }
 
-  static String of(Findings found, boolean done) {
+  static String of(Findings found, boolean done, boolean incompleteToo) {
     List<String> lines = new ArrayList<>();
     if (found.files() > 0) {
       lines.add(
@@ -28,12 +28,21 @@ final class SalvageReport {
               .formatted(
                   Units.count(found.files(), "file"),
                   done ? "came back" : "can come back",
-                  Salvages.FOLDER,
-                  Salvages.TRASH_FOLDER));
+                  RecoveredFolders.WHOLE,
+                  RecoveredFolders.TRASH));
     }
     if (!found.incomplete().isEmpty()) {
       lines.add(
-          "These lack a chunk or a part, and are left out: " + some(found.incomplete()) + ".");
+          "These lack a chunk or a file, and are left out: " + some(found.incomplete()) + ".");
+    }
+    if (found.waiting() > 0) {
+      String where = "below " + RecoveredFolders.INCOMPLETE;
+      lines.add(
+          Units.count(found.waiting(), "whole file")
+              + " of those "
+              + (done && incompleteToo
+                  ? "came back " + where + "."
+                  : "can come back " + where + ": add --incomplete once no more PCs will return."));
     }
     if (found.nameless() > 0) {
       lines.add(

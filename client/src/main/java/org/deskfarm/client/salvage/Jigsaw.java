@@ -1,26 +1,32 @@
 package org.deskfarm.client.salvage;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.deskfarm.client.salvage.Commit.Link;
+import org.deskfarm.core.store.SameReadings;
+import org.deskfarm.core.store.TaggedTree;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Position;
-import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
 
-/** Puts files together from tags. A file comes out whole or not at all, and so does an output. */
+/**
+ * Puts files together from tags. A file is whole if its chunks tile it, and a put or an output if
+ * its ring of whole files closes.
+ */
 final class Jigsaw {
   private static final Comparator<Position> AGE =
       Comparator.comparingLong(Position::getEpoch)
@@ -28,32 +34,26 @@ final class Jigsaw {
           .thenComparingLong(Position::getIndex);
 
   /**
-   * @param whole those that share an object are in one list. The latest files come first
-   * @param incomplete the paths of what lacks a chunk or a part
+   * @param commits every whole file is in one of them. The latest come first
+   * @param incomplete the paths of what lacks a chunk or a file
    * @param nameless how many more files there are chunks of, but not the first, which has the name
    */
-  record Solution(List<List<SalvagedFiles>> whole, SortedSet<String> incomplete, long nameless) {}
+  record Solution(
+      List<Commit> commits, TaggedTree tree, SortedSet<String> incomplete, long nameless) {}
 
   private record Dated(Position position, Tag tag) {}
-
-  /** One commit of a job. */
-  private record Output(ByteString key, long createdMillis) {
-    static Output of(TaggedFile part) {
-      return new Output(part.getManifest().getKey(), part.getCreatedMillis());
-    }
-  }
 
   private final Map<Long, Dated> newest = new HashMap<>();
 
   void add(Position position, Tag tag) {
     newest.merge(
         objectOf(tag),
-        new Dated(position, withReadings(tag)),
+        new Dated(position, tag),
         (one, other) -> AGE.compare(one.position, other.position) >= 0 ? one : other);
   }
 
-  /** Uses only the objects that are at hand. */
-  Solution solve(Predicate<Long> atHand) {
+  /** Uses only the objects that are at hand. {@code awaited} are those of the staging folders. */
+  Solution solve(Predicate<Long> atHand, Set<Long> awaited) {
     List<Tag> tags =
         newest.values().stream()
             .filter(dated -> atHand.test(objectOf(dated.tag)))
@@ -64,55 +64,104 @@ final class Jigsaw {
             .toList();
     Map<Long, List<Tag>> later =
         tags.stream().filter(Tag::hasChunk).collect(Collectors.groupingBy(Tag::getFirst));
-    // An output that its owner has since changed is just so many files.
-    Set<Output> altered =
-        tags.stream()
-            .flatMap(tag -> tag.getFilesList().stream())
-            .filter(file -> file.getOutputBytes() == 0)
-            .map(Output::of)
-            .collect(Collectors.toSet());
-    List<List<SalvagedFiles>> whole = new ArrayList<>();
-    SortedSet<String> incomplete = new TreeSet<>();
-    Map<Output, List<TaggedFile>> outputs = new LinkedHashMap<>();
+    var tree = new TaggedTree();
+    Map<Long, List<Link>> byCommit = new LinkedHashMap<>();
     for (Tag tag : tags.stream().filter(tag -> !tag.hasChunk()).toList()) {
+      tree.add(tag.getFoldersList());
+      List<TaggedFile> files = SameReadings.unfold(tag.getFilesList());
       List<Tag> rest = Optional.ofNullable(later.remove(objectOf(tag))).orElse(List.of());
-      List<SalvagedFiles> sharers = new ArrayList<>();
-      for (TaggedFile begun : tag.getFilesList()) {
-        TaggedFile file = withChunks(begun, rest);
-        if (!altered.contains(Output.of(file))) {
-          outputs.computeIfAbsent(Output.of(file), _ -> new ArrayList<>()).add(file);
-        } else if (tiles(file.getManifest())) {
-          sharers.add(
-              SalvagedFiles.newBuilder().addFiles(file.toBuilder().clearOutputBytes()).build());
-        } else {
-          incomplete.add(file.getPath());
-        }
-      }
-      if (!sharers.isEmpty()) {
-        whole.add(sharers);
-      }
+      files.set(0, withChunks(files.getFirst(), rest));
+      byCommit
+          .computeIfAbsent(tag.getCommit(), _ -> new ArrayList<>(1))
+          .add(new Link(objectOf(tag), files, tag.getNext()));
     }
-    for (List<TaggedFile> parts : outputs.values()) {
-      if (isWhole(parts)) {
-        whole.add(List.of(SalvagedFiles.newBuilder().addAllFiles(parts).build()));
-      } else {
-        String path = parts.getFirst().getPath();
-        incomplete.add(path.substring(0, path.lastIndexOf('/')));
-      }
-    }
-    whole.sort(Comparator.comparingLong(some -> -some.getFirst().getFiles(0).getCreatedMillis()));
-    return new Solution(whole, incomplete, later.size());
+    var sorting = new Sorting(tree, awaited);
+    byCommit.values().forEach(sorting::add);
+    return new Solution(sorting.commits(), tree, sorting.incomplete, later.size());
   }
 
-  private static Tag withReadings(Tag tag) {
-    Tag.Builder whole = tag.toBuilder();
-    for (int file = 1; file < tag.getFilesCount(); file++) {
-      if (tag.getFiles(file).getSameReading()) {
-        var reading = whole.getFiles(file - 1).getManifest().getReading();
-        whole.getFilesBuilder(file).clearSameReading().getManifestBuilder().setReading(reading);
+  /** Parts the commits that are whole from those that are not. */
+  private static final class Sorting {
+    final SortedSet<String> incomplete = new TreeSet<>();
+    private final TaggedTree tree;
+    private final Set<Long> awaited;
+    private final List<Commit> commits = new ArrayList<>();
+
+    /** The folders that have files of an incomplete commit. */
+    private final Set<Long> gapped = new HashSet<>();
+
+    Sorting(TaggedTree tree, Set<Long> awaited) {
+      this.tree = tree;
+      this.awaited = awaited;
+    }
+
+    void add(List<Link> links) {
+      Map<Long, Link> rest = new TreeMap<>();
+      links.stream().filter(Jigsaw::isWhole).forEach(link -> rest.put(link.object(), link));
+      int before = commits.size();
+      for (Link link : links) {
+        if (awaited.contains(link.object())) {
+          takeChain(link.object(), true, rest);
+        } else if (link.next() <= link.object()) {
+          takeChain(link.next(), false, rest);
+        }
+      }
+      if (!rest.isEmpty()) {
+        commits.add(new Commit(List.copyOf(rest.values()), true, false));
+      }
+      // What a closed ring passes by had been purged. A lone file leaves no gap in another.
+      Link first = links.getFirst();
+      boolean byFile = commits.size() - before > (rest.isEmpty() ? 0 : 1) || isLoneFile(first);
+      for (Link link : links) {
+        if (!byFile) {
+          link.files().forEach(this::noteGap);
+        } else if (rest.containsKey(link.object()) || !isWhole(link)) {
+          incomplete.add(tree.pathOf(link.files().getFirst()));
+        }
       }
     }
-    return whole.build();
+
+    /** A note by itself would pass for the output that it was added to, so it waits too. */
+    List<Commit> commits() {
+      commits.replaceAll(
+          commit ->
+              !commit.resumed() && commit.files().anyMatch(this::isInAGappedFolder)
+                  ? new Commit(commit.links(), true, false)
+                  : commit);
+      commits.sort(Comparator.comparingLong(Commit::createdMillis).reversed());
+      return commits;
+    }
+
+    private void takeChain(long start, boolean resumed, Map<Long, Link> rest) {
+      List<Link> chain = new ArrayList<>();
+      for (Link link = rest.get(start); link != null; link = rest.get(link.next())) {
+        chain.add(link);
+        if (link.next() != 0 && link.next() <= link.object()) {
+          if (resumed || link.next() == start) {
+            chain.forEach(taken -> rest.remove(taken.object()));
+            commits.add(new Commit(chain, false, resumed));
+          }
+          return;
+        }
+      }
+    }
+
+    private void noteGap(TaggedFile file) {
+      if (tree.above(file).isEmpty()) {
+        incomplete.add(tree.pathOf(file));
+      } else if (gapped.add(file.getParent())) {
+        incomplete.add(tree.folderOf(file));
+      }
+    }
+
+    private boolean isInAGappedFolder(TaggedFile file) {
+      return tree.above(file).stream().anyMatch(folder -> gapped.contains(folder.getId()));
+    }
+  }
+
+  private static boolean isLoneFile(Link link) {
+    TaggedFile file = link.files().getFirst();
+    return link.next() == link.object() && !file.getOutput();
   }
 
   /** A file can do without its unpacked text. */
@@ -146,10 +195,8 @@ final class Jigsaw {
     return end == manifest.getSize();
   }
 
-  private static boolean isWhole(List<TaggedFile> parts) {
-    return parts.stream().map(TaggedFile::getManifest).allMatch(Jigsaw::tiles)
-        && parts.stream().mapToLong(part -> part.getManifest().getSize()).sum()
-            == parts.getFirst().getOutputBytes();
+  private static boolean isWhole(Link link) {
+    return link.files().stream().map(TaggedFile::getManifest).allMatch(Jigsaw::tiles);
   }
 
   private static long objectOf(Tag tag) {

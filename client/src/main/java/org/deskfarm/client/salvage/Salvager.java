@@ -6,18 +6,25 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.core.store.RecoveredFolders;
 import org.deskfarm.core.store.Salvages;
+import org.deskfarm.core.store.TaggedTree;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.HeldObjects;
+import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.ListUnnamed;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerStatus;
@@ -33,6 +40,7 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.format.wire.TagPage;
+import org.deskfarm.format.wire.TaggedFile;
 
 /**
  * An administrator's search of the present peers for files that the catalogue has lost. What it has
@@ -62,14 +70,16 @@ public final class Salvager {
    * What a search found.
    *
    * @param files can be brought back
-   * @param incomplete the paths of files and outputs that lack a chunk or a part
+   * @param waiting more files are whole, but in what is {@code incomplete}
+   * @param incomplete the paths of files and folders that lack a chunk or a file
    * @param nameless how many more files lack their first chunk, which has the name
-   * @param otherObjects are unnamed, and belong to none of {@code files}
+   * @param otherObjects are unnamed, and belong to no whole file
    * @param absent peers that could not be asked
    * @param doubts why some tags were passed over
    */
   public record Findings(
       long files,
+      long waiting,
       SortedSet<String> incomplete,
       long nameless,
       long otherObjects,
@@ -81,9 +91,16 @@ public final class Salvager {
   private final Map<Long, List<Copy>> holders = new HashMap<>();
   private final Jigsaw jigsaw = new Jigsaw();
   private final SortedSet<String> doubts = new TreeSet<>();
-  private List<List<SalvagedFiles>> whole = List.of();
+  private final int requestBytes;
+  private List<Commit> commits = List.of();
+  private TaggedTree tree = new TaggedTree();
 
   public Salvager(Requests requests, Opener opener) {
+    this(requests, opener, REQUEST_BYTES);
+  }
+
+  public Salvager(Requests requests, Opener opener, int requestBytes) {
+    this.requestBytes = requestBytes;
     this.requests = requests;
     this.opener = opener;
   }
@@ -97,39 +114,73 @@ public final class Salvager {
         absent.add(peer.getInfo().getContact().getName());
       }
     }
-    Jigsaw.Solution solution = jigsaw.solve(holders::containsKey);
-    whole = solution.whole();
-    List<SalvagedFiles> found = whole.stream().flatMap(List::stream).toList();
+    Jigsaw.Solution solution = jigsaw.solve(holders::containsKey, awaited());
+    commits = solution.commits();
+    tree = solution.tree();
     return new Findings(
-        found.stream().mapToLong(SalvagedFiles::getFilesCount).sum(),
+        commits(false).flatMap(Commit::files).count(),
+        commits(true).flatMap(Commit::files).count(),
         solution.incomplete(),
         solution.nameless(),
-        holders.size() - objectsOf(found).size(),
+        holders.size() - objectsOf(commits.stream().flatMap(Commit::files)).size(),
         absent,
         doubts);
   }
 
-  /** Gives names to the files that the search found whole. */
+  /** Gives names to the puts and outputs that the search found whole. */
   public void bringBack() throws Unreachable, InterruptedException {
-    List<SalvagedFiles> batch = new ArrayList<>();
-    long bytes = 0;
-    for (List<SalvagedFiles> sharers : whole) {
-      batch.addAll(sharers);
-      bytes += sharers.stream().mapToLong(SalvagedFiles::getSerializedSize).sum();
-      if (bytes >= REQUEST_BYTES) {
-        send(batch);
-        batch.clear();
-        bytes = 0;
-      }
-    }
-    if (!batch.isEmpty()) {
-      send(batch);
-    }
+    bringBack(false);
   }
 
-  /** Gives up all that is still unnamed, on absent peers too. */
+  /** Gives names to the whole files of all the others. */
+  public void bringBackIncomplete() throws Unreachable, InterruptedException {
+    bringBack(true);
+  }
+
+  /** Gives up all that is still unnamed, on absent peers too, but no file that was found whole. */
   public void discardUnnamed() throws Unreachable, InterruptedException {
+    bringBack();
+    bringBackIncomplete();
     ask(StoreRequest.newBuilder().setDiscardUnnamed(true));
+  }
+
+  private Stream<Commit> commits(boolean incomplete) {
+    return commits.stream().filter(commit -> commit.incomplete() == incomplete);
+  }
+
+  private void bringBack(boolean incomplete) throws Unreachable, InterruptedException {
+    List<SalvagedFiles> batch = new ArrayList<>();
+    long bytes = 0;
+    for (Commit commit : commits(incomplete).toList()) {
+      for (SalvagedFiles piece : commit.pieces(tree, requestBytes)) {
+        boolean staged = piece.getResumes() != 0 || piece.getNext() != 0;
+        if (staged || bytes >= requestBytes) {
+          send(batch);
+          batch.clear();
+          bytes = 0;
+        }
+        batch.add(piece);
+        bytes += staged ? requestBytes : piece.getSerializedSize();
+      }
+    }
+    send(batch);
+    commits = commits(!incomplete).toList();
+  }
+
+  /** Where earlier runs were cut short. */
+  private Set<Long> awaited() throws Unreachable, InterruptedException {
+    Set<Long> awaited = new HashSet<>();
+    var request = StoreRequest.newBuilder().setList(ListFiles.newBuilder().setPath("/"));
+    while (true) {
+      StoreReply page = ask(request);
+      for (Entry entry : page.getListing().getEntriesList()) {
+        RecoveredFolders.awaitedBy(entry).ifPresent(awaited::add);
+      }
+      if (!page.hasMore()) {
+        return awaited;
+      }
+      request.setNextPage(page.getMore());
+    }
   }
 
   /** False if the peer went before it had told all. */
@@ -173,8 +224,11 @@ public final class Salvager {
   }
 
   private void send(List<SalvagedFiles> found) throws Unreachable, InterruptedException {
+    if (found.isEmpty()) {
+      return;
+    }
     Map<Copy, HeldObjects.Builder> copies = new LinkedHashMap<>();
-    for (long object : objectsOf(found)) {
+    for (long object : objectsOf(found.stream().flatMap(some -> some.getFilesList().stream()))) {
       for (Copy holder : requireNonNull(holders.get(object))) {
         copies
             .computeIfAbsent(holder, _ -> HeldObjects.newBuilder().setHolder(holder))
@@ -186,13 +240,8 @@ public final class Salvager {
     ask(StoreRequest.newBuilder().setSalvage(salvage));
   }
 
-  private static List<Long> objectsOf(List<SalvagedFiles> found) {
-    return found.stream()
-        .flatMap(some -> some.getFilesList().stream())
-        .flatMap(Salvages::objectsOf)
-        .map(ObjectRef::getId)
-        .distinct()
-        .toList();
+  private static List<Long> objectsOf(Stream<TaggedFile> files) {
+    return files.flatMap(Salvages::objectsOf).map(ObjectRef::getId).distinct().toList();
   }
 
   private StoreReply ask(StoreRequest.Builder request) throws Unreachable, InterruptedException {

@@ -2,6 +2,7 @@ package org.deskfarm.client.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
@@ -10,24 +11,30 @@ import org.junit.jupiter.api.Test;
 class SharedReadingTest {
   @Test
   void filesOfOneObjectGetBackTheOptionsThatTheirTagHasOnce() {
-    TaggedFile.Builder first = file("/a");
+    TaggedFile.Builder first = file("a");
     first.getManifestBuilder().getReadingBuilder().setDelimiter(";");
     var tag =
         Tag.newBuilder()
+            .setNext(1)
             .addFiles(first)
-            .addFiles(file("/b").setSameReading(true))
-            .addFiles(file("/c").setSameReading(true))
-            .addFiles(file("/d"));
+            .addFiles(file("b").setSameReading(true))
+            .addFiles(file("c").setSameReading(true))
+            .addFiles(file("d"));
     var jigsaw = new Jigsaw();
     jigsaw.add(Position.getDefaultInstance(), tag.build());
 
-    assertThat(jigsaw.solve(_ -> true).whole().getFirst())
-        .extracting(found -> found.getFiles(0).getManifest().getReading().getDelimiter())
+    Jigsaw.Solution solution = jigsaw.solve(_ -> true, Set.of());
+    Commit commit = solution.commits().getFirst();
+    assertThat(commit.files())
+        .extracting(file -> file.getManifest().getReading().getDelimiter())
         .containsExactly(";", ";", ";", "");
+    assertThat(commit.pieces(solution.tree(), 1_000).getFirst().getFilesList())
+        .as("the request has them once too")
+        .isEqualTo(tag.getFilesList());
   }
 
-  private static TaggedFile.Builder file(String path) {
-    var file = TaggedFile.newBuilder().setPath(path);
+  private static TaggedFile.Builder file(String name) {
+    var file = TaggedFile.newBuilder().setName(name);
     file.getManifestBuilder()
         .setSize(1)
         .addChunksBuilder()

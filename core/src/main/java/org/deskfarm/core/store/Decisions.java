@@ -12,7 +12,6 @@ import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
-import org.deskfarm.format.wire.Salvage;
 import org.deskfarm.format.wire.StoreRecord;
 
 /**
@@ -67,7 +66,8 @@ final class Decisions {
         case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder());
         case ADD_CHUNKS -> memory.check("this put", weigh(asked.getAddChunks()));
         case COMMIT_PUT -> checkCommit(asked.getCommitPut());
-        case SALVAGE -> memory.check("bringing these files back", weigh(asked.getSalvage()));
+        case SALVAGE ->
+            memory.check("bringing these files back", Salvages.weigh(asked.getSalvage()));
         case REMOVE -> resolve(asked.getRemoveBuilder());
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());
@@ -134,17 +134,6 @@ final class Decisions {
           "every holder of %d chunks of %s left during the put; put again with --resume"
               .formatted(stranded, put.path()));
     }
-  }
-
-  private static long weigh(Salvage salvage) {
-    return Salvages.filesOf(salvage)
-        .mapToLong(
-            file ->
-                Footprint.ofPut(
-                    1 + file.getEmptyNeighboursCount(),
-                    file.getPath().length(),
-                    Salvages.objectsOf(file).count()))
-        .sum();
   }
 
   private static long weigh(AddChunks add) {

@@ -2,14 +2,15 @@ package org.deskfarm.core.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Era;
 import org.deskfarm.format.wire.ErasFact;
 import org.deskfarm.format.wire.StoreFact;
 
 /**
  * Tells this history's tags from those of a lost one, through any number of restores and
- * recoveries. Each leader begins an era with a random mark, and a tag says in which era it was
- * made, and after how many commits.
+ * recoveries. Each leader begins an era with a random mark, and a tag says in which era its file
+ * was committed, and by which commit. When the tag was made doesn't matter.
  */
 final class Eras {
   /** Years' worth. A tag from before them all passes for a lost history's, and so is kept. */
@@ -28,13 +29,17 @@ final class Eras {
     }
   }
 
-  void countCommit() {
-    commits += begun.isEmpty() ? 0 : 1;
+  /** Numbers a commit of these files. */
+  void countCommit(Stream<Inode> files) {
+    if (!begun.isEmpty()) {
+      commits++;
+      files.forEach(file -> file.birth = commits);
+    }
   }
 
   /**
-   * Goes into every tag's digest. A lost history may have sealed tags for this one's files too, and
-   * they would keep those files from being purged, so a new edition has them all sealed again.
+   * Goes into every tag's digest. A lost history may have committed the same objects, and its tags
+   * would keep them from being purged, so a new edition has them all sealed again.
    */
   long edition() {
     return edition;
@@ -47,6 +52,24 @@ final class Eras {
   Era now() {
     long mark = begun.isEmpty() ? 0 : begun.getLast().getMark();
     return Era.newBuilder().setMark(mark).setCommits(commits).build();
+  }
+
+  /** The moment after that commit. One from before all eras counts as of the first one's start. */
+  Era after(long commit) {
+    if (begun.isEmpty() || commit <= begun.getFirst().getCommits()) {
+      return begun.isEmpty() ? Era.getDefaultInstance() : begun.getFirst();
+    }
+    int earlier = 0;
+    int later = begun.size();
+    while (later - earlier > 1) {
+      int middle = (earlier + later) / 2;
+      if (begun.get(middle).getCommits() < commit) {
+        earlier = middle;
+      } else {
+        later = middle;
+      }
+    }
+    return begun.get(earlier).toBuilder().setCommits(commit).build();
   }
 
   /** Whether a tag of then may be for a commit that this history lacks. */

@@ -72,7 +72,6 @@ final class Holdings {
   void protect(LongList chunks, Kind kind, boolean legacy) {
     if (rules.atLeast(2)) {
       chunks.forEach(leases::adopt);
-      eras.countCommit();
     }
     if (legacy) {
       groups.protect(chunks, kind);

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Naming;
@@ -35,6 +36,12 @@ final class Inode {
   long createdMillis;
 
   @Nullable Origin origin;
+
+  /**
+   * Of a file, the number that {@link Eras} gave its commit. Of a folder, its {@link #folderId} if
+   * it has ever been moved or removed. Otherwise 0, as it always is before feature level 2.
+   */
+  long birth;
 
   /** How many jobs have pinned this file. */
   int readers;
@@ -95,6 +102,18 @@ final class Inode {
   Inode named(@Nullable Naming naming) {
     this.naming = naming;
     return this;
+  }
+
+  /** Tells this folder from all others, wherever it is moved. */
+  long folderId(long parentId, String name) {
+    if (birth != 0) {
+      return birth;
+    }
+    long id = ObjectIds.hash(parentId + createdMillis) + (naming == null ? 0 : naming.getSerial());
+    for (int i = 0; i < name.length(); i++) {
+      id = ObjectIds.hash(id) + name.charAt(i);
+    }
+    return ObjectIds.hash(id);
   }
 
   /** Has each kept state here changed, and keeps the folders' totals right. */
@@ -261,7 +280,9 @@ final class Inode {
 
   /** Saves a file that only a running job still has. Whose it was no longer matters. */
   void saveNameless(String name, Snapshot.Writer out) {
-    out.add(StoreFact.newBuilder().setNameless(fact(name, out).clearOwner().clearCreatedMillis()));
+    out.add(
+        StoreFact.newBuilder()
+            .setNameless(fact(name, out).clearOwner().clearCreatedMillis().clearBirth()));
   }
 
   private NodeFact.Builder fact(String name, Snapshot.Writer out) {
@@ -276,7 +297,7 @@ final class Inode {
     if (origin != null) {
       fact.setJob(origin.job).setAltered(origin.altered);
     }
-    return fact.setChildren(children.size());
+    return fact.setBirth(birth).setChildren(children.size());
   }
 
   static Inode load(Snapshot.Reader in) {
@@ -289,6 +310,7 @@ final class Inode {
             fact.getOwner().intern(),
             fact.getCreatedMillis(),
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest()) : null);
+    node.birth = fact.getBirth();
     node.naming = fact.hasNaming() ? fact.getNaming() : null;
     node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
     if (fact.hasKeptState()) {

@@ -120,9 +120,18 @@ final class Namespace {
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
   }
 
-  private Inode detach(String path) {
+  Inode detach(String path) {
+    if (rules.atLeast(2) && get(path).isFolder()) {
+      get(path).birth = folderId(path);
+    }
     namings.takeAway();
     return root.detach(Paths.names(path));
+  }
+
+  private long folderId(String path) {
+    return path.equals(Paths.ROOT)
+        ? TaggedTree.TOP
+        : get(path).folderId(folderId(Paths.parent(path)), Paths.name(path));
   }
 
   /** Refuses a job's output whose parts would be past the limits of a path. */

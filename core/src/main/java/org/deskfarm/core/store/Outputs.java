@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Jobs' outputs in the tree: what one may replace, whose it is, and how it appears. */
 final class Outputs {
-  private static final String MARKER = "_SUCCESS";
+  static final String MARKER = "_SUCCESS";
 
   private final StoreClock clock;
   private final ObjectTable table;
@@ -78,6 +78,7 @@ final class Outputs {
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
     chunks.forEach(holdings::hold);
     holdings.protect(chunks, Kind.OUTPUT, legacy);
+    holdings.eras.countCommit(folder.files());
     names.attach(path, folder, legacy ? Inode.SHARED : owner, true);
   }
 
@@ -104,19 +105,6 @@ final class Outputs {
 
   private boolean hasCopy(long id) {
     return table.contains(id) && table.copies(id) > 0;
-  }
-
-  /** How an output is known that names no job, since it was salvaged or 0.1.0 wrote it. */
-  static boolean isKnownByObjects(Inode folder, ObjectTable table) {
-    // One pass, which the first file that was put ends: a recovery asks this for each file.
-    return folder.children().containsKey(MARKER)
-        && folder.children().values().stream().allMatch(node -> mayBePart(node, table));
-  }
-
-  private static boolean mayBePart(Inode node, ObjectTable table) {
-    return !node.isFolder()
-        && !node.isKeptState()
-        && (node.packed().chunkCount() == 0 || table.kind(node.packed().object(0)) == Kind.OUTPUT);
   }
 
   long writerOf(String path) {

@@ -136,6 +136,11 @@ public final class PackedManifest {
     }
   }
 
+  /** The serialised size of the {@link #head}, which reading options can make large. */
+  int headBytes() {
+    return bytes.length - (starts[chunkCount()] - starts[0]);
+  }
+
   public Chunk chunk(int index) {
     try {
       return Chunk.parseFrom(inside(index));

@@ -194,6 +194,7 @@ final class Puts {
     } else {
       names.attach(put.path(), node, owned ? owner : Inode.SHARED, false);
       holdings.protect(ids, Kind.PUT, !owned);
+      holdings.eras.countCommit(node.files());
     }
     for (Put rival : byLease.values()) {
       if (rival.path().equals(put.path())) {

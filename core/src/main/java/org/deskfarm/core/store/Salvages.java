@@ -7,12 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.HeldObjects;
@@ -21,21 +18,14 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Salvage;
 import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.TaggedFolder;
 
-/**
- * Names files that were put together from their tags. A lost history may have gone on to remove or
- * replace them, so they go below a folder of their own, and never take the place of anything.
- */
+/** Takes into the catalogue files that were put together from their tags. */
 public final class Salvages {
-  public static final String FOLDER = "/recovered";
-  public static final String TRASH_FOLDER = "/recovered-trash";
-
   private final Catalogue catalogue;
-  private final Namespace names;
 
   Salvages(Catalogue catalogue) {
     this.catalogue = catalogue;
-    names = catalogue.names;
   }
 
   public static Stream<ObjectRef> objectsOf(TaggedFile file) {
@@ -45,21 +35,36 @@ public final class Salvages {
         .map(Chunk::getObject);
   }
 
-  static Stream<TaggedFile> filesOf(Salvage salvage) {
-    return salvage.getFoundList().stream().flatMap(found -> found.getFilesList().stream());
+  /** About how much of a seat's memory it will take. */
+  static long weigh(Salvage salvage) {
+    long bytes = 0;
+    for (SalvagedFiles found : salvage.getFoundList()) {
+      for (TaggedFolder folder : found.getFoldersList()) {
+        bytes += Footprint.ofPut(1, folder.getName().length(), 0);
+      }
+      for (TaggedFile file : SameReadings.unfold(found.getFilesList())) {
+        long names = file.getName().length() + file.getManifest().getReading().getSerializedSize();
+        bytes += Footprint.ofPut(1, names, objectsOf(file).count());
+      }
+    }
+    return bytes;
   }
 
   void apply(Salvage salvage, Identity admin) {
+    var folders = new RecoveredFolders(catalogue, admin);
     for (SalvagedFiles found : salvage.getFoundList()) {
-      if (found.getFilesCount() != 1
-          && !(found.getFilesCount() > 1 && found.getFiles(0).getOutputBytes() > 0)) {
-        throw new Refused(INVALID, "only an output's parts come back together");
+      if ((found.getResumes() != 0 || found.getNext() != 0) && salvage.getFoundCount() > 1) {
+        throw new Refused(INVALID, "a piece of a large put or output must come by itself");
       }
-      found.getFilesList().forEach(this::check);
+      folders.check(found);
+    }
+    if (!filesOf(salvage).flatMap(Salvages::objectsOf).allMatch(this::isUnnamed)) {
+      throw new Refused(
+          CHANGED, "some files have been brought back or given up meanwhile; run this again");
     }
     var puts = new LongArrayList();
     var outputs = new LongArrayList();
-    filesOf(salvage).forEach(file -> hold(file, file.getOutputBytes() > 0 ? outputs : puts));
+    filesOf(salvage).forEach(file -> hold(file, file.getOutput() ? outputs : puts));
     for (HeldObjects held : salvage.getCopiesList()) {
       var found = CopiesChanged.newBuilder().setHolder(held.getHolder());
       catalogue.holdings.apply(found.addAllGained(held.getObjectsList()).build());
@@ -67,26 +72,15 @@ public final class Salvages {
     catalogue.puts.forgetThoseWith(new LongOpenHashSet(puts));
     catalogue.holdings.protect(puts, Kind.PUT, false);
     catalogue.holdings.protect(outputs, Kind.OUTPUT, false);
-    salvage.getFoundList().forEach(found -> name(found, admin));
+    salvage.getFoundList().forEach(folders::name);
   }
 
-  private void check(TaggedFile file) {
-    Stream.concat(Stream.of(Paths.name(file.getPath())), file.getEmptyNeighboursList().stream())
-        .forEach(Salvages::checkName);
-    if (file.getManifest().getChunksCount() == 0
-        || !objectsOf(file).mapToLong(ObjectRef::getId).allMatch(this::isUnnamed)) {
-      throw new Refused(
-          CHANGED, file.getPath() + " has been brought back or given up meanwhile; run this again");
-    }
+  private static Stream<TaggedFile> filesOf(Salvage salvage) {
+    return salvage.getFoundList().stream().flatMap(found -> found.getFilesList().stream());
   }
 
-  private static void checkName(String name) {
-    if (Paths.names(Paths.tidy(name)).size() != 1) {
-      throw new Refused(INVALID, name + " is no name");
-    }
-  }
-
-  private boolean isUnnamed(long id) {
+  private boolean isUnnamed(ObjectRef object) {
+    long id = object.getId();
     return catalogue.leases.isUndecided(id) && !catalogue.holdings.isCommitted(id);
   }
 
@@ -99,79 +93,5 @@ public final class Salvages {
       }
       held.add(object.getId());
     }
-  }
-
-  private void name(SalvagedFiles found, Identity admin) {
-    TaggedFile first = found.getFiles(0);
-    Map<String, Inode> beside = new TreeMap<>();
-    for (TaggedFile file : found.getFilesList()) {
-      var head = Manifest.newBuilder().setKey(file.getManifest().getKey());
-      if (file.getManifest().hasReading()) {
-        head.setReading(file.getManifest().getReading());
-      }
-      file.getEmptyNeighboursList().forEach(name -> beside.put(name, node(file, head.build())));
-    }
-    if (first.getOutputBytes() == 0) {
-      String path = place(first, first.getPath(), node(first, first.getManifest()), admin);
-      beside.forEach((name, node) -> placeBeside(path, name, node, admin));
-      return;
-    }
-    Inode folder = Inode.folder(first.getOwner(), first.getCreatedMillis());
-    for (TaggedFile part : found.getFilesList()) {
-      beside.put(Paths.name(part.getPath()), node(part, part.getManifest()));
-    }
-    beside.forEach(
-        (name, node) -> folder.attach(List.of(name), node, folder.owner, folder.createdMillis));
-    place(first, Paths.parent(first.getPath()), folder, admin);
-  }
-
-  private static Inode node(TaggedFile file, Manifest manifest) {
-    return Inode.file(file.getOwner(), file.getCreatedMillis(), manifest);
-  }
-
-  /** Another version may have come back already, and then this one goes to "/recovered-2". */
-  private String place(TaggedFile file, String oldPath, Inode node, Identity admin) {
-    String below = oldPath;
-    if (!fits(TRASH_FOLDER + "-" + Integer.MAX_VALUE + oldPath, node)) {
-      below = "/" + ObjectIds.name(PackedManifest.startOf(file.getManifest()));
-    }
-    for (int version = 1; ; version++) {
-      String top = (file.getRemoved() ? TRASH_FOLDER : FOLDER) + (version > 1 ? "-" + version : "");
-      String path = Paths.tidy(top + below);
-      if (isFree(path, admin)) {
-        if (names.find(top) == null && !path.equals(top)) {
-          names.attach(top, Inode.folder(Inode.SHARED, catalogue.clock.date), Inode.SHARED, false);
-        }
-        names.attach(path, node, node.owner, false);
-        return path;
-      }
-    }
-  }
-
-  private void placeBeside(String neighbour, String name, Inode node, Identity admin) {
-    String path = Paths.join(Paths.parent(neighbour), name);
-    if (fits(path, node) && isFree(path, admin)) {
-      names.attach(path, node, node.owner, false);
-    }
-  }
-
-  private static boolean fits(String path, Inode node) {
-    try {
-      node.walk(path, (at, _) -> Paths.tidy(at));
-      return true;
-    } catch (Refused _) {
-      return false;
-    }
-  }
-
-  /** Nothing is added to a job's output. */
-  private boolean isFree(String path, Identity admin) {
-    try {
-      names.checkVacant(path, admin);
-    } catch (Refused _) {
-      return false;
-    }
-    Inode parent = names.find(Paths.parent(path));
-    return parent == null || !Outputs.isKnownByObjects(parent, catalogue.objects);
   }
 }

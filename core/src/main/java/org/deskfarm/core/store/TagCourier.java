@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.deskfarm.format.wire.CopyLabel;
-import org.deskfarm.format.wire.Era;
 import org.deskfarm.format.wire.Sealed;
 import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.StoreOrder;
@@ -96,7 +95,6 @@ final class TagCourier {
 
     private final TagWalk walk;
     private final CopyLabel label;
-    private final Era era = catalogue.holdings.eras.now();
     private final Set<Sent> awaited = new HashSet<>();
     private long awaitedBytes;
 
@@ -133,7 +131,7 @@ final class TagCourier {
 
     private final class Parcel {
       private final Member holder;
-      private final TagBatch.Builder batch = TagBatch.newBuilder().setLabel(label).setEra(era);
+      private final TagBatch.Builder batch = TagBatch.newBuilder().setLabel(label);
       private long sum;
       private int bytes;
 
@@ -146,6 +144,7 @@ final class TagCourier {
           send();
         }
         var tag = SealedTag.newBuilder().setObject(made.object()).setDigest(made.digest());
+        tag.setEra(catalogue.holdings.eras.after(made.birth()));
         batch.setKey(sealed.getKey()).addTags(tag.setContent(sealed.toBuilder().clearKey()));
         sum += made.digest();
         bytes += made.tag().size();

@@ -89,8 +89,8 @@ final class TagReader {
 
   private LongStream foreignIn(TagPage page) {
     return page.getBatchesList().stream()
-        .filter(batch -> catalogue.holdings.eras.isForeign(batch.getEra()))
         .flatMap(batch -> batch.getTagsList().stream())
+        .filter(tag -> catalogue.holdings.eras.isForeign(tag.getEra()))
         .mapToLong(SealedTag::getObject)
         .filter(id -> !catalogue.leases.isSettled(id) && !catalogue.holdings.isCommitted(id));
   }

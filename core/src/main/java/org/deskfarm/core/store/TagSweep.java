@@ -167,10 +167,7 @@ final class TagSweep {
                     account.listed.keySet().longStream().filter(this::mayYetBeNamed));
           }
         });
-    var walk = new TagWalk(catalogue);
-    walk.add(Paths.ROOT, catalogue.names.get(Paths.ROOT), false);
-    catalogue.names.trash.items().forEach(item -> walk.add(item.path(), item.node(), true));
-    round = courier.new Round(walk);
+    round = courier.new Round(TagWalk.ofAll(catalogue));
   }
 
   private boolean mayYetBeNamed(long object) {

@@ -56,9 +56,7 @@ final class Tagger {
     Errand errand = errands.get(commit);
     Inode node = catalogue.names.find(path);
     if (errand == null && node != null && !taggedOutputs.contains(commit) && anyoneKeepsTags()) {
-      var walk = new TagWalk(catalogue);
-      walk.add(path, node, false);
-      errand = new Errand(courier.new Round(walk), new ArrayList<>());
+      errand = new Errand(courier.new Round(TagWalk.of(catalogue, path)), new ArrayList<>());
       errands.put(commit, errand);
       advanceSoon();
     }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.deskfarm.core.store.Salvages;
+import org.deskfarm.core.store.RecoveredFolders;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Remove;
@@ -140,7 +140,7 @@ final class Receipts {
   }
 
   private static Stream<String> placesOf(Receipt receipt) {
-    return Stream.of("", Salvages.FOLDER, Salvages.TRASH_FOLDER)
+    return Stream.of("", RecoveredFolders.WHOLE, RecoveredFolders.TRASH)
         .flatMap(folder -> receipt.names.stream().map(name -> folder + name))
         .distinct();
   }

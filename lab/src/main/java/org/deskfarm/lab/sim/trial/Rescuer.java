@@ -8,6 +8,7 @@ import org.deskfarm.client.salvage.Salvager;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.seats.Recovery;
 import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.core.seats.Survey;
@@ -20,6 +21,7 @@ import org.deskfarm.format.wire.Request;
 /** An administrator who runs {@code admin recover}, with whatever option it asks for. */
 final class Rescuer {
   private static final int MOST_TRIES = 5;
+  private static final int REQUEST_BYTES = 400;
 
   final User user;
   private final Office office;
@@ -60,14 +62,21 @@ final class Rescuer {
     throw new AssertionError("no recovery succeeded");
   }
 
-  void salvage(boolean thenDiscard) {
-    var salvager = new Salvager(this::ask, Rescuer::unsealed);
+  Salvager.Findings salvage(boolean thenDiscard) {
+    return salvage(thenDiscard, this::ask);
+  }
+
+  /** A folder of a few files takes several requests, as a large one does in earnest. */
+  Salvager.Findings salvage(boolean thenDiscard, Requests requests) {
+    var salvager = new Salvager(requests, Rescuer::unsealed, REQUEST_BYTES);
     try {
-      office.trace.note("salvaging", salvager.search());
+      Salvager.Findings found = salvager.search();
+      office.trace.note("salvaging", found);
       salvager.bringBack();
       if (thenDiscard) {
         salvager.discardUnnamed();
       }
+      return found;
     } catch (IOException | InterruptedException e) {
       throw new AssertionError("nothing simulated fails so", e);
     }

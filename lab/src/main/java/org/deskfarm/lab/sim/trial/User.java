@@ -80,6 +80,11 @@ final class User {
     put(BeginPut.newBuilder().setPath(name), chunks, objects, done);
   }
 
+  /** Each file has one chunk. */
+  void putFolder(String name, List<String> files, List<Long> objects, Consumer<Reply> done) {
+    put(BeginPut.newBuilder().setPath(name), files.size(), files, objects, done);
+  }
+
   /** Reads everything at a name, waiting for absent holders for as long as the data is promised. */
   void read(String name, Consumer<Reply> done) {
     open(name, reply -> fetch(chunksIn(reply), () -> done.accept(reply)));
@@ -187,11 +192,21 @@ final class User {
   }
 
   private void put(BeginPut.Builder begin, int chunks, List<Long> objects, Consumer<Reply> done) {
+    put(begin, chunks, List.of(), objects, done);
+  }
+
+  private void put(
+      BeginPut.Builder begin,
+      int chunks,
+      List<String> files,
+      List<Long> objects,
+      Consumer<Reply> done) {
     change(
         StoreRequest.newBuilder().setBeginPut(begin.setKey(KEY)),
         unlessRefused(
             done,
-            begun -> new Upload(begun.getStore().getPutBegun(), chunks, objects, done).next()));
+            begun ->
+                new Upload(begun.getStore().getPutBegun(), chunks, files, objects, done).next()));
   }
 
   static List<Long> chunksIn(Reply reply) {
@@ -212,14 +227,21 @@ final class User {
     private final int lease;
     private final long firstId;
     private final int chunks;
+
+    /** The name of each chunk, if this is a folder. */
+    private final List<String> files;
+
+    private final CommitPut.Builder commit = CommitPut.newBuilder();
     private final List<Long> objects;
     private final Consumer<Reply> done;
     private int written;
     private long size;
 
-    Upload(PutBegun begun, int chunks, List<Long> objects, Consumer<Reply> done) {
+    Upload(
+        PutBegun begun, int chunks, List<String> files, List<Long> objects, Consumer<Reply> done) {
       lease = begun.getLease();
       this.chunks = chunks;
+      this.files = files;
       this.objects = objects;
       firstId = ObjectIds.start(lease, office.history.forks() ? random.nextLong() : lease);
       this.done = done;
@@ -227,9 +249,10 @@ final class User {
 
     void next() {
       if (written == chunks) {
-        var commit = CommitPut.newBuilder().setLease(lease);
-        commit.addFilesBuilder().setSize(size).setIndivisible(chunks < 4 && random.nextBoolean());
-        change(StoreRequest.newBuilder().setCommitPut(commit), done);
+        if (files.isEmpty()) {
+          commit.addFilesBuilder().setSize(size).setIndivisible(chunks < 4 && random.nextBoolean());
+        }
+        change(StoreRequest.newBuilder().setCommitPut(commit.setLease(lease)), done);
         return;
       }
       long id = firstId + written;
@@ -245,8 +268,12 @@ final class User {
               .setLength(rows.size() * Contents.RECORD_BYTES)
               // Now and then the last record of one chunk runs on into the next.
               .setLineStart(written > 0 && random.nextInt(4) == 0 ? 1 : 0);
+      if (files.isEmpty()) {
+        size += chunk.getLength();
+      } else {
+        commit.addFilesBuilder().setName(files.get(written)).setSize(chunk.getLength());
+      }
       written++;
-      size += chunk.getLength();
       store(chunk.build());
     }
 
@@ -255,7 +282,10 @@ final class User {
           .store(
               stored -> {
                 var add = AddChunks.newBuilder().setLease(lease);
-                add.addChunksBuilder().setChunk(chunk).addAllCopies(stored.getCopiesList());
+                add.addChunksBuilder()
+                    .setFile(files.isEmpty() ? 0 : written - 1)
+                    .setChunk(chunk)
+                    .addAllCopies(stored.getCopiesList());
                 change(
                     StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
               },

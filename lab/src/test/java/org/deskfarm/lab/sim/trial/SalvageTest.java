@@ -2,12 +2,14 @@ package org.deskfarm.lab.sim.trial;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.OpenFiles;
@@ -15,6 +17,7 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
@@ -192,13 +195,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "gathered_outputs_never_come_back",
-      rank = Rank.LOST_DATA,
-      summary =
-          "After the catalogue is lost, a folder into which two jobs' parts and a `_SUCCESS` were"
-              + " moved never comes back.",
-      failsWith = "the gathered parts")
   void partsOfTwoJobsComeBackFromOneFolder() {
     var scene = new Scene(1, PCS);
     scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
@@ -215,13 +211,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "recovered_output_is_partial",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "After the catalogue is lost, a folder that was put, or an output to which a file was"
-              + " added, can come back without some files, and is not named as incomplete.",
-      failsWith = "all of it or none")
   void anAlteredOutputComesBackWholeOrNotAtAll() {
     var scene = new Scene(1, PCS);
     List<Long> output = output(scene, "/output0");
@@ -235,13 +224,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "recovered_folder_changes_owner",
-      rank = Rank.SECURITY,
-      summary =
-          "After the catalogue is lost, a folder comes back as the property of whoever owns its"
-              + " newest file.",
-      failsWith = "a put by the folder's owner")
   void aFolderComesBackToItsOwner() {
     var scene = new Scene(1, PCS);
     var ann = new User(scene.office, new Identity(Identity.Role.USER, "ann"));
@@ -258,14 +240,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "purged_file_returns_after_recovery",
-      rank = Rank.SECURITY,
-      summary =
-          "A file that a lost history had renamed, and that is purged after the recovery while a"
-              + " holder is off, stays on that holder, and the next `admin recover` brings it"
-              + " back.",
-      failsWith = "holders of the purged file")
   void aPurgeAfterARecoveryReachesAnAbsentHolder() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
@@ -290,6 +264,158 @@ class SalvageTest {
     office.runFor(2 * CALM_MILLIS);
 
     assertThat(office.contents.holders(chunk)).as("holders of the purged file").isEmpty();
+  }
+
+  @EverySeed
+  void theLatePartsOfAnAlteredOutputComeBackWithTheRest(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    List<Long> all = new ArrayList<>(output(scene, "/output0"));
+    List<Pc> late = office.contents.holders(all.getLast());
+    late.forEach(Pc::crash);
+    office.runFor(2_000);
+    all.addAll(put(scene, "/output0/_NOTE", 1));
+    office.runFor(CALM_MILLIS);
+    Rescuer admin = loseCatalogue(office, late);
+
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    admin.salvage(false);
+
+    assertThat(chunks(admin, "/recovered/output0")).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @EverySeed
+  void aFolderThatWasPutWaitsWholeForHoldersThatReturnLater(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    List<Long> put = putFolder(scene, "/tree");
+    List<Pc> late = office.contents.holders(put.get(3));
+
+    Rescuer admin = loseCatalogue(office, late);
+
+    assertThat(chunks(admin, "/recovered/tree")).isEmpty();
+    assertThat(admin.salvage(false).incomplete()).contains("/tree");
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/tree")).isEqualTo(put);
+  }
+
+  @Test
+  void discardingKeepsTheWholeFilesOfAFolderThatLostOne() {
+    var scene = new Scene(1, PCS);
+    List<Long> put = putFolder(scene, "/tree");
+    scene.office.contents.destroyEverywhere(put.remove(3));
+    Rescuer admin = loseCatalogue(scene.office, List.of());
+
+    admin.salvage(true);
+    scene.office.runFor(CALM_MILLIS);
+
+    assertThat(chunks(admin, "/recovered/tree")).isEmpty();
+    assertThat(chunks(admin, "/recovered-incomplete/tree")).isEqualTo(put);
+    assertThat(put).allMatch(id -> scene.office.contents.copies(id) >= 3);
+  }
+
+  @Test
+  void aFolderComesBackInOnePlaceThoughSomeTagsMissedItsMoveAndAPurge() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = putFolder(scene, "/tree");
+    long stale = put.get(6);
+    Map<Pc, TagBatch> old = new HashMap<>();
+    office.contents.holders(stale).forEach(pc -> old.put(pc, pc.disk.tags.get(stale)));
+    move(scene.user, "/tree", "/moved/tree");
+    remove(scene.user, "/moved/tree/b", true);
+    put.remove(1);
+    office.runFor(CALM_MILLIS);
+    wipeSeats(office);
+    office.pcs.forEach(pc -> pc.disk.tags.remove(stale));
+    old.forEach((pc, tag) -> pc.disk.tags.put(stale, tag));
+
+    Rescuer admin = recover(office, List.of());
+
+    assertThat(chunks(admin, "/recovered/moved/tree")).isEqualTo(put);
+  }
+
+  @Test
+  void aFolderIsNotMixedWithTheOneThatItReplaced() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> old = putFolder(scene, "/tree");
+    Map<Pc, ObjectDisk> before = new HashMap<>();
+    office.pcs.forEach(pc -> before.put(pc, pc.disk.image()));
+    var remove = Remove.newBuilder().setPath("/tree").setRecursive(true);
+    change(scene.user, StoreRequest.newBuilder().setRemove(remove));
+    List<Long> latest = put(scene, "/tree/new", 1);
+    wipeSeats(office);
+    before.forEach((pc, disk) -> pc.disk.tags.putAll(disk.tags));
+
+    Rescuer admin = recover(office, List.of());
+
+    assertThat(chunks(admin, "/recovered/tree")).isEqualTo(latest);
+    assertThat(chunks(admin, "/recovered-2/tree")).isEqualTo(old);
+  }
+
+  @Test
+  void aRunThatIsCutShortShowsNoPartOfAFolderAndTheNextGoesOn() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = putFolder(scene, "/tree");
+    wipeSeats(office);
+    office.pcs.forEach(Pc::start);
+    var admin = new Rescuer(office);
+    assertThat(admin.recover()).isPresent();
+    office.runFor(CALM_MILLIS);
+    Requests cutShort =
+        request -> {
+          Reply reply = admin.ask(request);
+          if (request.getStore().hasSalvage()) {
+            throw new IllegalStateException("killed");
+          }
+          return reply;
+        };
+
+    int runs = 0;
+    for (; chunks(admin, "/recovered/tree").isEmpty() && runs < put.size(); runs++) {
+      assertThatThrownBy(() -> admin.salvage(false, cutShort)).hasMessage("killed");
+    }
+
+    assertThat(runs).isGreaterThan(1);
+    assertThat(chunks(admin, "/recovered/tree")).isEqualTo(put);
+    assertThat(chunks(admin, "/")).isEqualTo(put);
+  }
+
+  @Test
+  void aPurgeReachesAnAbsentHolderAfterAllSeatsWerePutBackToABackup() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/secret", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    Map<Pc, VirtualSeatDisk> backups = new HashMap<>();
+    office.pcs.forEach(pc -> backups.put(pc, pc.seatDisk.image()));
+    put(scene, "/other", 1);
+    move(scene.user, "/secret", "/renamed");
+    office.runFor(CALM_MILLIS);
+    Pc absent = office.contents.holders(chunk).getLast();
+    wipeSeats(office);
+    office.pcs.forEach(pc -> pc.seatDisk = requireNonNull(backups.get(pc)));
+    office.pcs.stream().filter(pc -> !pc.equals(absent)).forEach(Pc::start);
+
+    remove(new Rescuer(office).user, "/secret", true);
+    absent.start();
+    office.runFor(2 * CALM_MILLIS);
+
+    assertThat(office.contents.holders(chunk)).isEmpty();
+  }
+
+  private static List<Long> putFolder(Scene scene, String name) {
+    scene.office.history.letFork();
+    List<String> files = List.of("a", "b", "c", "d", "e", "f", "g/h", "g/i");
+    List<Long> objects = new ArrayList<>();
+    scene.user.<Reply>await("it is put", done -> scene.user.putFolder(name, files, objects, done));
+    scene.office.runFor(CALM_MILLIS);
+    return objects;
   }
 
   private static List<Long> output(Scene scene, String name) {

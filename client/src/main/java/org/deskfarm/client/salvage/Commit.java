@@ -1,0 +1,56 @@
+package org.deskfarm.client.salvage;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.SameReadings;
+import org.deskfarm.core.store.TaggedTree;
+import org.deskfarm.format.wire.SalvagedFiles;
+import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.TaggedFolder;
+
+/**
+ * Whole files of one put or one output.
+ *
+ * @param resumed the others are in a staging folder already
+ */
+record Commit(List<Link> links, boolean incomplete, boolean resumed) {
+  /** The files that begin in one object, and the object that follows it in their commit's ring. */
+  record Link(long object, List<TaggedFile> files, long next) {}
+
+  Stream<TaggedFile> files() {
+    return links.stream().flatMap(link -> link.files.stream());
+  }
+
+  long createdMillis() {
+    return links.getFirst().files.getFirst().getCreatedMillis();
+  }
+
+  /** Each has about so many bytes, unless one object's files have more. */
+  List<SalvagedFiles> pieces(TaggedTree tree, int bytes) {
+    List<SalvagedFiles> pieces = new ArrayList<>();
+    for (int link = 0; link < links.size(); ) {
+      var piece = SalvagedFiles.newBuilder().setIncomplete(incomplete);
+      if (!incomplete && (resumed || link > 0)) {
+        piece.setResumes(links.get(link).object);
+      }
+      var readings = new SameReadings();
+      Set<TaggedFolder> folders = new LinkedHashSet<>();
+      for (long size = 0; link < links.size() && size < bytes; link++) {
+        for (TaggedFile file : links.get(link).files) {
+          TaggedFile folded = readings.fold(file);
+          piece.addFiles(folded);
+          size += folded.getSerializedSize();
+          folders.addAll(tree.above(file));
+        }
+      }
+      if (!incomplete && link < links.size()) {
+        piece.setNext(links.get(link).object);
+      }
+      pieces.add(piece.addAllFolders(folders).build());
+    }
+    return pieces;
+  }
+}
