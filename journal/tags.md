@@ -16,7 +16,7 @@ The brief promises that a put reads back unless all three of its holders are los
 - **A commit's tags go at once,** and its answer waits for the present holders, side by side with the wait for keepers.
 - **Everything else is a sweep.** Each peer reports the sum of its tags' digests. The leader walks the tree, 1,000 chunks a tick, and adds up what each should have.
   A peer that differs sends its list, and the next sweep corrects it. So no rule is needed for moves, purges, repair, rot or upgrades, and the leader keeps nothing for each copy.
-- **The administrator's command does the rest,** since only the authority's key opens a tag. A file comes back if its chunks tile it, and an output if its parts add up to its size.
+- **The administrator's command does the rest,** since only the authority's key opens a tag. A file comes back if its chunks tile it, and a put or an output if [its ring closes](rings.md).
 
 ## Why files don't take their old names
 
@@ -29,7 +29,7 @@ Seeds from 4,000,000 restore and recover many PCs. [Their own page](recovery-see
 
 - **Eras.** Seats that are all put back to a backup need no recovery, go on to close the same lease numbers, and deleted later files as garbage. Garbage that an inventory
   shows is now deleted only after its tags have been read. Raft's positions couldn't tell a lost history's tags from one's own, since its list of reigns ends at a recovery.
-  So each leader logs a random mark, and a tag carries the mark and a count of commits.
+  So each leader logs a random mark, and a tag carries the mark and the number of its file's commit.
 - **Editions.** A lost history also seals tags for files that this one has. Purged later, such a file came back. A recovery, or the first foreign tag, now changes every digest, so all tags are sealed again.
 
 ## What it costs
@@ -45,6 +45,6 @@ Seeds from 4,000,000 restore and recover many PCs. [Their own page](recovery-see
 - A holder that is absent at the commit has no tag until it returns, and a copy that repair has just made has none until the next sweeps. If that copy is the only one to survive
   together with the loss of every catalogue, the file is lost. A holder whose disk takes over 10 s, or fails the write, is not waited for either.
 - Parity has no tags, so it can't stand in for a chunk whose holders are all gone.
-- An empty file has no holder. It comes back with a neighbour's tag, up to 10,001 for a folder.
+- An empty file has no holder. It comes back with a tag of its commit, or a neighbour's, and one tag has up to 10,001.
 - A file that was purged while a holder was off comes back below `/recovered` if the catalogue is lost before that holder returns.
 - Users, policy, jobs and kept state are not in tags.

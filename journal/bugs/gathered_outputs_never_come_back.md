@@ -1,4 +1,4 @@
-# A folder of two jobs' parts never comes back (open)
+# A folder of two jobs' parts never comes back
 
 **Found by** a model, as tester of the [tags](../tags.md), on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The folder passes for one output, so each tag has the folder's size. The recovery adds up each job's parts apart, and neither reaches it.
 
-**Fix.** None yet: there was no time.
+**Fix.** Each job's parts have [their own ring](../rings.md), wherever they were moved.
 
-**Test.** `SalvageTest.partsOfTwoJobsComeBackFromOneFolder`, expected to fail.
+**Test.** `SalvageTest.partsOfTwoJobsComeBackFromOneFolder`.

@@ -1,4 +1,4 @@
-# The late parts of an altered output never come back (open)
+# The late parts of an altered output never come back
 
 **Found by** a model, as tester of the [tags](../tags.md), on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only the tags of objects that are still unnamed can show that an output was altered, and the first run had named those.
 
-**Fix.** None yet: there was no time.
+**Fix.** [A ring](../rings.md) links the parts, whatever is added beside them, so the first run names none and the second all. `--discard-unnamed` first brings back every whole file.
 
-**Test.** `JigsawTest.theRestOfAnAlteredOutputComesOutOnceTheOtherPartsHaveNames`, expected to fail. It covers only the last step: a fix must also give the jigsaw what is named already. Two stories in the simulator failed to show the bug, for reasons not traced.
+**Test.** `SalvageTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` and `discardingKeepsTheWholeFilesOfAFolderThatLostOne`. The expected failure in `JigsawTest` was written in the old tags' fields, and is now `aPartThatComesAfterTheOthersHaveNamesCanStillComeBack`.

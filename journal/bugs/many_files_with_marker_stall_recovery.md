@@ -6,6 +6,6 @@
 
 **Cause.** For each file the seats asked whether its folder is a job's output, and the answer began with a walk of all the folder's files.
 
-**Fix.** One pass, which ends at the first file that was put. A folder of very many outputs' parts is still walked for each.
+**Fix.** At first one pass, which ended at the first file that was put. The question is now gone: [folders have identities](../rings.md), so a file joins only its own.
 
-**Test.** None in the project: the answers are the same, and only the time differs.
+**Test.** `TagsTest.manyFilesComeBackBesideAMarker`.

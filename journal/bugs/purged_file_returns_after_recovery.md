@@ -1,4 +1,4 @@
-# A purged file comes back (open)
+# A purged file comes back
 
 **Found by** a model, as tester of the [tags](../tags.md), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The holder's tag is of the lost history, so its object is doubted and kept, though this catalogue purged it.
 
-**Fix.** None yet: there was no time.
+**Fix.** A tag carries the era of its file's commit, not of its sealing. A history that has the commit knows the object, whoever sealed the tag. A file from before feature level 2 counts as of the first era, so one case is left: the surviving catalogue is itself from before level 2.
 
-**Test.** `SalvageTest.aPurgeAfterARecoveryReachesAnAbsentHolder`, expected to fail.
+**Test.** `SalvageTest.aPurgeAfterARecoveryReachesAnAbsentHolder`, and `aPurgeReachesAnAbsentHolderAfterAllSeatsWerePutBackToABackup` for its twin with no recovery.
+
+**Cost.** Each file keeps its commit's number.

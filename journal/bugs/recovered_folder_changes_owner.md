@@ -1,4 +1,4 @@
-# A folder comes back to the wrong owner (open)
+# A folder comes back to the wrong owner
 
 **Found by** a model, as tester of the [tags](../tags.md), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Tags have no folders' owners, so a folder goes to the owner of its newest file.
 
-**Fix.** None yet: there was no time.
+**Fix.** A tag [describes the folders above its file](../rings.md). Those above something in the trash may be gone, so they are made as shared ones.
 
-**Test.** `SalvageTest.aFolderComesBackToItsOwner`, expected to fail.
+**Test.** `SalvageTest.aFolderComesBackToItsOwner`.
+
+**Cost.** About 40 bytes and a name for each folder, in each file's first tag.

@@ -1,4 +1,4 @@
-# A folder comes back with gaps, and nothing says so (open)
+# A folder comes back with gaps, and nothing says so
 
 **Found by** a model, as tester of the [tags](../tags.md), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only an unaltered output's tags have its size, so other files are judged one by one.
 
-**Fix.** None yet: there was no time.
+**Fix.** A put or an output comes back only when [its ring](../rings.md) closes, and then in one step. Three twins went with it: a run that was cut short left part of a folder, a folder was split if some tags had missed its move, and it was mixed with the one that it had replaced.
 
-**Test.** `SalvageTest.anAlteredOutputComesBackWholeOrNotAtAll`, expected to fail.
+**Test.** `SalvageTest.anAlteredOutputComesBackWholeOrNotAtAll`, `aFolderThatWasPutWaitsWholeForHoldersThatReturnLater` and one for each twin. `JigsawTest.tagsOfAnyAgesNeverHideAMissingPart` tries every mix of ages for five parts.
+
+**Cost.** The whole files of a put that has lost one need `--incomplete`.

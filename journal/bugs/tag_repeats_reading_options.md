@@ -10,4 +10,4 @@
 
 **Test.** That test, and `SharedReadingTest` for the way back.
 
-**Cost.** A recovery still sends the options once for each file, so bringing back such a put was not tried, and may be too large a request.
+**Twins.** A recovery sent the options once for each file, the seats didn't weigh them, and each sweep parsed them all in one step. A request now has them once, and `TagsTest` covers the other two.
