@@ -43,7 +43,7 @@ public final class Salvages {
         bytes += Footprint.ofPut(1, folder.getName().length(), 0);
       }
       for (TaggedFile file : SameReadings.unfold(found.getFilesList())) {
-        long names = file.getName().length() + file.getManifest().getReading().getSerializedSize();
+        int names = file.getName().length() + file.getManifest().getReading().getSerializedSize();
         bytes += Footprint.ofPut(1, names, objectsOf(file).count());
       }
     }
