@@ -12,4 +12,4 @@
 
 **Cost.** Such a backup's input crosses the trunk.
 
-**On the way.** The first test made a whole floor pass no data after a map had finished, and still hangs. It is kept as an expected failure. The likely cause, not traced, is that a map's output counts as in reach while any holder is present.
+**On the way.** The first test made a whole floor pass no data after a map had finished, and still hung. That was [another bug](floor_that_passes_no_data_stops_job.md).

@@ -25,6 +25,9 @@ final class Attempt {
   long stageSince;
   long advancedAt;
 
+  /** When it last had a known reason to stand still. */
+  long excusedAt = Long.MIN_VALUE;
+
   /** Of use while it computes. */
   ProgressRate rate;
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
@@ -62,6 +63,7 @@ final class JobExecution implements Winners.Listener {
   private final BaseReach base;
   private final OneRelease release;
   private final VoidWork voidWork;
+  private final Standstills standstills;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
 
   /** The peers that have been sent the boundaries of the ranges. */
@@ -103,8 +105,9 @@ final class JobExecution implements Winners.Listener {
     this.changed = changed;
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
+    standstills = new Standstills(job, context, losses);
     headway = new Headway(context.now());
-    disputes = new Disputes(job, this::distrust);
+    disputes = new Disputes(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
     release = new OneRelease(job);
     voidWork = new VoidWork(context, job.leaseOf(context.mark) == 0);
@@ -131,7 +134,7 @@ final class JobExecution implements Winners.Listener {
   }
 
   /** Answers a gathering peer, now or when there is news. */
-  void follow(ListMapOutputs request, Consumer<MapOutputs> answer) {
+  void follow(String reader, ListMapOutputs request, Consumer<MapOutputs> answer) {
     if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
       throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
     }
@@ -141,6 +144,7 @@ final class JobExecution implements Winners.Listener {
     if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
       losses.allNeeded(request.getBand(), context.now());
     }
+    standstills.wanted(reader, request.getBand(), feed.wantedObjects(request));
     feed.ask(request, losses.any(), answer);
   }
 
@@ -349,7 +353,9 @@ final class JobExecution implements Winners.Listener {
     boolean lossAwaitsLog = losses.due(now, slack).size() > due.size();
     // Holders may still be on their way to a leader that is new.
     List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
-    planner.review(attempts.values(), lost, losses.anyNeeded());
+    Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
+    discardAll(standstills.review(attempts.values(), excused)::contains);
+    planner.review(attempts.values(), lost, excused);
     if ((attempts.isEmpty() && !planner.stranded().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
@@ -383,6 +389,15 @@ final class JobExecution implements Winners.Listener {
         takeLease(JobRecord.newBuilder().setRenewLease(renewal));
       }
     }
+  }
+
+  /** The reduces that wait for input which no other attempt could get either. */
+  private Predicate<Attempt> awaitsMaps(boolean anyLost) {
+    return each ->
+        each.task.hasRange()
+            && each.stage == Stage.FETCHING
+            && (anyLost
+                || !job.winners.mapsComplete(job.shuffle.bandOf(each.task.getRange()).getNumber()));
   }
 
   private void takeLease(JobRecord.Builder record) {
@@ -490,6 +505,8 @@ final class JobExecution implements Winners.Listener {
     pastComputing.add(attempt);
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
+    losses.stored(done.getStoredList());
+    leaveFailingFloors(attempt);
     // Nearly every rival is a backup, and those are far quicker to find.
     discardRivals(attempt, TaskName::equals);
     discardRivals(attempt, Tasks::overlap);
@@ -571,9 +588,19 @@ final class JobExecution implements Winners.Listener {
     }
   }
 
-  private void distrust(String peer) {
-    planner.distrust(peer);
-    discardAll(each -> each.worker.name().equals(peer));
+  private void distrust(Collection<String> peers, long until) {
+    peers.forEach(peer -> planner.distrust(peer, until));
+    discardAll(each -> peers.contains(each.worker.name()));
+  }
+
+  private void leaveFailingFloors(Attempt success) {
+    List<Session> failing = standstills.failingFloors(success, attempts.values());
+    if (!failing.isEmpty()) {
+      losses.doubt(failing, context.now());
+      distrust(
+          failing.stream().map(Session::name).collect(Collectors.toSet()),
+          context.now() + Standstills.DOUBT_MILLIS);
+    }
   }
 
   private void settleDispute(AttemptDone done, String peer) {

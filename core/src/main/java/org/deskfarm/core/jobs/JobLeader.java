@@ -280,7 +280,10 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
     if (run == null) {
       throw new Refused(Reason.NOT_FOUND, "job " + request.getJob() + " is not running");
     }
-    run.follow(request, news -> call.answer(reply(JobReply.newBuilder().setMapOutputs(news))));
+    run.follow(
+        call.caller().name(),
+        request,
+        news -> call.answer(reply(JobReply.newBuilder().setMapOutputs(news))));
   }
 
   private void hold(long millis, BooleanSupplier news, Runnable answer) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,8 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.Timing;
 import org.deskfarm.core.store.ObjectLocations;
+import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Winner;
@@ -58,6 +61,9 @@ final class LostOutputs {
    */
   private final Set<String> gone = new HashSet<>();
 
+  /** Present holders that serve no reader, and until when their copies don't count. */
+  private final Map<Session, Long> doubted = new HashMap<>();
+
   private final Int2LongMap bandNeededUntil = needs();
   private boolean surveyDue = true;
   private final Deque<Winner> unsurveyed = new ArrayDeque<>();
@@ -75,6 +81,22 @@ final class LostOutputs {
       gone.add(peer);
     }
     surveyDue = true;
+  }
+
+  /** These holders are present, but seem to pass no data. */
+  void doubt(List<Session> holders, long now) {
+    holders.forEach(holder -> doubted.put(holder, now + Standstills.DOUBT_MILLIS));
+  }
+
+  /** Whoever has taken a copy passes data after all. */
+  void stored(List<StoredObject> objects) {
+    doubted
+        .keySet()
+        .removeIf(
+            holder ->
+                objects.stream()
+                    .flatMap(object -> object.getCopiesList().stream())
+                    .anyMatch(copy -> copy.getPeer().equals(holder.name())));
   }
 
   /** A leader that was paused can't tell who was in reach meanwhile. */
@@ -133,6 +155,7 @@ final class LostOutputs {
   }
 
   void review(long now) {
+    doubted.values().removeIf(until -> now >= until);
     if (surveyDue && unsurveyed.isEmpty()) {
       surveyDue = false;
       unsurveyed.addAll(job.winners.maps());
@@ -223,9 +246,9 @@ final class LostOutputs {
 
   /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
   private boolean outOfReach(Winner winner, long object) {
-    return winner.getKeptFrom() == 0
+    return winner.getKeptFrom() == 0 && doubted.isEmpty()
         ? !store.readable(object)
-        : store.presentHolders(object).isEmpty();
+        : store.presentHolders(object).stream().allMatch(doubted::containsKey);
   }
 
   /** By band, until when something is needed. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.ListMapOutputs;
@@ -113,6 +114,14 @@ final class MapOutputFeed {
       }
     }
     return maps;
+  }
+
+  /** The objects of those runs. */
+  List<Long> wantedObjects(ListMapOutputs request) {
+    return request.getWantedList().stream()
+        .flatMap(digest -> Stream.ofNullable(listings.get(digest)))
+        .map(listing -> listing.run.getObject().getId())
+        .toList();
   }
 
   /** Answers when there is news. A reader that may lack something soon asks again sooner. */

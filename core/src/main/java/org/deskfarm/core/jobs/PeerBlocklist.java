@@ -14,8 +14,7 @@ final class PeerBlocklist {
   private static final long BAN_MILLIS = 60_000;
 
   private final Map<String, Integer> failuresInARow = new HashMap<>();
-  private final Map<String, Long> bannedAt = new HashMap<>();
-  private final Set<String> bannedForGood = new HashSet<>();
+  private final Map<String, Long> bannedUntil = new HashMap<>();
   private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
 
   /** Those that have run a task of the job, whether or not they are still present. */
@@ -44,7 +43,7 @@ final class PeerBlocklist {
       unsuited.clear();
     }
     if (failuresInARow.merge(peer, 1, Integer::sum) >= FAILURES_IN_A_ROW || blame == Blame.HOST) {
-      bannedAt.put(peer, now);
+      ban(peer, now + BAN_MILLIS);
     }
   }
 
@@ -59,7 +58,7 @@ final class PeerBlocklist {
 
   void bar(int task, String peer, long now) {
     gaveUp(task, peer);
-    bannedAt.put(peer, now);
+    ban(peer, now + BAN_MILLIS);
     unsuited.add(peer);
   }
 
@@ -68,13 +67,12 @@ final class PeerBlocklist {
     return unsuited.contains(peer) && banned(peer, now);
   }
 
-  void banForGood(String peer) {
-    bannedForGood.add(peer);
+  void ban(String peer, long until) {
+    bannedUntil.merge(peer, until, Math::max);
   }
 
   boolean banned(String peer, long now) {
-    Long since = bannedAt.get(peer);
-    return bannedForGood.contains(peer) || (since != null && now - since < BAN_MILLIS);
+    return now < bannedUntil.getOrDefault(peer, Long.MIN_VALUE);
   }
 
   /** 0 for a peer that nothing is held against; higher the worse it is for this task. */

@@ -48,8 +48,6 @@ final class Planner {
 
   private static final long SMALL_INPUT_BYTES = 16_000_000;
 
-  private static final long STUCK_TRANSFER_MILLIS = 60_000;
-
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
 
@@ -153,8 +151,8 @@ final class Planner {
   }
 
   /** The job gives the peer no more work, unless it has no other. */
-  void distrust(String peer) {
-    blocklist.banForGood(peer);
+  void distrust(String peer, long until) {
+    blocklist.ban(peer, until);
   }
 
   void peersChanged() {
@@ -401,7 +399,7 @@ final class Planner {
   }
 
   /** Looks again at which outputs must be made again, and who is late. */
-  void review(Collection<Attempt> attempts, List<TaskName> lost, boolean awaitingOutputs) {
+  void review(Collection<Attempt> attempts, List<TaskName> lost, Predicate<Attempt> excused) {
     long now = context.now();
     Set<WorkerState> fit = new LinkedHashSet<>(context.crews.of(job));
     fit.removeIf(worker -> !trusted(worker, now));
@@ -427,13 +425,6 @@ final class Planner {
       attempts.forEach(attempt -> reruns.remove(attempt.task));
     }
     // Reduces that wait for a map use nothing, and must leave the budget to it.
-    Predicate<Attempt> excused =
-        each ->
-            each.task.hasRange()
-                && each.stage == Stage.FETCHING
-                && (awaitingOutputs
-                    || !job.winners.mapsComplete(
-                        job.shuffle.bandOf(each.task.getRange()).getNumber()));
     stragglers.clear();
     stragglers.addAll(
         speculator.review(
@@ -542,14 +533,17 @@ final class Planner {
   }
 
   /**
-   * Whether a backup here would use the trunk no more than the late attempt does, or that attempt
-   * has stood still for so long that its floor seems unable to help.
+   * Whether a backup here would use the trunk no more than the late attempt does. If that has long
+   * stood still, its floor seems unable to help, and any other is better.
    */
   private boolean suits(WorkerState worker, Attempt late) {
     String floor = worker.session.floor();
-    return floor.equals(late.worker.session.floor())
-        || (late.stage != Stage.COMPUTING
-            && context.now() - late.advancedAt > STUCK_TRANSFER_MILLIS)
+    boolean sameFloor = floor.equals(late.worker.session.floor());
+    if (Standstills.stuck(late, context.now())) {
+      return !sameFloor || bands.workingFloors() == context.floorBit(floor);
+    }
+    return sameFloor
+        || job.history.inputBytes() < SMALL_INPUT_BYTES
         || Double.isInfinite(context.trunk.bytesPerSecond())
         || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
   }
@@ -562,7 +556,7 @@ final class Planner {
           && !costs.waitsForWarmer(worker, late.task)
           && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
           && runnable(late.task)
-          && (job.history.inputBytes() < SMALL_INPUT_BYTES || suits(worker, late))) {
+          && suits(worker, late)) {
         return late.task;
       }
     }

@@ -44,6 +44,9 @@ final class Placer {
    */
   private static final long LEAD_BYTES = 500_000_000;
 
+  /** A writer that has failed with so many peers of one floor would fail with the rest too. */
+  private static final int FAILURES_PER_FLOOR = 8;
+
   private static final int LEAST_LEAD = 2;
   private static final int MOST_LEAD = 100;
 
@@ -127,6 +130,7 @@ final class Placer {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
     Set<String> avoid = Set.copyOf(request.getAvoidList());
+    Set<String> failing = failingFloors(avoid);
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
     boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
@@ -136,7 +140,7 @@ final class Placer {
         member ->
             member.given(load)
                 > lead + usual.computeIfAbsent(member.floor(), floor -> usualLoad(floor, load));
-    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun;
+    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty();
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.
       if (!depotsTried && holders.size() + targets.size() > 0) {
@@ -159,7 +163,7 @@ final class Placer {
           member ->
               Spread.rank(
                   spread.onMachine(member.peer),
-                  rightFloor.test(member) ? 0 : 1,
+                  failing.contains(member.floor()) ? 2 : rightFloor.test(member) ? 0 : 1,
                   ahead.test(member) ? 1 : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
@@ -184,6 +188,16 @@ final class Placer {
       targets.forEach(target -> depots.include(target.name()));
     }
     return targets;
+  }
+
+  private Set<String> failingFloors(Set<String> avoid) {
+    Map<String, Integer> failures = new HashMap<>();
+    avoid.stream()
+        .map(peers::named)
+        .filter(Objects::nonNull)
+        .forEach(peer -> failures.merge(peer.floor(), 1, Integer::sum));
+    failures.values().removeIf(count -> count < FAILURES_PER_FLOOR);
+    return failures.keySet();
   }
 
   private double usualLoad(String floor, Member.Load load) {

@@ -38,6 +38,25 @@ class PlacementTest {
   }
 
   @Test
+  void aWriterThatKeepsFailingOnAFloorIsSentToAnother() {
+    var office = new FakeOffice(80, 1);
+    String floor = office.peers.getFirst().floor();
+    var place = Place.newBuilder().setCount(20);
+    office.peers.stream()
+        .filter(peer -> peer.floor().equals(floor))
+        .limit(8)
+        .forEach(peer -> place.addAvoid(peer.name));
+
+    for (Place.Builder wish :
+        List.of(place, place.clone().setPurpose(Purpose.MAP_OUTPUT).setFloor(floor))) {
+      assertThat(office.place(wish))
+          .allSatisfy(
+              targets ->
+                  assertThat(targets).hasSize(3).noneMatch(peer -> peer.floor().equals(floor)));
+    }
+  }
+
+  @Test
   void aSwitchWithOnePcDoesNotTakeACopyOfEverything() {
     var office = new FakeOffice(24, 3);
     for (FakePeer peer : office.peers) {

@@ -2,8 +2,6 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** PCs behind a narrow trunk that answer the leader, and pass no data. */
@@ -23,13 +21,6 @@ class CutOffFloorTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "floor_that_passes_no_data_stops_job",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Behind a narrow trunk, a job waits for as long as all the PCs that are on, on one floor,"
-              + " answer the leader but pass no data.",
-      failsWith = "in vain until the job ends")
   void aJobOutlastsAWholeFloorOfThem() {
     var scene = new Scene(1, new Office.Plan(8, 2, 1, 40_000_000), 24);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8).setPureMap(true));
@@ -38,5 +29,30 @@ class CutOffFloorTest {
     scene.office.pcs.subList(4, 8).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
 
     assertThat(scene.awaitCommit(job).getBackupAttempts()).isPositive();
+  }
+
+  /** Too many PCs for a writer to try them all, with finished maps that only they hold. */
+  @Test
+  void aJobOutlastsALargeFloorOfThem() {
+    var scene = new Scene(1, new Office.Plan(40, 2, 1, 40_000_000), 24);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8).setPureMap(true));
+    scene.awaitWinners(job, false, 10);
+
+    scene.office.pcs.subList(20, 40).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+    scene.office.runFor(120_000);
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
+  }
+
+  @EverySeed
+  void aMapRunsAgainIfItsHoldersServeNobody(long seed) {
+    var scene = new Scene(seed, 12);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8));
+    scene.awaitWinners(job, false, 1);
+
+    long run = Books.objects(scene.winners(job, false).getFirst()).getFirst();
+    scene.office.contents.holders(run).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
   }
 }

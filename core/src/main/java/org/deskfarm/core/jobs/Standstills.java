@@ -1,0 +1,144 @@
+package org.deskfarm.core.jobs;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+
+/**
+ * Finds a way round PCs that answer the leader but pass no data, once a task's backup stands as
+ * still as its first attempt. The older one makes way for a backup on another floor. If that stands
+ * still too, the fault is with the holders of the runs that neither could fetch. If it succeeds
+ * while nothing moves on the first floor, the fault is that floor's.
+ */
+final class Standstills {
+  /** How long the job does without such PCs before it tries them again. */
+  static final long DOUBT_MILLIS = 600_000;
+
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  private record Reader(String peer, int band) {}
+
+  /** The objects that a reader last asked for in vain. It names only so many. */
+  private record Wants(List<Long> objects, boolean more) {
+    boolean include(long object) {
+      return more || objects.contains(object);
+    }
+  }
+
+  private final Job job;
+  private final SchedulerContext context;
+  private final LostOutputs losses;
+  private final Map<Reader, Wants> wants = new HashMap<>();
+
+  /** By floor, the PCs on which an attempt has been stuck since one last succeeded there. */
+  private final Map<String, Set<String>> stuckOn = new HashMap<>();
+
+  Standstills(Job job, SchedulerContext context, LostOutputs losses) {
+    this.job = job;
+    this.context = context;
+    this.losses = losses;
+  }
+
+  static boolean stuck(Attempt attempt, long now) {
+    return (attempt.stage == Stage.FETCHING || attempt.stage == Stage.STORING)
+        && now - Math.max(attempt.advancedAt, attempt.excusedAt) > PATIENCE_MILLIS;
+  }
+
+  void wanted(String peer, int band, List<Long> objects) {
+    var reader = new Reader(peer, band);
+    if (objects.isEmpty()) {
+      wants.remove(reader);
+    } else {
+      wants.put(reader, new Wants(objects, objects.size() >= FetchPlanner.MOST_WANTED));
+    }
+  }
+
+  /**
+   * Returns the attempts that must make way.
+   *
+   * @param excused those that wait for input which no other attempt could get either
+   */
+  Set<Attempt> review(Collection<Attempt> attempts, Predicate<Attempt> excused) {
+    long now = context.now();
+    boolean nowhereToStore =
+        context.store.outOfRoom() || context.sessionManager.present().size() < Replication.COPIES;
+    Map<TaskName, List<Attempt>> byTask = new LinkedHashMap<>();
+    for (Attempt attempt : attempts) {
+      if (!context.sessionManager.settled()
+          || excused.test(attempt)
+          || (nowhereToStore && attempt.stage == Stage.STORING)) {
+        attempt.excusedAt = now;
+      } else if (!attempt.reported && stuck(attempt, now)) {
+        byTask.computeIfAbsent(attempt.task, _ -> new ArrayList<>()).add(attempt);
+        stuckOn
+            .computeIfAbsent(attempt.worker.session.floor(), _ -> new HashSet<>())
+            .add(attempt.worker.name());
+      }
+    }
+    Set<Attempt> makingWay = new HashSet<>();
+    for (List<Attempt> rivals : byTask.values()) {
+      if (rivals.size() > 1) {
+        makingWay.add(rivals.getFirst());
+        doubtHolders(rivals);
+      }
+    }
+    return makingWay;
+  }
+
+  /**
+   * The PCs that the job should do without, now that this attempt has succeeded: those of a floor
+   * where its rival is stuck, and has not been the only one.
+   */
+  List<Session> failingFloors(Attempt success, Collection<Attempt> attempts) {
+    stuckOn.remove(success.worker.session.floor());
+    if (stuckOn.isEmpty()) {
+      return List.of();
+    }
+    Set<String> floors =
+        attempts.stream()
+            .filter(each -> each.task.equals(success.task) && stuck(each, context.now()))
+            .map(each -> each.worker.session.floor())
+            .filter(floor -> stuckOn.getOrDefault(floor, Set.of()).size() > 1)
+            .collect(Collectors.toSet());
+    return context.sessionManager.present().stream()
+        .filter(peer -> floors.contains(peer.floor()))
+        .toList();
+  }
+
+  private void doubtHolders(List<Attempt> rivals) {
+    TaskName task = rivals.getFirst().task;
+    if (!task.hasRange()
+        || rivals.stream().anyMatch(each -> each.stage != Stage.FETCHING)
+        || floors(rivals.stream().map(each -> each.worker).toList())
+            < floors(context.crews.of(job))) {
+      return;
+    }
+    int band = job.shuffle.bandOf(task.getRange()).getNumber();
+    var none = new Wants(List.of(), false);
+    List<Wants> all =
+        rivals.stream()
+            .map(each -> wants.getOrDefault(new Reader(each.worker.name(), band), none))
+            .toList();
+    all.stream()
+        .flatMap(each -> each.objects.stream())
+        .filter(object -> all.stream().allMatch(each -> each.include(object)))
+        .forEach(object -> losses.doubt(context.store.presentHolders(object), context.now()));
+  }
+
+  /** One, or more than one. */
+  private static long floors(Collection<WorkerState> workers) {
+    return workers.stream().map(worker -> worker.session.floor()).distinct().limit(2).count();
+  }
+}
