@@ -61,6 +61,11 @@ public final class StatusJson {
     json.addProperty("removed", peer.getRemoved());
     json.addProperty("floor", peer.getInfo().getContact().getFloor());
     json.addProperty("slots", peer.getInfo().getSlots());
+    json.addProperty(
+        "task_memory_bytes",
+        peer.getInfo().hasTaskMemoryBytes()
+            ? Long.valueOf(peer.getInfo().getTaskMemoryBytes())
+            : null);
     json.addProperty("running_attempts", peer.getRunningAttempts());
     json.addProperty("used_bytes", peer.getDisk().getUsedBytes());
     json.addProperty("free_bytes", peer.getDisk().getFreeBytes());

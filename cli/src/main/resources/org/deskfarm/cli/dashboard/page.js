@@ -7,6 +7,7 @@ import {showTimeline} from './timeline.js';
 const NAMED = 8;
 const COPIES = 3;
 const CHUNK_BYTES = 22e6;
+const DEFAULT_TASK_BYTES = 1e9;
 const MARGINS = {
   OUT_OF_REACH: ['Out of reach', 'bad'],
   ONLY_COPY: ['One copy, no parity', 'bad'],
@@ -84,9 +85,13 @@ async function readOffice() {
 /** What would keep a job from committing, though its input can be read. */
 function obstaclesTo(here, allJobs) {
   const roomy = here.filter(peer => peer.free_bytes >= CHUNK_BYTES).length;
+  const working = here.filter(peer => peer.slots > 0);
+  const memory = Math.max(...working.map(peer => peer.task_memory_bytes ?? Infinity));
   return [
     roomy < COPIES && `An output needs ${COPIES} PCs that are present and have room, and there are ${roomy}.`,
-    here.every(peer => peer.slots === 0) && 'No PC that is present has a slot for tasks.',
+    working.length === 0 && 'No PC that is present has a slot for tasks.',
+    working.length > 0 && memory < 2 * DEFAULT_TASK_BYTES && `No PC that is present allows tasks more than ${bytes(memory)}. `
+      + `Without --memory, a Java task may need ${bytes(DEFAULT_TASK_BYTES)} and a script ${bytes(2 * DEFAULT_TASK_BYTES)}.`,
     ...allJobs.filter(job => job.stall?.chunks === 0).slice(0, 1).map(job => `Job ${job.id} is ${job.stall.reason}.`),
   ].filter(Boolean);
 }

@@ -31,6 +31,11 @@ final class BigOffice implements Server.Source {
   /** A new leader knows no attempts. */
   volatile boolean newLeader;
 
+  /** What each PC allows its tasks. */
+  volatile long taskMemoryBytes = 4_000_000_000L;
+
+  volatile boolean dataLost = true;
+
   private final Random random = new Random(1);
   private final JobStatus job =
       JobStatus.newBuilder()
@@ -85,7 +90,12 @@ final class BigOffice implements Server.Source {
       Thread.sleep(60_000);
     }
     readings.incrementAndGet();
-    JsonObject office = StatusJson.of(status.build());
+    ClusterStatus.Builder now = status.clone();
+    for (var peer : now.getPeersBuilderList()) {
+      peer.getInfoBuilder().setTaskMemoryBytes(taskMemoryBytes);
+      peer.getDiskBuilder().setFreeBytes(1_000_000_000);
+    }
+    JsonObject office = StatusJson.of(now.build());
     office.add("jobs", JsonOption.array(List.of(job), JobJson::of));
     return office;
   }
@@ -98,7 +108,9 @@ final class BigOffice implements Server.Source {
     input.addProperty("unreachable", 1);
     input.add("problems", JsonOption.strings(List.of("/may.csv can't be read: no copy is left")));
     var inputs = new JsonObject();
-    inputs.add("/", input);
+    if (dataLost) {
+      inputs.add("/", input);
+    }
     data.add("inputs", inputs);
     return data;
   }

@@ -96,6 +96,19 @@ class ServerTest {
     }
   }
 
+  @Test
+  void tonightIsRedWhileNoPcHasTheMemoryForADefaultTask(@TempDir Path folder) throws Exception {
+    office.dataLost = false;
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("tonight", "In reach");
+
+      office.taskMemoryBytes = 900_000_000;
+      browser.open(link);
+      browser.awaitText("tonight", "Cannot commit", "900 MB", "--memory");
+    }
+  }
+
   /** By hand, because Java's own client won't send another Host. */
   private String ask(String method, String path, String host) throws IOException {
     try (var socket = new Socket(link.getHost(), link.getPort())) {

@@ -16,6 +16,7 @@ final class Headway {
   private int mostWon;
   private long madeAt;
   private int lost;
+  private long idleSince = Long.MAX_VALUE;
   private String lastFailure = "";
 
   Headway(long now) {
@@ -44,10 +45,18 @@ final class Headway {
     }
   }
 
+  /** {@code idle}: it has no attempt, and no known reason for that. */
+  void idle(boolean idle, long now) {
+    idleSince = idle ? Math.min(idleSince, now) : Long.MAX_VALUE;
+  }
+
   /** For people. Empty while the job makes headway. */
   String obstacle(long now) {
     if (now - madeAt < PATIENCE_MILLIS) {
-      return "";
+      return idleSince > now - PATIENCE_MILLIS
+          ? ""
+          : "no PC has taken any of its tasks for %d minutes, though all are idle"
+              .formatted((now - idleSince) / 60_000);
     }
     return "it has made no headway for %d minutes: %s"
         .formatted(

@@ -61,7 +61,6 @@ final class JobExecution implements Winners.Listener {
   private final Runnable roomMade;
   private final Disputes disputes;
   private final BaseReach base;
-  private final OneRelease release;
   private final VoidWork voidWork;
   private final Standstills standstills;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
@@ -109,7 +108,6 @@ final class JobExecution implements Winners.Listener {
     headway = new Headway(context.now());
     disputes = new Disputes(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
-    release = new OneRelease(job);
     voidWork = new VoidWork(context, job.leaseOf(context.mark) == 0);
     hadBase = job.kept.hasBase();
     openFeeds();
@@ -340,6 +338,7 @@ final class JobExecution implements Winners.Listener {
     long now = context.now();
     commitIfDue();
     headway.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
+    headway.idle(attempts.isEmpty() && JobStatusView.couldStart(this, context), now);
     if (!context.sessionManager.settled()) {
       losses.restart(now);
     }
@@ -368,7 +367,7 @@ final class JobExecution implements Winners.Listener {
     BandMove move = planner.dueMove();
     if (job.shuffle.legacy()) {
       awaitingLog = true;
-      append(JobRecord.newBuilder().setRevoke(release.beforeRestart()), () -> {});
+      append(JobRecord.newBuilder().setRevoke(planner.release.beforeRestart()), () -> {});
       append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
     } else if (move != null) {
       awaitingLog = true;
@@ -544,7 +543,7 @@ final class JobExecution implements Winners.Listener {
   }
 
   private void oustOtherRelease(WorkerState next) {
-    Ousting ousting = release.before(next, attempts.values());
+    Ousting ousting = planner.release.before(next, attempts.values());
     if (ousting != null) {
       append(JobRecord.newBuilder().setRevoke(ousting), roomMade);
     }

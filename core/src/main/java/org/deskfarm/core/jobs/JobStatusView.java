@@ -35,12 +35,31 @@ final class JobStatusView {
 
   /** What stops the job, other than absent input; empty if nothing does. */
   static String obstacle(JobExecution run, SchedulerContext context) {
+    String noCrew = whyNoCrew(run, context);
+    return noCrew.isEmpty() ? obstacleToWork(run, context) : noCrew;
+  }
+
+  /** Whether some PC could work for the job, all its input is in reach, and no job keeps it out. */
+  static boolean couldStart(JobExecution run, SchedulerContext context) {
+    return context.workers().stream().allMatch(worker -> worker.attempts.isEmpty())
+        && whyNoCrew(run, context).isEmpty()
+        && run.planner.stranded().isEmpty();
+  }
+
+  private static String whyNoCrew(JobExecution run, SchedulerContext context) {
     if (context.workers().isEmpty()) {
       return "no PC that is present has a slot for tasks";
     } else if (context.crews.of(run.job).isEmpty()) {
       return "its tasks may need %d MB, and only PCs that are away or have no slots allow that much"
           .formatted(TaskMemory.megabytes(run.job.taskMemory()));
+    } else if (context.crews.of(run.job).stream().allMatch(run.planner.release::ignoresOptions)) {
+      return "it has a reading option that the older release would ignore, and that release runs"
+          + " the tasks while one of its PCs has a seat or stands by for one; upgrade those PCs";
     }
+    return "";
+  }
+
+  private static String obstacleToWork(JobExecution run, SchedulerContext context) {
     List<String> holders = run.losses.awaitedHolders(context.now());
     if (!holders.isEmpty()
         && run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {

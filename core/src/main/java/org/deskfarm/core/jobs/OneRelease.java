@@ -11,19 +11,20 @@ import org.jspecify.annotations.Nullable;
 /** Releases read some input differently, so a job's winners are all of one. Says which must go. */
 final class OneRelease {
   private final Job job;
+  private final boolean hasNewOptions;
   private @Nullable Boolean winnersByLevelTwo;
 
   OneRelease(Job job) {
     this.job = job;
+    hasNewOptions = OptionsInForce.levelNeeded(job.spec.getProgram().getText()) > 0;
   }
 
   static boolean knowsLevelTwo(WorkerState worker) {
     return !Releases.isOlder(worker.session.info().getRelease());
   }
 
-  static boolean ignoresOptions(WorkerState worker, Job job) {
-    return !knowsLevelTwo(worker)
-        && OptionsInForce.levelNeeded(job.spec.getProgram().getText()) > 0;
+  boolean ignoresOptions(WorkerState worker) {
+    return hasNewOptions && !knowsLevelTwo(worker);
   }
 
   /** What must go before this peer works on the job, with results on their way; null if nothing. */

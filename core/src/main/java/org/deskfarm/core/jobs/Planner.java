@@ -62,6 +62,7 @@ final class Planner {
   final RangeSizes sizes;
   final MapSizer sizer;
   final Setbacks setbacks;
+  final OneRelease release;
 
   private final Job job;
   private final SchedulerContext context;
@@ -85,6 +86,7 @@ final class Planner {
   Planner(Job job, SchedulerContext context) {
     this.job = job;
     this.context = context;
+    release = new OneRelease(job);
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
@@ -235,7 +237,7 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (blocklist.barred(worker.name(), now) || OneRelease.ignoresOptions(worker, job)) {
+    if (blocklist.barred(worker.name(), now) || release.ignoresOptions(worker)) {
       return null;
     } else if (!job.shuffle.laidOut()) {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);

@@ -32,6 +32,18 @@ class HeadwayTest {
     assertThat(headway.obstacle(1_100_000)).contains("stand still");
   }
 
+  @Test
+  void aJobThatStartsNothingForNoKnownReasonSaysSo() {
+    for (long now = 0; now <= 200_000; now += 10_000) {
+      headway.review(0, List.of(), now);
+      headway.idle(now >= 60_000, now);
+      assertThat(headway.obstacle(now).contains("no PC has taken")).isEqualTo(now >= 180_000);
+    }
+
+    headway.idle(false, 201_000);
+    assertThat(headway.obstacle(201_000)).isEmpty();
+  }
+
   private static Attempt attempt(long startedAt, Stage stage) {
     var attempt = new Attempt(1, 1, 0, Tasks.reduce(0), null, 0, startedAt);
     attempt.update(AttemptProgress.newBuilder().setStage(stage).build(), startedAt);

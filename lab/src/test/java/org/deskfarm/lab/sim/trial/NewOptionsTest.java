@@ -44,6 +44,7 @@ class NewOptionsTest {
       office.runFor(1_000);
       assertThat(scene.running()).noneMatch(attempt -> attempt.pc.equals(last));
     }
+    assertThat(scene.status(job).getStall().getObstacle()).contains("reading option", "upgrade");
 
     office.upgrade.rollOut(1);
     last.crash();
