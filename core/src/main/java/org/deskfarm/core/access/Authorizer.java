@@ -101,11 +101,7 @@ public final class Authorizer {
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
   public void screen(Identity caller, Request request) {
     requireUnrevoked(caller);
-    // A job's own options matter only to the PCs that run its tasks.
-    boolean heeded = request.getJob().hasSubmit() && rollout.newerWorks();
-    if (!heeded || request.getFeatureLevel() > Releases.own().getHighestFeatureLevel()) {
-      level.checkRequest(request.getFeatureLevel());
-    }
+    level.checkRequest(request, rollout.newerWorks());
     level.checkClient(request.getKnownLevel());
     boolean allowed =
         switch (caller.role()) {

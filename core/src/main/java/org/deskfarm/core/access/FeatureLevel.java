@@ -5,6 +5,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.Request;
 
 /**
  * The logged level of features that the cluster uses. Whatever an older release would misread is
@@ -59,8 +60,11 @@ public final class FeatureLevel {
   }
 
   /** A newer client's request is refused, where its new fields would be silently ignored. */
-  void checkRequest(int needed) {
-    if (needed > level) {
+  void checkRequest(Request request, boolean newerWorks) {
+    int needed = request.getFeatureLevel();
+    // A job's own options matter only to the PCs that run its tasks.
+    boolean heeded = request.getJob().hasSubmit() && newerWorks;
+    if (needed > (heeded ? own.getHighestFeatureLevel() : level)) {
       throw new Refused(
           Reason.INVALID,
           "this needs feature level %d, and the cluster is at %d until every PC has been upgraded"

@@ -15,18 +15,14 @@ import java.util.stream.Collectors;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.BandMove;
-import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.LeaseRenewal;
 import org.deskfarm.format.wire.ListMapOutputs;
-import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PurityVerdict;
@@ -34,13 +30,9 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stage;
-import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.Tally;
-import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
-import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
-import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +53,10 @@ final class JobExecution implements Winners.Listener {
   private final Runnable roomMade;
   private final Disputes disputes;
   private final BaseReach base;
-  private final VoidWork voidWork;
+  private final AttemptLease lease;
+  private final AttemptOrders orders;
   private final Standstills standstills;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
-
-  /** The peers that have been sent the boundaries of the ranges. */
-  private final Set<WorkerState> informed = new HashSet<>();
 
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Set<Attempt> pastComputing = new HashSet<>();
@@ -77,9 +67,7 @@ final class JobExecution implements Winners.Listener {
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
   private final Tally.Builder tally = Tally.newBuilder();
-  private long nextAttempt;
   private boolean awaitingLog;
-  private boolean renewing;
   private boolean layingOut;
   private boolean judging;
   private boolean hadBase;
@@ -108,14 +96,14 @@ final class JobExecution implements Winners.Listener {
     headway = new Headway(context.now());
     disputes = new Disputes(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
-    voidWork = new VoidWork(context, job.leaseOf(context.mark) == 0);
+    lease = new AttemptLease(job, context);
+    orders = new AttemptOrders(job, context, planner);
     hadBase = job.kept.hasBase();
     openFeeds();
     job.winners.watch(this);
     tickedAt = context.now();
     loggedAt = tickedAt;
     appliedAsOf = tickedAt;
-    nextAttempt = ObjectIds.start(job.leaseOf(context.mark), context.mark);
   }
 
   @Override
@@ -128,7 +116,7 @@ final class JobExecution implements Winners.Listener {
   public void ousted(Winner winner) {
     planner.changed(winner.getTask());
     feeds.forEach(feed -> feed.ousted(winner));
-    voidWork.arose();
+    lease.voidWork.arose();
   }
 
   /** Answers a gathering peer, now or when there is news. */
@@ -197,12 +185,7 @@ final class JobExecution implements Winners.Listener {
 
   /** Whether this leader has a lease with room to number another attempt. */
   boolean leased() {
-    int lease = job.leaseOf(context.mark);
-    return lease != 0
-        && !renewing
-        && ObjectIds.lease(nextAttempt) == lease
-        && ObjectIds.lease(nextAttempt + ObjectIds.PER_ATTEMPT) == lease
-        && !job.shuffle.legacy();
+    return lease.hasRoom() && !job.shuffle.legacy();
   }
 
   boolean mayOrder() {
@@ -217,8 +200,7 @@ final class JobExecution implements Winners.Listener {
     servedAt = context.now();
     oustOtherRelease(worker);
     Winner old = task.getSample() ? null : job.winners.of(task);
-    Attempt attempt = enter(nextAttempt, task, worker, old == null ? 0 : old.getAttempt());
-    nextAttempt += ObjectIds.PER_ATTEMPT;
+    Attempt attempt = enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
     unheard.add(attempt.id);
     if (planner.contested(task)) {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
@@ -231,35 +213,7 @@ final class JobExecution implements Winners.Listener {
       }
       append(JobRecord.newBuilder(), () -> {});
     }
-    worker.order(JobOrder.newBuilder().setStart(order(attempt)));
-  }
-
-  private StartAttempt.Builder order(Attempt attempt) {
-    TaskName task = attempt.task;
-    String floor = attempt.worker.session.floor();
-    var start =
-        StartAttempt.newBuilder()
-            .setTask(job.task(attempt.id, task))
-            .setName(task)
-            .setPriority(job.spec.getPriority())
-            .setOutputStays(planner.outputStays());
-    if (task.hasRange()) {
-      return start.setBand(job.shuffle.bandOf(task.getRange()));
-    }
-    if (task.getCheck()) {
-      // Its hashes are of all that it emits, so it keeps as little of that as it can.
-      start.getTaskBuilder().getMapBuilder().addBandsBuilder().setRanges(1);
-    } else if (task.getSample()) {
-      start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
-    } else if (!informed.add(attempt.worker)) {
-      start.setSameBoundaries(true).getTaskBuilder().getMapBuilder().clearBoundaries();
-    }
-    if (planner.rebuilds(attempt)) {
-      List<Chunk> chunks =
-          task.getSplitsList().stream().flatMap(s -> job.splits.chunks(s).stream()).toList();
-      start.setRecipes(context.store.recipesOn(Tasks.objects(chunks), floor));
-    }
-    return start.addAllBandFloors(job.shuffle.floors());
+    worker.order(JobOrder.newBuilder().setStart(orders.start(attempt)));
   }
 
   void joined(WorkerState worker) {
@@ -320,7 +274,7 @@ final class JobExecution implements Winners.Listener {
 
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
-    informed.remove(worker);
+    orders.left(worker);
     if (planner.left(worker)) {
       losses.neededByOpenRanges(context.now());
     }
@@ -328,7 +282,7 @@ final class JobExecution implements Winners.Listener {
       if (attempt.job == job.id() && !attempt.reported) {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
         attempt.setback = Span.Outcome.DEPARTED;
-        voidWork.departed(attempt);
+        lease.voidWork.departed(attempt);
         discard(attempt);
       }
     }
@@ -377,16 +331,12 @@ final class JobExecution implements Winners.Listener {
             awaitingLog = false;
             planner.homes.moved();
           });
-    } else if (!leased()) {
-      takeLease(JobRecord.newBuilder().setOpenLease(context.mark));
-    } else if (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0)) {
+    } else if (leased()
+        && (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0))) {
       awaitingLog = true;
       append(JobRecord.newBuilder(), () -> awaitingLog = false);
-    } else if (job.atLevelTwo()) {
-      LeaseRenewal renewal = voidWork.dueRenewal(attempts.values());
-      if (renewal != null) {
-        takeLease(JobRecord.newBuilder().setRenewLease(renewal));
-      }
+    } else {
+      takeLeaseIfDue();
     }
   }
 
@@ -399,15 +349,17 @@ final class JobExecution implements Winners.Listener {
                 || !job.winners.mapsComplete(job.shuffle.bandOf(each.task.getRange()).getNumber()));
   }
 
-  private void takeLease(JobRecord.Builder record) {
+  private void takeLeaseIfDue() {
+    JobRecord.Builder record = lease.dueRecord(attempts.values());
+    if (record == null) {
+      return;
+    }
     awaitingLog = true;
-    renewing = true;
     append(
         record,
         () -> {
           awaitingLog = false;
-          renewing = false;
-          nextAttempt = ObjectIds.start(job.leaseOf(context.mark), context.mark);
+          lease.logged();
           // Those that were adopted while the record was on its way.
           discardAll(each -> !job.mayWin(each.id));
           roomMade.run();
@@ -481,7 +433,7 @@ final class JobExecution implements Winners.Listener {
       return attempt.reported ? null : attempt;
     }
     if (joining && !job.shuffle.legacy() && job.winners.open(task) && job.mayWin(id)) {
-      voidWork.adopted(id);
+      lease.voidWork.adopted(id);
       return enter(id, task, worker, 0);
     }
     worker.retire(id);
@@ -513,27 +465,16 @@ final class JobExecution implements Winners.Listener {
       tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }
     String peer = attempt.worker.name();
-    AttemptDone.Builder logged = forLedger(done);
-    logged
-        .getResultBuilder()
-        .getOutputBuilder()
-        .setByLevelTwo(OneRelease.knowsLevelTwo(attempt.worker));
-    var won =
-        TaskWon.newBuilder()
-            .setAttempt(logged)
-            .setPeer(peer)
-            .setReplaces(attempt.replaces)
-            .setLocalInputBytes(attempt.localBytes);
     boolean moreToCome =
         attempts.values().stream()
             .anyMatch(other -> !other.reported && other.task.hasRange() == attempt.task.hasRange());
     append(
-        JobRecord.newBuilder().setWon(won),
+        JobRecord.newBuilder().setWon(Victories.of(job, attempt, done)),
         moreToCome,
         () -> {
           Winner winner = job.winners.of(attempt.task);
           if (winner == null || winner.getAttempt() != attempt.id) {
-            voidWork.arose();
+            lease.voidWork.arose();
           }
           settleDispute(done, peer);
           remove(attempt);
@@ -555,33 +496,14 @@ final class JobExecution implements Winners.Listener {
     }
   }
 
-  /**
-   * Leaves out what the log has no use for. A run's digest comes to stand for all that is known of
-   * it, so that it differs between any two runs that a reduce couldn't use alike.
-   */
-  private AttemptDone.Builder forLedger(AttemptDone done) {
-    AttemptDone.Builder logged = done.toBuilder();
-    TaskOutput.Builder output = logged.getResultBuilder().getOutputBuilder();
-    long place = ObjectIds.hash(Tasks.key(done.getTask()));
-    for (MapOutput.Builder run : output.getRunsBuilderList()) {
-      long content = ObjectIds.hash(run.getRecords() + ObjectIds.hash(run.getRecordsHash()));
-      run.setDigest(ObjectIds.hash(++place + ObjectIds.hash(run.getDigest() + content)))
-          .clearSectionBytes();
-    }
-    if (done.getTask().getBands() == 0 && !job.kept.active()) {
-      output.clearSplitHashes();
-    }
-    return logged;
-  }
-
   private void fail(Attempt attempt, TaskResult result) {
     attempt.setback = Span.Outcome.FAILED;
     headway.failed(result.getFailure().getMessage());
-    TaskFailed.Builder setback = planner.failed(attempt, result);
+    Setbacks.Verdict verdict = planner.failed(attempt, result);
     waste(attempt);
     remove(attempt);
-    append(JobRecord.newBuilder().setFailed(setback), () -> {});
-    Ousting ousting = planner.setbacks.writtenWrong(result.getFailure());
+    append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
+    Ousting ousting = verdict.ousting();
     if (ousting != null) {
       append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
     }
@@ -636,7 +558,7 @@ final class JobExecution implements Winners.Listener {
   }
 
   private void waste(Attempt attempt) {
-    voidWork.arose();
+    lease.voidWork.arose();
     if (attempt.setback != Span.Outcome.DROPPED) {
       headway.lostAttempt();
     }

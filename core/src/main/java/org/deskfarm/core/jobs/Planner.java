@@ -13,7 +13,6 @@ import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Stage;
-import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -37,16 +36,11 @@ final class Planner {
 
   private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
 
-  /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
-  private static final long SLOW_TASK_MILLIS = 3_000;
-
   /** A peer that is fetching this much takes no other task that it must fetch. */
   private static final long BUSY_PORT_BYTES = 100_000_000;
 
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
-
-  private static final long SMALL_INPUT_BYTES = 16_000_000;
 
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
@@ -61,7 +55,6 @@ final class Planner {
   final PurityCheck purity;
   final RangeSizes sizes;
   final MapSizer sizer;
-  final Setbacks setbacks;
   final OneRelease release;
 
   private final Job job;
@@ -70,18 +63,17 @@ final class Planner {
   private final Bands bands;
   private final Crossings crossings;
   private final MapPlanner maps;
+  private final ReducePlanner reduces;
+  private final Backups backups;
   private final PeerBlocklist blocklist = new PeerBlocklist();
+  private final Setbacks setbacks;
   private final TaskCosts costs;
   private final Speculator speculator;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
-  private final List<Attempt> stragglers = new ArrayList<>();
   private final long startedAt;
   private Backlog backlog;
   private long progressedAt;
-
-  /** What reduces are fetching from other floors. */
-  private long importingBytes;
 
   Planner(Job job, SchedulerContext context) {
     this.job = job;
@@ -107,6 +99,8 @@ final class Planner {
         .map(Winner::getPeer)
         .forEach(blocklist::succeeded);
     speculator = new Speculator(sizer, this::bytes);
+    reduces = new ReducePlanner(homes, sizes, costs, speculator, crossings);
+    backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
     progressedAt = startedAt;
   }
@@ -188,7 +182,7 @@ final class Planner {
         ? !backlog.isEmpty()
             || !retries.isEmpty()
             || !reruns.isEmpty()
-            || !stragglers.isEmpty()
+            || backups.count() > 0
             || purity.hasWork()
             || (reducing() && !job.winners.complete())
         : sampler.hasWork();
@@ -202,7 +196,7 @@ final class Planner {
     return backlog.size()
         + retries.size()
         + reruns.size()
-        + stragglers.size()
+        + backups.count()
         + (reducing() ? homes.unclaimed() : 0);
   }
 
@@ -265,7 +259,8 @@ final class Planner {
     if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
       return null;
     }
-    TaskName task = reducing() ? reduce(worker, search) : map(worker, search, now);
+    TaskName task =
+        reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
     return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
   }
 
@@ -281,7 +276,7 @@ final class Planner {
     }
     claim(task);
     if (task.hasRange()) {
-      importingBytes += importedBytes(attempt);
+      reduces.started(attempt);
       return;
     }
     attempt.weight = backlog.weight(task);
@@ -343,7 +338,7 @@ final class Planner {
       sampler.ended();
     } else {
       release(attempt.task);
-      stragglers.remove(attempt);
+      backups.ended(attempt);
     }
   }
 
@@ -371,7 +366,7 @@ final class Planner {
   }
 
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
-  TaskFailed.Builder failed(Attempt attempt, TaskResult result) {
+  Setbacks.Verdict failed(Attempt attempt, TaskResult result) {
     boolean contested = contested(attempt.task);
     if (!attempt.task.getCheck()) {
       retry(attempt);
@@ -411,7 +406,7 @@ final class Planner {
     }
     maps.review();
     crossings.review(attempts);
-    importingBytes = attempts.stream().mapToLong(this::importedBytes).sum();
+    reduces.review(attempts);
     homes.review(!backlog.isEmpty());
     if (job.winners.mapped() > 0) {
       homes.settle(fit);
@@ -426,22 +421,8 @@ final class Planner {
     if (!reruns.isEmpty()) {
       attempts.forEach(attempt -> reruns.remove(attempt.task));
     }
-    // Reduces that wait for a map use nothing, and must leave the budget to it.
-    stragglers.clear();
-    stragglers.addAll(
-        speculator.review(
-            attempts,
-            attempts.stream().filter(excused.negate().and(each -> doubled(each.task))).count() / 2,
-            each ->
-                (each.replaces == 0 || lost.contains(each.task))
-                    && !each.task.getSample()
-                    && !each.reported
-                    && !doubled(each.task),
-            excused,
-            context.crews.of(job).size(),
-            now));
-    costs.offer(
-        Stream.concat(reruns.stream(), stragglers.stream().map(late -> late.task)).toList());
+    backups.review(attempts, lost, excused, this::doubled);
+    costs.offer(Stream.concat(reruns.stream(), backups.wanted()).toList());
   }
 
   /** The splits that the job needs and can't read. */
@@ -490,14 +471,6 @@ final class Planner {
         .sum();
   }
 
-  private long importedBytes(Attempt attempt) {
-    boolean imports =
-        attempt.task.hasRange()
-            && attempt.stage == Stage.FETCHING
-            && !costs.near(attempt.worker, attempt.task);
-    return imports ? bytes(attempt) : 0;
-  }
-
   /** When every peer is banned, the fault is not theirs. */
   private boolean trusted(WorkerState worker, long now) {
     return !blocklist.banned(worker.name(), now)
@@ -515,53 +488,12 @@ final class Planner {
     };
   }
 
-  private @Nullable TaskName reduce(WorkerState worker, Search search) {
-    boolean slow =
-        Math.max(speculator.reduces.meanMillis(), context.now() - progressedAt) > SLOW_TASK_MILLIS;
-    Integer range =
-        switch (search) {
-          case LOCAL -> homes.own(worker);
-          case ANYWHERE ->
-              homes.spare(worker, slow, !costs.warmerIdle(worker, true), this::worthImporting);
-          case AHEAD -> speculator.reducesAreShort() ? homes.own(worker) : null;
-        };
-    return range == null ? null : Tasks.reduce(range);
-  }
-
-  private boolean worthImporting(long bytes, double waves) {
-    // It is reduced only once it is here, while its home would have begun by then.
-    return 2000 * crossings.seconds((double) (importingBytes + bytes))
-        <= waves * speculator.reduces.meanMillis();
-  }
-
-  /**
-   * Whether a backup here would use the trunk no more than the late attempt does. If that has long
-   * stood still, its floor seems unable to help, and any other is better.
-   */
-  private boolean suits(WorkerState worker, Attempt late) {
-    String floor = worker.session.floor();
-    boolean sameFloor = floor.equals(late.worker.session.floor());
-    if (Standstills.stuck(late, context.now())) {
-      return !sameFloor || bands.workingFloors() == context.floorBit(floor);
-    }
-    return sameFloor
-        || job.history.inputBytes() < SMALL_INPUT_BYTES
-        || Double.isInfinite(context.trunk.bytesPerSecond())
-        || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
-  }
-
   private @Nullable TaskName backup(WorkerState worker, Predicate<TaskName> wanted) {
-    for (Attempt late : stragglers) {
-      if (wanted.test(late.task)
-          && !late.worker.equals(worker)
-          && !late.reported
-          && !costs.waitsForWarmer(worker, late.task)
-          && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
-          && runnable(late.task)
-          && suits(worker, late)) {
-        return late.task;
-      }
-    }
-    return null;
+    return backups.next(
+        worker,
+        late ->
+            wanted.test(late.task)
+                && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
+                && runnable(late.task));
   }
 }

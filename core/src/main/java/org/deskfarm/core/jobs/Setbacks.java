@@ -29,6 +29,9 @@ final class Setbacks {
 
   private record Damage(int task, long object) {}
 
+  /** The record of a failure, and of a map whose run was sealed wrongly, if it found one. */
+  record Verdict(TaskFailed.Builder failed, @Nullable Ousting ousting) {}
+
   private final Job job;
   private final SchedulerContext context;
   private final PeerBlocklist blocklist;
@@ -44,16 +47,21 @@ final class Setbacks {
     this.blocklist = blocklist;
   }
 
-  /** Returns the record for the log. {@code contested}: a rival is still at work on the task. */
-  TaskFailed.Builder weigh(Attempt attempt, TaskResult result, boolean contested) {
+  /** {@code contested}: a rival is still at work on the task. */
+  Verdict weigh(Attempt attempt, TaskResult result, boolean contested) {
     int task = Tasks.key(attempt.task);
     String peer = attempt.worker.name();
     TaskFailure failure = result.getFailure();
     if (failure.getBlame() == Blame.NOBODY && failure.getDamagedObject() != 0) {
       context.store.doubt(failure.getDamagedObject(), keyOfDamaged(attempt, failure));
     }
+    // A run that fails its own check was sealed so, and all its copies are alike.
+    Winner writer =
+        failure.getBlame() == Blame.CORRUPTION && failure.getDamagedObject() != 0
+            ? writerOf(failure)
+            : null;
     boolean excused = job.atLevelTwo();
-    if (excused && foundDamage(task, failure)) {
+    if (excused && foundDamage(task, failure, writer)) {
       blocklist.gaveUp(task, peer);
     } else if (excused
         && failure.getBlame() == Blame.HOST
@@ -65,26 +73,24 @@ final class Setbacks {
       excused = false;
       blocklist.failed(task, peer, failure.getBlame(), context.now());
     }
-    return TaskFailed.newBuilder()
-        .setTask(attempt.task)
-        .setPeer(peer)
-        .setAlone(context.hasOneWorker(job))
-        .setNeedsSecondOpinion(true)
-        .setExcused(excused)
-        .setKeepMillis(Retries.KEEP_MILLIS)
-        .setResult(result);
+    var failed =
+        TaskFailed.newBuilder()
+            .setTask(attempt.task)
+            .setPeer(peer)
+            .setAlone(context.hasOneWorker(job))
+            .setNeedsSecondOpinion(true)
+            .setExcused(excused)
+            .setKeepMillis(Retries.KEEP_MILLIS)
+            .setResult(result);
+    return new Verdict(
+        failed,
+        writer == null ? null : Ousting.newBuilder().addAttempts(writer.getAttempt()).build());
   }
 
   void left(boolean ranMap, boolean ranReduce) {
     long until = context.now() + Timing.NAP_MILLIS;
     mapperAwaitedUntil = ranMap ? until : mapperAwaitedUntil;
     reducerAwaitedUntil = ranReduce ? until : reducerAwaitedUntil;
-  }
-
-  /** A run that fails its own check was sealed so, and all its copies are alike. */
-  @Nullable Ousting writtenWrong(TaskFailure failure) {
-    Winner map = failure.getBlame() == Blame.CORRUPTION ? writerOf(failure) : null;
-    return map == null ? null : Ousting.newBuilder().addAttempts(map.getAttempt()).build();
   }
 
   /** A PC that is present settles it by trying. One that is away is hoped for only briefly. */
@@ -94,10 +100,9 @@ final class Setbacks {
   }
 
   /** Runs that this job sealed wrongly count, since it might do so for ever. */
-  private boolean foundDamage(int task, TaskFailure failure) {
-    Winner map = failure.getBlame() == Blame.CORRUPTION ? writerOf(failure) : null;
+  private boolean foundDamage(int task, TaskFailure failure, @Nullable Winner writer) {
     return failure.getDamagedObject() != 0
-        && (failure.getBlame() == Blame.NOBODY || (map != null && map.getKeptFrom() != 0))
+        && (failure.getBlame() == Blame.NOBODY || (writer != null && writer.getKeptFrom() != 0))
         && damage.merge(new Damage(task, failure.getDamagedObject()), 1, Integer::sum)
             <= EXCUSES_PER_OBJECT;
   }

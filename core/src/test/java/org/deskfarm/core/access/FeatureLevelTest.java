@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.Request;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
@@ -21,11 +22,17 @@ class FeatureLevelTest {
     assertThat(level.sharedWith(Stream.of(NEXT, OLD))).isEqualTo(1);
     assertThat(level.sharedWith(Stream.of(NEXT, release(2, 3)))).isEqualTo(2);
     assertThatThrownBy(() -> level.checkPeer(release(2, 3))).hasMessageContaining("in between");
-    assertThatThrownBy(() -> level.checkRequest(2)).hasMessageContaining("every PC");
+    Request newer = Request.newBuilder().setFeatureLevel(2).build();
+    assertThatThrownBy(() -> level.checkRequest(newer, true)).hasMessageContaining("every PC");
+    Request.Builder submit = newer.toBuilder();
+    submit.getJobBuilder().getSubmitBuilder();
+    level.checkRequest(submit.build(), true);
+    assertThatThrownBy(() -> level.checkRequest(submit.build(), false))
+        .hasMessageContaining("every PC");
 
     level.raise(2);
     level.checkPeer(release(2, 3));
-    level.checkRequest(2);
+    level.checkRequest(newer, false);
     assertThatThrownBy(() -> level.checkPeer(OLD)).hasMessageContaining("upgrade it");
   }
 
