@@ -246,7 +246,7 @@ final class LostOutputs {
 
   /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
   private boolean outOfReach(Winner winner, long object) {
-    return winner.getKeptFrom() == 0 && doubted.isEmpty()
+    return (winner.getKeptFrom() == 0 && doubted.isEmpty())
         ? !store.readable(object)
         : store.presentHolders(object).stream().allMatch(doubted::containsKey);
   }
