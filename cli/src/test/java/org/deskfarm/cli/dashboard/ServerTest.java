@@ -104,7 +104,6 @@ class ServerTest {
       browser.awaitText("tonight", "In reach");
 
       office.taskMemoryBytes = 900_000_000;
-      browser.open(link);
       browser.awaitText("tonight", "Cannot commit", "900 MB", "--memory");
     }
   }
