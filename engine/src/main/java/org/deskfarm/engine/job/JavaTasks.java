@@ -18,9 +18,12 @@ public final class JavaTasks {
    */
   public static TaskOutput run(Workload workload, ClassLoader loader, TaskContext context) {
     var threads = new JobThreads(workload);
-    TaskOutput output = runJob(workload, loader, context, threads);
-    threads.requireNoLateWriter();
-    return output;
+    try (var uncaught = new UncaughtExceptions()) {
+      TaskOutput output = runJob(workload, loader, context, threads);
+      threads.requireNoLateWriter();
+      uncaught.requireNone();
+      return output;
+    }
   }
 
   private static TaskOutput runJob(

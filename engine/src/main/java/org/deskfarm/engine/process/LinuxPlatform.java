@@ -1,11 +1,13 @@
 package org.deskfarm.engine.process;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.StringTokenizer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -23,6 +26,7 @@ final class LinuxPlatform implements Platform {
   private static final int FADV_DONTNEED = 4;
   private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
+  private static final int WNOHANG = 1;
   private static final int SHORT_PATH_BYTES = 60;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
@@ -151,6 +155,24 @@ final class LinuxPlatform implements Platform {
     CLibrary.call(CLibrary.WAITPID, orphan.pid());
   }
 
+  @Override
+  public OptionalInt exitStatus(ProcessHandle orphan) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment word = arena.allocate(JAVA_INT);
+      if (CLibrary.call(CLibrary.WAITPID, orphan.pid(), word.address(), WNOHANG) <= 0) {
+        return OptionalInt.empty();
+      }
+      int status = word.get(JAVA_INT, 0);
+      int signal = status & 0x7F;
+      return OptionalInt.of(signal == 0 ? status >> 8 : 128 + signal);
+    }
+  }
+
+  @Override
+  public long outOfMemoryKills() {
+    return figure(Path.of("/proc/vmstat"), "oom_kill");
+  }
+
   /** The JDK reads every process on the machine to answer this, which takes milliseconds. */
   @Override
   public List<ProcessHandle> children(ProcessHandle parent) {
@@ -187,16 +209,17 @@ final class LinuxPlatform implements Platform {
   }
 
   private static long total(List<ProcessHandle> processes, String entry, String label) {
-    long kilobytes = 0;
-    for (ProcessHandle process : processes) {
-      StringTokenizer words = new StringTokenizer(read(proc(process, entry)));
-      while (words.hasMoreTokens()) {
-        if (words.nextToken().equals(label)) {
-          kilobytes += Long.parseLong(words.nextToken());
-        }
+    return 1024 * processes.stream().mapToLong(each -> figure(proc(each, entry), label)).sum();
+  }
+
+  private static long figure(Path entry, String label) {
+    StringTokenizer words = new StringTokenizer(read(entry));
+    while (words.hasMoreTokens()) {
+      if (words.nextToken().equals(label)) {
+        return Long.parseLong(words.nextToken());
       }
     }
-    return kilobytes * 1024;
+    return 0;
   }
 
   static Path proc(ProcessHandle process, String entry) {

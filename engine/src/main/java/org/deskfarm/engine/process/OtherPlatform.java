@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -102,6 +103,16 @@ final class OtherPlatform implements Platform {
 
   @Override
   public void reap(ProcessHandle orphan) {}
+
+  @Override
+  public OptionalInt exitStatus(ProcessHandle orphan) {
+    return OptionalInt.empty();
+  }
+
+  @Override
+  public long outOfMemoryKills() {
+    return 0;
+  }
 
   @Override
   public List<ProcessHandle> children(ProcessHandle parent) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** What running other people's programs needs from the operating system. */
@@ -98,6 +99,15 @@ public interface Platform {
 
   /** Waits for a killed process to end and clears it away, if it is an adopted child. */
   void reap(ProcessHandle orphan);
+
+  /**
+   * Clears away an adopted child that has ended, and gives its status as a shell would. Empty if it
+   * still runs, or if that can't be told.
+   */
+  OptionalInt exitStatus(ProcessHandle orphan);
+
+  /** How many processes the system has killed for lack of memory; 0 if it doesn't say. */
+  long outOfMemoryKills();
 
   List<ProcessHandle> children(ProcessHandle parent);
 

@@ -67,6 +67,13 @@ public final class ProcessFamily implements Closeable {
     return head;
   }
 
+  /** The members that have outlived their parents, and hold the standard output. */
+  public List<ProcessHandle> orphanedWriters() {
+    return Platform.CURRENT.children(ProcessHandle.current()).stream()
+        .filter(child -> child.pid() != head.pid() && output.isHeldBy(child))
+        .toList();
+  }
+
   public boolean holdsMoreThan(long bytes) {
     return Platform.CURRENT.holdMoreThan(members(), bytes);
   }

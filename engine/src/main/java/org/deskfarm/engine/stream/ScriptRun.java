@@ -5,11 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -29,6 +33,9 @@ final class ScriptRun {
 
   private static final long TRICKLE_PAUSE_NANOS = 250_000;
 
+  /** For what the script left behind to pass on its last counters, or to end after its output. */
+  private static final Duration LAST_WORDS = Duration.ofSeconds(2);
+
   /** "Can't execute" and "not found" from a shell, the same from cmd.exe, and "DLL not found". */
   private static final Set<Integer> NOT_FOUND = Set.of(126, 127, 9009, 0xC0000135);
 
@@ -43,6 +50,7 @@ final class ScriptRun {
   private final StreamingSettings settings;
   private final long memoryBytes;
   private final TaskContext context;
+  private final LongSupplier outOfMemoryKills;
   private final Pumps pumps = new Pumps();
   private final CountDownLatch outputHeld = new CountDownLatch(1);
 
@@ -57,6 +65,17 @@ final class ScriptRun {
       StreamingSettings settings,
       long memoryBytes,
       TaskContext context) {
+    this(subject, family, settings, memoryBytes, context, Platform.CURRENT::outOfMemoryKills);
+  }
+
+  ScriptRun(
+      String subject,
+      ProcessFamily family,
+      StreamingSettings settings,
+      long memoryBytes,
+      TaskContext context,
+      LongSupplier outOfMemoryKills) {
+    this.outOfMemoryKills = outOfMemoryKills;
     this.subject = subject;
     this.family = family;
     this.process = family.head();
@@ -69,6 +88,7 @@ final class ScriptRun {
   long run(ScriptInput input, Scripts.Feed feed, LineSplitter output, LineSplitter errors)
       throws IOException, InterruptedException {
     try {
+      long killsBefore = outOfMemoryKills.getAsLong();
       Thread reader = pumps.start(() -> drain(family.output(), output, true));
       Thread errorReader = pumps.start(() -> drain(family.errors(), errors, false));
       // A script that had all its input could exit before its output is safe from the JDK.
@@ -82,18 +102,25 @@ final class ScriptRun {
       }
       boolean failed = isFailure(process.exitValue());
       if (!failed) {
-        awaitEndOfOutput(reader);
+        judge(awaitEndOfOutput(reader));
+        errorReader.join(LAST_WORDS);
       }
       family.kill();
       input.scriptEnded();
       errorReader.join();
       pumps.check();
       if (failed) {
-        throw badExit(process.exitValue());
+        throw badExit(subject, process.exitValue());
       }
       reader.join();
       feeder.join();
       pumps.check();
+      // A shell doesn't tell if the middle of a pipeline was the victim, and nor does the system.
+      if (outOfMemoryKills.getAsLong() != killsBefore) {
+        throw new TaskException(
+            Blame.HOST,
+            subject + " ran while this PC killed a process for lack of memory, perhaps its own.");
+      }
       if (input.wasLeftUnread() && input.mayHaveEndedAtControlZ()) {
         throw new TaskException(
             Blame.HOST,
@@ -132,8 +159,11 @@ final class ScriptRun {
    * What a script left in the background may still be writing its output, as in {@code tee
    * >(sort)}, or may only be holding the pipe open. It is waited for while it writes or computes.
    * After that, nobody can tell whether the output is whole.
+   *
+   * @return the processes that were waited for
    */
-  private void awaitEndOfOutput(Thread reader) throws InterruptedException {
+  private Set<ProcessHandle> awaitEndOfOutput(Thread reader) throws InterruptedException {
+    Set<ProcessHandle> writers = new LinkedHashSet<>();
     Duration computed = Duration.ZERO;
     int idleLooks = 0;
     while (!reader.join(Duration.ofMillis(WATCH_MILLIS))) {
@@ -145,11 +175,33 @@ final class ScriptRun {
                 + " wait for that process, or send that one's output to /dev/null.");
       }
       watch();
+      writers.addAll(family.orphanedWriters());
       Duration computedNow = family.processorTime();
       boolean idle = !handlingOutput && !sawOutput && computedNow.equals(computed);
       idleLooks = idle ? idleLooks + 1 : 0;
       computed = computedNow;
       sawOutput = false;
+    }
+    return writers;
+  }
+
+  /** The script could not see how these ended, so their statuses count as its own. */
+  private void judge(Set<ProcessHandle> writers) throws InterruptedException {
+    long deadline = System.nanoTime() + LAST_WORDS.toNanos();
+    for (ProcessHandle writer : writers) {
+      OptionalInt ended = Platform.CURRENT.exitStatus(writer);
+      while (ended.isEmpty() && writer.isAlive() && System.nanoTime() - deadline < 0) {
+        LockSupport.parkNanos(TRICKLE_PAUSE_NANOS);
+        ended = Platform.CURRENT.exitStatus(writer);
+      }
+      int status = ended.orElse(0);
+      if (ProcessTree.wasTerminated(status)) {
+        // So a script stops a server that it started. But so, too, a PC leaves.
+        ProcessTree.allowForDeparture(status);
+        watch();
+      } else if (isFailure(status) && status != BROKEN_PIPE) {
+        throw badExit(subject + " left a process writing its output, which", status);
+      }
     }
   }
 
@@ -166,7 +218,7 @@ final class ScriptRun {
     return status > KILLED_BY_SIGNAL && status < KILLED_BY_SIGNAL + 32;
   }
 
-  private TaskException badExit(int status) throws InterruptedException {
+  private static TaskException badExit(String subject, int status) throws InterruptedException {
     ProcessTree.allowForDeparture(status);
     String message = subject + " exited with status " + status;
     if (NOT_FOUND.contains(status)) {

@@ -102,6 +102,40 @@ class MistakesTest {
         .hasMessageContaining("\"straggler\" was still at work");
   }
 
+  public static final class Stumbling extends GeneratorJob {
+    private final LongField key = groupBy().longField();
+
+    @Override
+    public void generate(int task, int tasks, Emitter out) throws InterruptedException {
+      boolean interrupted = parameter("how", "").equals("interrupted");
+      Runnable work =
+          () -> {
+            out.set(key, 7).emit();
+            throw new IllegalStateException(
+                "no rate", interrupted ? new InterruptedException() : null);
+          };
+      switch (parameter("how", "")) {
+        case "virtual" -> Thread.startVirtualThread(work).join();
+        case "pool" -> {
+          try (var pool = Executors.newSingleThreadExecutor()) {
+            pool.execute(work);
+          }
+        }
+        default -> Thread.ofPlatform().start(work).join();
+      }
+    }
+  }
+
+  @Test
+  void anExceptionThatEndsOneOfItsThreadsFailsTheTaskUnlessItIsAnInterrupt() throws Exception {
+    for (String how : new String[] {"thread", "virtual", "pool"}) {
+      assertThatThrownBy(() -> LocalJob.of(Stumbling.class).parameter("how", how).run(), how)
+          .hasMessageContaining("threw java.lang.IllegalStateException: no rate");
+    }
+    assertThat(LocalJob.of(Stumbling.class).parameter("how", "interrupted").run().lines())
+        .containsExactly("7");
+  }
+
   public static final class Late extends GeneratorJob {
     private final LongField key = groupBy().longField();
 

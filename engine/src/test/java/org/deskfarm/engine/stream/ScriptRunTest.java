@@ -3,6 +3,7 @@ package org.deskfarm.engine.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.ProcessFamily;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ScriptRunTest {
@@ -69,6 +74,58 @@ class ScriptRunTest {
     }
 
     assertThat(lines).containsExactlyInAnyOrder("complaint", "late");
+  }
+
+  @ParameterizedTest
+  @EnabledOnOs(OS.LINUX)
+  @CsvSource({"kill -9 $$, status 137", "exit 1, status 1"})
+  void aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt(String end, String status) {
+    assertThatThrownBy(() -> linesOf("sh -c 'echo half; sleep 3; " + end + "' &", () -> 0))
+        .hasMessageContaining("left a process writing its output, which exited with " + status);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aScriptMayStopWhatItStartedAndLeaveWhatWritesElsewhere() throws Exception {
+    String script =
+        """
+        sh -c 'trap "sleep 0.5; exit 143" TERM; while :; do sleep 0.1; done' & server=$!
+        sh -c 'sleep 0.7; exit 1' >/dev/null &
+        sleep 600 >/dev/null &
+        sleep 0.3; echo whole; kill $server
+        """;
+
+    assertThat(linesOf(script, () -> 0)).containsExactly("whole");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void whatIsStillOnItsWayToStandardErrorIsRead() throws Exception {
+    assertThat(linesOf("(sleep 0.1; echo counter >&2) >/dev/null &", () -> 0))
+        .containsExactly("counter");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aPipelineIsNotBelievedIfThePcKilledSomethingForMemory() {
+    var kills = new AtomicLong();
+
+    assertThatThrownBy(() -> linesOf("echo half | cat", kills::incrementAndGet))
+        .hasMessageContaining("for lack of memory");
+  }
+
+  private static List<String> linesOf(String script, LongSupplier kills) throws Exception {
+    var context = new TaskContext(MEMORY);
+    List<String> lines = new CopyOnWriteArrayList<>();
+    LineSplitter.Receiver keep =
+        (line, start, end) -> lines.add(new String(line, start, end - start, UTF_8));
+    try (var family = new ProcessFamily(new ProcessBuilder("sh", "-c", script))) {
+      var input = new ScriptInput(new InputPipe() {}, family.head(), Tolerance.NONE, context);
+      var settings = new StreamingSettings(Program.getDefaultInstance());
+      new ScriptRun("sh", family, settings, MEMORY, context, kills)
+          .run(input, _ -> {}, new LineSplitter(keep, 100), new LineSplitter(keep, 100));
+    }
+    return lines;
   }
 
   @Test

@@ -1,0 +1,58 @@
+package org.deskfarm.engine.job;
+
+import java.io.Closeable;
+import java.lang.Thread.UncaughtExceptionHandler;
+import java.util.concurrent.atomic.AtomicReference;
+import org.deskfarm.engine.TaskException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hears of the exceptions that end a task's threads. Java would only print them, and the task would
+ * go on without those threads' records.
+ */
+final class UncaughtExceptions implements Closeable {
+  /** Under {@code LocalJob} several tasks share a JVM, so each thread remembers whose it is. */
+  private static final InheritableThreadLocal<@Nullable UncaughtExceptions> OF_TASK =
+      new InheritableThreadLocal<>();
+
+  private record Handler(@Nullable UncaughtExceptionHandler earlier)
+      implements UncaughtExceptionHandler {
+    @Override
+    public void uncaughtException(Thread thread, Throwable thrown) {
+      UncaughtExceptions task = OF_TASK.get();
+      // An interrupt is how a job tells a thread that it is no longer wanted.
+      if (task != null && !(thrown.getCause() instanceof InterruptedException)) {
+        String subject = "its thread \"" + thread.getName() + "\"";
+        task.first.compareAndSet(null, Thrown.failure("The job", subject, thrown));
+      }
+      if (earlier == null) {
+        thrown.printStackTrace();
+      } else {
+        earlier.uncaughtException(thread, thrown);
+      }
+    }
+  }
+
+  private final AtomicReference<@Nullable TaskException> first = new AtomicReference<>();
+
+  /** For the threads that this one starts from now on, and theirs. */
+  UncaughtExceptions() {
+    UncaughtExceptionHandler earlier = Thread.getDefaultUncaughtExceptionHandler();
+    if (!(earlier instanceof Handler)) {
+      Thread.setDefaultUncaughtExceptionHandler(new Handler(earlier));
+    }
+    OF_TASK.set(this);
+  }
+
+  void requireNone() {
+    TaskException failure = first.get();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    OF_TASK.remove();
+  }
+}
