@@ -70,6 +70,16 @@ final class Balance {
         || holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
       return null;
     }
+    long floorsWithAShare =
+        holders.stream()
+            .map(Peer::floor)
+            .distinct()
+            .filter(floor -> on(floor, holders) >= COPIES_PER_FLOOR)
+            .count();
+    if (floorsWithAShare > 1) {
+      // A trim evens these out, with no copy sent to a third floor.
+      return null;
+    }
     return welcomingByFloor.entrySet().stream()
         .filter(floor -> on(floor.getKey(), holders) < Math.min(COPIES_PER_FLOOR, floor.getValue()))
         .map(Map.Entry::getKey)

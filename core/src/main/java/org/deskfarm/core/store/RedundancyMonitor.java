@@ -207,10 +207,11 @@ final class RedundancyMonitor {
     if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
       return Need.LOST_COPY;
     }
-    if (need != null || !committed) {
-      return need;
+    if (committed && (need == null || need == Need.EXTRA_COPY) && overdrawn(id, present)) {
+      // Chunks that had each borrowed room, and waited for more, would wait for ever.
+      return Need.SURPLUS;
     }
-    return overdrawn(id, present) ? Need.SURPLUS : misplacement(id, demand, holders, present);
+    return need != null || !committed ? need : misplacement(id, demand, holders, present);
   }
 
   /** A drain or a purge waits for copies that can be read, and absent holders may take days. */

@@ -63,8 +63,8 @@ final class RepairTargets {
 
   /**
    * A copy that is wanted {@code nearby}, and any map output, stays on a floor that has a source.
-   * Other copies even out the floors, and one of them lies on a peer that stays by day. Of peers
-   * that are equally good, one that is ready is taken.
+   * Other copies even out two floors, or those that have one already, and one of them lies on a
+   * peer that stays by day. Of peers that are equally good, one that is ready is taken.
    */
   @Nullable Member forCopy(
       long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
@@ -74,8 +74,14 @@ final class RepairTargets {
     List<Member> present = locator.present(id);
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
+    boolean enoughFloors = staying.floors() > 1 && table.kind(id) != Kind.CODE;
     ToIntFunction<Peer> floorCost =
-        nearby || mapOutput ? peer -> sources.onFloor(peer) > 0 ? 0 : 1 : staying::onFloor;
+        nearby || mapOutput
+            ? peer -> sources.onFloor(peer) > 0 ? 0 : 1
+            : peer ->
+                enoughFloors && staying.onFloor(peer) == 0
+                    ? ObjectTable.MAX_HOLDERS
+                    : staying.onFloor(peer);
     return placer.choose(
         table.size(id),
         mapOutput && !present.isEmpty()

@@ -322,8 +322,7 @@ final class Repairer {
       return Outcome.MUST_WAIT;
     }
     boolean urgent =
-        need.urgent()
-            || (mayBorrowUrgentShare(id, need, reads) && !routineBudget.allows(reads, now));
+        need.urgent() || (mayBorrowUrgentShare(need, reads) && !routineBudget.allows(reads, now));
     Budget budget = urgent ? urgentBudget : routineBudget;
     if (!budget.allows(reads, now)) {
       return Outcome.MUST_WAIT;
@@ -341,14 +340,12 @@ final class Repairer {
   }
 
   /**
-   * While that share is idle, and one object at a time: for a chunk that one floor's power cut
-   * would put out of reach, and for parity that only the trunk holds back.
+   * While that share is idle, and one object at a time, for protection that has to cross floors.
    */
-  private boolean mayBorrowUrgentShare(long id, Need need, List<Budget.Flow> reads) {
+  private boolean mayBorrowUrgentShare(Need need, List<Budget.Flow> reads) {
     return !shuffling
-        && (need == Need.EXTRA_COPY
-            ? members.confined(table.holders(id))
-            : need == Need.PARITY && routineBudget.quickerApart(reads, 1))
+        && need.protection()
+        && reads.stream().anyMatch(read -> !read.from().floor().equals(read.to().floor()))
         && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
   }
 

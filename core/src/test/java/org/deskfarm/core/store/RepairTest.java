@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -104,6 +105,20 @@ class RepairTest {
     office.run(30_000);
     assertThat(office.holders(id)).hasSize(Layout.DISK_LIMIT);
     assertThat(office.leader().presentHolders(id)).hasSize(4);
+  }
+
+  @Test
+  void chunksThatHaveAllBorrowedRoomGiveItBackAndThenEvenOut() {
+    List<FakePeer> high = office.peers.subList(6, 12);
+    high.forEach(FakePeer::leave);
+    office.run(10);
+    List<Long> ids = office.putProtected("/claims", 24);
+    for (int i = 0; i < ids.size(); i++) {
+      high.get(i % 6).disk.put(ids.get(i), requireNonNull(office.truth.get(ids.get(i))));
+    }
+    high.forEach(FakePeer::join);
+    office.run(120_000);
+    assertThat(office.fsck().getUnprotected()).isZero();
   }
 
   @Test

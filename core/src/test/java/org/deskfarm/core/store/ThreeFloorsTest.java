@@ -31,6 +31,30 @@ class ThreeFloorsTest {
   }
 
   @Test
+  void whatOneFloorTookAloneCrossesOnce() {
+    List<FakePeer> others = office.peers.subList(6, 18);
+    others.forEach(FakePeer::leave);
+    office.run(10);
+    List<Long> ids = office.putProtected("/claims", 96);
+    others.forEach(FakePeer::join);
+    // Both shares of the link need 56 s.
+    office.run(70_000);
+
+    assertThat(office.fsck().getUnprotected()).isZero();
+    assertThat(crossings(ids)).hasSameSizeAs(ids);
+  }
+
+  @Test
+  void aChunkThatIsOnTwoFloorsGetsItsFourthCopyOnOneOfThem() {
+    List<Long> ids =
+        office.publish("/risk", 8, _ -> IntStream.of(0, 1, 6).mapToObj(office.peers::get).toList());
+    office.run(60_000);
+
+    assertThat(office.fsck().getUnprotected()).isZero();
+    assertThat(crossings(ids)).isEmpty();
+  }
+
+  @Test
   void aFloorThatLacksAGroupGetsOneSumForEachParityObjectAndNotEveryChunk() {
     office.publish(
         "/risk",
@@ -54,5 +78,16 @@ class ThreeFloorsTest {
                   .distinct())
           .hasSize(1);
     }
+  }
+
+  private List<FakeOffice.Given> crossings(List<Long> ids) {
+    return office.acquires().stream()
+        .filter(
+            given -> {
+              Acquire order = given.order().getAcquire();
+              return ids.contains(order.getObject().getId())
+                  && !order.getSources(0).getFloor().equals(given.to().floor());
+            })
+        .toList();
   }
 }
