@@ -327,7 +327,7 @@ final class Repairer {
     if (!budget.allows(reads, now)) {
       return Outcome.MUST_WAIT;
     }
-    if (repairTask.buildsParity() && !urgent) {
+    if (repairTask.buildsParity()) {
       addDeliveries(repairTask, need);
     }
     double routineShare = shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
@@ -339,9 +339,7 @@ final class Repairer {
     return Outcome.STARTED;
   }
 
-  /**
-   * While that share is idle, and one object at a time, for protection that has to cross floors.
-   */
+  /** While that share is idle, and one order at a time, for protection that has to cross floors. */
   private boolean mayBorrowUrgentShare(Need need, List<Budget.Flow> reads) {
     return !shuffling
         && need.protection()
