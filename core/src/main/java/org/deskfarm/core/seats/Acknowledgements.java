@@ -24,6 +24,10 @@ final class Acknowledgements {
     int able() {
       return having.size() + awaited.size();
     }
+
+    List<String> all() {
+      return Stream.concat(having.stream(), awaited.stream()).toList();
+    }
   }
 
   private final Loop loop;
@@ -112,7 +116,9 @@ final class Acknowledgements {
     boolean onThree =
         pcs >= ENOUGH || (!namesData && logs.awaited().isEmpty() && copies.awaited().isEmpty());
     // Where all are members, this puts the name on every PC that has the bytes.
-    boolean besideItsData = !namesData || copies.able() > 0 || logs.awaited().isEmpty();
+    // A keeper that has just become a member is still listed as both.
+    boolean allAreMembers = logs.all().containsAll(copies.all());
+    boolean besideItsData = !namesData || !allAreMembers || logs.awaited().isEmpty();
     return majority && outlivesMembers && onThree && besideItsData;
   }
 }

@@ -117,6 +117,8 @@ class AcknowledgementsTest {
   private static void requireSurvival(Office office, List<Pc> destroyed) {
     long acknowledged = office.acknowledged;
     office.pcs.forEach(Pc::cutPower);
+    // A power cut alone may spare what was not synced.
+    office.pcs.forEach(pc -> pc.disk = pc.disk.image());
     office.pcs.forEach(pc -> pc.disk.syncsTake(() -> 1_000));
     destroyed.forEach(Pc::wipe);
     office.pcs.forEach(Pc::start);
