@@ -107,7 +107,9 @@ public final class Catalogue implements JobStorage {
 
   /** Changes whenever an object or a copy comes or goes. */
   public long summary() {
-    return ObjectIds.hash(objects.dataBytes()) + 31 * objects.storedBytes() + objects.count();
+    // Earlier releases leave the ids out, and their summaries are compared with this one.
+    long ids = rules.atLeast(2) ? objects.totalDigest() : 0;
+    return ObjectIds.hash(objects.dataBytes()) + 31 * objects.storedBytes() + objects.count() + ids;
   }
 
   /** About how much memory a seat needs for all this. */

@@ -223,6 +223,11 @@ final class ObjectTable {
     return objectsByPeer.digest(peer.number);
   }
 
+  /** The sum of every peer's {@link #digest}. */
+  long totalDigest() {
+    return objectsByPeer.totalDigest();
+  }
+
   int count(Peer peer) {
     return objectsByPeer.held(peer.number);
   }

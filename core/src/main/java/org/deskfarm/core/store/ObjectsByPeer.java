@@ -24,6 +24,8 @@ final class ObjectsByPeer {
   private final Truth truth;
   private final List<Shelf> objectsByPeer = new ArrayList<>();
 
+  private long totalDigest;
+
   ObjectsByPeer(Truth truth) {
     this.truth = truth;
   }
@@ -42,10 +44,15 @@ final class ObjectsByPeer {
     Shelf shelf = shelf(peer);
     shelf.count--;
     shelf.digest -= ObjectIds.hash(id);
+    totalDigest -= ObjectIds.hash(id);
   }
 
   long digest(int peer) {
     return shelf(peer).digest;
+  }
+
+  long totalDigest() {
+    return totalDigest;
   }
 
   int held(int peer) {
@@ -62,6 +69,7 @@ final class ObjectsByPeer {
     Shelf shelf = shelf(peer);
     shelf.count++;
     shelf.digest += ObjectIds.hash(id);
+    totalDigest += ObjectIds.hash(id);
   }
 
   void makeRoom() {

@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.DeleteObjects;
@@ -209,7 +211,12 @@ final class Reconciler {
 
   private void askForInventory() {
     discards = catalogue.leases.discards;
-    expected = new LongOpenHashSet(table.objectsOf(member.peer));
+    long[] listed = table.objectsOf(member.peer);
+    // The copies of an object whose id had changed here would all pass for garbage.
+    if (Arrays.stream(listed).map(ObjectIds::hash).sum() != table.digest(member.peer)) {
+      throw new DamagedState("the table of objects");
+    }
+    expected = new LongOpenHashSet(listed);
     member.session.order(
         StoreOrder.newBuilder().setListInventory(ListInventory.getDefaultInstance()).build());
   }

@@ -1,9 +1,13 @@
 package org.deskfarm.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Purpose;
@@ -25,6 +29,48 @@ class ReconcilingTest {
     office.run(1);
     assertThat(office.leader().presentHolders(id)).hasSize(3);
     assertThat(office.orders).isEmpty();
+  }
+
+  @Test
+  void aLeaderWithAFlippedIdStopsRatherThanCallItsCopiesGarbage() throws Exception {
+    long id = office.store(Purpose.FILE, three);
+    office.catalogue.closeLease(ObjectIds.lease(id));
+    flipFirstId();
+    // Anything that leads to their inventories.
+    office.write(id + 1, three);
+
+    Throwable stop = catchThrowable(() -> office.run(60_000));
+
+    assertThat(office.holders(id)).isEqualTo(three);
+    assertThat(stop).isInstanceOf(DamagedState.class);
+  }
+
+  @Test
+  void aSnapshotWithAFlippedIdGetsNoSeatToAgreeToADeletion() throws Exception {
+    office.catalogue.rules.follow(2);
+    office.store(Purpose.FILE, three);
+    assertThat(restoredSummary()).isEqualTo(office.catalogue.summary());
+
+    flipFirstId();
+
+    assertThat(restoredSummary()).isNotEqualTo(office.catalogue.summary());
+  }
+
+  private long restoredSummary() {
+    Catalogue restored = Catalogue.restore(office.catalogue.snapshot());
+    restored.rules.follow(2);
+    return restored.summary();
+  }
+
+  private void flipFirstId() throws ReflectiveOperationException {
+    var ids = (LongList) field(field(office.catalogue.objects, "index"), "ids");
+    ids.set(0, ids.getLong(0) ^ 1 << 20);
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   @Test
