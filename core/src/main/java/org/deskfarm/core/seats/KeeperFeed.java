@@ -90,12 +90,16 @@ final class KeeperFeed {
     return base != null || (kept != null && kept.getDraft() && continuable(kept));
   }
 
-  /** Whether a later snapshot would make its copy shorter, or fit to be believed. */
-  boolean outdated() {
+  /**
+   * Whether a later snapshot would make its copy fit to be believed, or shorter. It isn't worth
+   * shortening with one that may have this PC's damage in it.
+   */
+  boolean outdated(StateAudit audit) {
+    long latest = machine.recent.base().position().getIndex();
     return kept != null
         && !drafting()
         && (kept.getRevokedSealer()
-            || kept.getLast().getBase().getIndex() < machine.recent.base().position().getIndex());
+            || (kept.getLast().getBase().getIndex() < latest && audit.confirms(latest)));
   }
 
   void startAfresh() {

@@ -144,7 +144,9 @@ final class MetadataBackupSender {
     for (KeeperFeed feed : feeds.values()) {
       boolean affordable = snapshotsPaidAt <= loop.now() + ROUND_MILLIS;
       if (feed.following()
-          ? feed.outdated() && affordable && feeds.values().stream().noneMatch(KeeperFeed::drafting)
+          ? feed.outdated(membershipManager.audit)
+              && affordable
+              && feeds.values().stream().noneMatch(KeeperFeed::drafting)
           : affordable
               || feeds.values().stream().filter(KeeperFeed::worthWaitingFor).count()
                   < Acknowledgements.ENOUGH) {

@@ -45,6 +45,10 @@ final class StateAudit {
   private long index;
   private long begunAt;
   private long snapshotIndex;
+
+  /** As of this index, another member had the very same state. */
+  private long confirmedIndex;
+
   private boolean cause;
   private boolean warned;
 
@@ -90,6 +94,15 @@ final class StateAudit {
     }
     note(member, echo.getWhole());
     note(self, own.whole());
+    Long digest = answers.get(self);
+    if (digest != null && digest.equals(answers.get(member))) {
+      confirmedIndex = index;
+    }
+  }
+
+  /** Whether this member's state has been found sound at or after this index, or can't be. */
+  boolean confirms(long applied) {
+    return isAlone() || confirmedIndex >= applied;
   }
 
   /** Runs the action once another member has come to the same summary as this one has now. */

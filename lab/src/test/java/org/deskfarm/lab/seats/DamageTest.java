@@ -53,6 +53,30 @@ class DamageTest {
   }
 
   @Test
+  void keepersAreNotSentALeadersDamagedSnapshot() {
+    var office = new Office(1, 3, 3);
+    Tally damaged = office.leader().tally;
+    damaged.damagedAtSnapshot = true;
+    Client client = office.client();
+    while (damaged.damagedRest == 0) {
+      client.change();
+    }
+    office.timeline.runFor(60_000);
+    assertThat(office.leader().tally).isNotSameAs(damaged);
+
+    office.pcs.forEach(Pc::cutPower);
+    office.desktops().forEach(Pc::wipe);
+    office.pcs.forEach(Pc::start);
+    Client admin = office.admin();
+    office.timeline.runFor(3_000);
+    assertThat(admin.survey().leader()).isNull();
+    assertThat(admin.recover()).isTrue();
+    admin.change();
+
+    assertThat(office.leader().tally.damagedRest).as("the recovered state's damage").isZero();
+  }
+
+  @Test
   void seatsThatAllDifferKeepTheirLogs() {
     var office = new Office(1, 3);
     office.client().keepBusy(20);

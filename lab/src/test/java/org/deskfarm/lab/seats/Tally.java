@@ -55,6 +55,9 @@ final class Tally implements Replica {
 
   long damagedRest;
 
+  /** A bit flips just before the next snapshot. */
+  boolean damagedAtSnapshot;
+
   /** Set while this seat leads. */
   Log log;
 
@@ -92,9 +95,15 @@ final class Tally implements Replica {
   @Override
   public List<ByteString> snapshot() {
     office.snapshots++;
+    damagedRest |= damagedAtSnapshot ? 1 : 0;
     ByteBuffer callers = ByteBuffer.allocate(16 * serials.size());
     serials.forEach((caller, serial) -> callers.putLong(caller).putLong(serial));
-    ByteBuffer totals = ByteBuffer.allocate(24).putLong(recoveries).putLong(count).putLong(digest);
+    ByteBuffer totals =
+        ByteBuffer.allocate(32)
+            .putLong(recoveries)
+            .putLong(count)
+            .putLong(digest)
+            .putLong(damagedRest);
     return List.of(ByteString.copyFrom(totals.flip()), ByteString.copyFrom(callers.flip()));
   }
 
@@ -114,6 +123,7 @@ final class Tally implements Replica {
     recoveries = totals.getLong();
     count = totals.getLong();
     digest = totals.getLong();
+    damagedRest = totals.getLong();
     serials.clear();
     for (ByteBuffer callers = snapshot.get(1).asReadOnlyByteBuffer(); callers.hasRemaining(); ) {
       serials.put(callers.getLong(), callers.getLong());
