@@ -17,6 +17,10 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The real disk, with faults on demand and a record of what a power cut would spare. */
 final class FaultyVolume extends SystemVolume {
+  interface Step {
+    void run() throws IOException;
+  }
+
   /** How many of the next renames and deletes find their file in use. */
   final AtomicInteger inUse = new AtomicInteger();
 
@@ -32,6 +36,10 @@ final class FaultyVolume extends SystemVolume {
   final AtomicInteger failingReads = new AtomicInteger();
 
   volatile boolean syncFails;
+
+  /** Is run before each sync of a folder. */
+  volatile Step beforeFolderSync = () -> {};
+
   volatile CountDownLatch maySync = new CountDownLatch(0);
   volatile CountDownLatch mayDelete = new CountDownLatch(0);
 
@@ -128,6 +136,7 @@ final class FaultyVolume extends SystemVolume {
 
   @Override
   public void syncFolder(Path folder) throws IOException {
+    beforeFolderSync.run();
     super.syncFolder(folder);
     steps.add("sync " + folder.getFileName());
   }
