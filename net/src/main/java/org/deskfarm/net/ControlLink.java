@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * failures, which heartbeats do; it spares a healed network the minutes of TCP's back-off.
  */
 final class ControlLink extends ByteToMessageDecoder implements Link {
-  static final int MAX_MESSAGE_BYTES = 256_000_000;
 
   /** With this much unsent, messages are dropped. With this much undelivered, reading pauses. */
   static final long MAX_BACKLOG_BYTES = 64_000_000;

@@ -4,6 +4,9 @@ import org.deskfarm.format.wire.Message;
 
 /** A way to send to one other process. Equal links lead over the same connection. */
 public interface Link {
+  /** A longer message is dropped. */
+  int MAX_MESSAGE_BYTES = 256_000_000;
+
   Identity remote();
 
   /** Never blocks or fails. The message may be lost, but those that arrive are mostly in order. */

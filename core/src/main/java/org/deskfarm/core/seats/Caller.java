@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * every message, after the {@link Directory}. Everything runs on the loop.
  */
 public final class Caller implements Network.Receiver {
+  /** It leaves room for what is added to a request on its way. */
+  private static final int MOST_REQUEST_BYTES = Link.MAX_MESSAGE_BYTES - 1_000_000;
+
   private static final long TICK_MILLIS = 100;
 
   /**
@@ -110,6 +113,15 @@ public final class Caller implements Network.Receiver {
       Consumer<String> expired) {
     if (verdict != null) {
       answered.accept(verdict);
+      return;
+    }
+    int bytes = request.build().getSerializedSize();
+    if (bytes < 0 || bytes > MOST_REQUEST_BYTES) {
+      var refused =
+          new Refused(
+              Refusal.Reason.INVALID,
+              "the request is too long to be sent: it has over " + MOST_REQUEST_BYTES + " bytes");
+      answered.accept(Reply.newBuilder().setRefusal(refused.toMessage()).build());
       return;
     }
     request

@@ -5,7 +5,10 @@ import org.deskfarm.format.wire.StoreReply;
 /** An answer that goes through the chunks of some files, a bounded number on each page. */
 abstract class FilePages implements Pages.Answer {
   /** A file counts as a chunk too. */
-  private static final int CHUNKS_PER_PAGE = 10_000;
+  static final int CHUNKS_PER_PAGE = 10_000;
+
+  /** So does each this much of its path and of how it is to be read. */
+  static final int BYTES_PER_CHUNK = 1_600;
 
   private final FileList files;
   private int file;
@@ -27,17 +30,18 @@ abstract class FilePages implements Pages.Answer {
   }
 
   @Override
-  public final boolean hasNext() {
+  public boolean hasNext() {
     return file < files.count();
   }
 
   @Override
   public final StoreReply.Builder next() {
-    for (int room = CHUNKS_PER_PAGE; room > 0 && hasNext(); room--) {
+    for (int room = CHUNKS_PER_PAGE; room > 0 && file < files.count(); room--) {
       PackedManifest manifest = files.manifest(file);
       int end = Math.min(manifest.chunkCount(), chunk + room);
-      add(files.path(file), manifest, chunk, end);
-      room -= end - chunk;
+      String path = files.path(file);
+      add(path, manifest, chunk, end);
+      room -= end - chunk + (path.length() + manifest.headBytes()) / BYTES_PER_CHUNK;
       chunk = end;
       if (end == manifest.chunkCount()) {
         file++;

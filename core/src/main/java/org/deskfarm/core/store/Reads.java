@@ -1,7 +1,9 @@
 package org.deskfarm.core.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.IntFunction;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
@@ -23,8 +25,9 @@ final class Reads {
     typed.addFirst(request.getPath());
     var opened = OpenedFiles.newBuilder();
     var files = new FileList.Builder();
+    Queue<String> emptyFolders = new ArrayDeque<>();
     var walk =
-        new TreeWalk(files, (_, _) -> true, opened::addEmptyFolders)
+        new TreeWalk(files, (_, _) -> true, emptyFolders::add)
             .withKeptStates(request.getKeptStates());
     for (String each : typed) {
       var matches = names.selection().matches(each);
@@ -45,7 +48,16 @@ final class Reads {
       }
 
       @Override
+      public boolean hasNext() {
+        return super.hasNext() || !emptyFolders.isEmpty();
+      }
+
+      @Override
       StoreReply.Builder page() {
+        for (int room = CHUNKS_PER_PAGE * BYTES_PER_CHUNK; room > 0 && !emptyFolders.isEmpty(); ) {
+          room -= emptyFolders.element().length();
+          opened.addEmptyFolders(emptyFolders.remove());
+        }
         var page = StoreReply.newBuilder().setOpened(opened);
         opened.clear();
         return page;

@@ -21,9 +21,12 @@ import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A put may cost the seats only what was weighed. These seats have 20 MB to spare. */
 class LargePutsTest {
@@ -114,6 +117,27 @@ class LargePutsTest {
     seat.loop.run(3_000);
     seat.have(ANN, begin(put));
     assertThat(seat.records.size()).isLessThan(210);
+  }
+
+  /** Pages were cut by their number of files alone, and the first had every empty folder. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPageOfAnOpeningGrowsWithTheLengthOfNames(boolean folders) {
+    String deep = ("/" + "d".repeat(250)).repeat(15);
+    List<String> names = IntStream.range(0, 9_000).mapToObj(Integer::toString).toList();
+    CommitPut.Builder put = begun(seat, ANN, deep, folders ? List.of() : names);
+    seat.have(ANN, commit(put.addAllEmptyFolders(folders ? names : List.of())));
+
+    var request = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(deep));
+    int listed = 0;
+    for (boolean more = true; more; ) {
+      StoreReply page = seat.have(ANN, store(request)).getStore();
+      assertThat(page.getSerializedSize()).isLessThan(20_000_000);
+      listed += page.getOpened().getFilesCount() + page.getOpened().getEmptyFoldersCount();
+      more = page.hasMore();
+      request.setNextPage(page.getMore());
+    }
+    assertThat(listed).isEqualTo(names.size());
   }
 
   private CommitPut.Builder files(String path, int count, String name) {

@@ -2,7 +2,9 @@ package org.deskfarm.core.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
@@ -17,6 +19,7 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Test;
 
 /** The test plays the leader. */
@@ -100,6 +103,15 @@ class CallerTest implements Network, Link, Directory.Memory {
     answer(sent.removeFirst(), Reply.newBuilder());
 
     assertThat(told).containsExactly("done");
+  }
+
+  @Test
+  void aRequestThatNoLinkWouldCarryIsRefusedAtOnce() {
+    var key = ByteString.copyFrom(Collections.nCopies(300, ByteString.copyFrom(new byte[1 << 20])));
+    ask(JobRequest.newBuilder().setSubmit(SubmitJob.newBuilder().setKey(key)));
+
+    assertThat(sent.size()).isZero();
+    assertThat(told).singleElement().asString().contains("too long");
   }
 
   private void cancel(long job) {
