@@ -51,8 +51,7 @@ else was checked against the documented behaviour, or tried.
   script's exit status from the JDK, which would then report 0.
 - If a folder's sync fails, a writer that shared it syncs again and believes the answer. On ext4 such a
   failure aborts the journal, so the second fails too. Other file systems were not studied.
-- A control message of over 256 MB is dropped and logged, and its sender only sees a time-out. That is a
-  listing of some millions of files or chunks.
+- A control message of over 256 MB is dropped and logged. [Requests and pages now keep below that](bugs/long_message_times_out.md).
 
 ## A second reading, from 395c49b to 0608963
 

@@ -100,7 +100,7 @@ itself paused, repairs nothing for its first 2 s.
 
 The shares are of `port_bits_per_second` and `trunk_bits_per_second` in each peer's configuration,
 or of what the trunk has been found to carry, if that is less.
-Between jobs, a chunk that is all on one floor may use both shares. A switch's uplink is taken to be ten times as fast as its ports. Two more limits apply to everything
+Between jobs, extra copies and parity that cross floors may use both shares. A switch's uplink is taken to be ten times as fast as its ports. Two more limits apply to everything
 but restoring a third copy. No repair is started that would take the disks past six copies' worth of the
 data, away disks included; a last copy that parity covers is not rescued if that would take its own group
 past 5.8. And while more than half the peers are away, last copies that are not in demand are rescued only up
@@ -117,3 +117,4 @@ leaves out parity, extra copies and moves.
 
 Of 10,336 seeds at `394bbb5`, in all four ranges, one failed: 2,000,542. Repair was still copying and building parity when its 120 s ended, with 84 of 150 objects
 not yet fully protected. Nothing was lost. [The cause was the trash](bugs/repair_unfinished_on_narrow_trunk.md).
+The slowest seeds after that had three floors, where [chunks crossed twice](bugs/copies_cross_twice_and_stall_on_three_floors.md).

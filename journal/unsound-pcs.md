@@ -122,8 +122,7 @@ match, and a mismatch brings the audit forward.
 The odd seat gives up its log, since its own snapshot may have the damage. That takes a majority that agrees with itself, so seats that all
 differ, as they would by a bug, lose no log. On three real peers, a name that was flipped in the leader read right again after 7 s, and the PC took a seat again.
 
-Not covered: a leader that has lost an object's id may call one copy garbage when that peer sends an inventory, before the next audit. And a
-keeper may be sent a damaged snapshot in the moment before the audit that follows it.
+Two gaps were found later: [a flipped id](bugs/flipped_id_makes_copies_garbage.md) changes no total, and [keepers](bugs/keepers_keep_damaged_snapshot.md) were sent a snapshot before its audit.
 
 ## Two stuck bits
 

@@ -9,3 +9,6 @@
 **Test.** `AcknowledgementsTest.whereAllAreMembersAPutOutlivesTheQuickDisks`, and `aJobIsCalledCommittedOnlyOnceThreePcsHaveHadThat` for jobs.
 
 **Cost.** In such an office a put goes at the pace of the slowest disk.
+
+**Later.** The first of those tests passed with the fix taken out, since its power cut happened to spare what was not synced. Once it spared nothing, it showed a hole: for up to a second,
+a keeper that has become a member is listed as both, and the put took the office for one with keepers. Only keepers that are no members now count for that.
