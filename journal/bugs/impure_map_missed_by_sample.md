@@ -23,9 +23,9 @@ them that is wrong. Only mapping every split tells them apart, and that is a ful
 **Narrowed.** The sample is now 32 MB however many splits that takes, up to 1,024. Splits beyond the usual number wait until one has been compared, and are left out if
 they can't start within 30 s, so slow maps are sampled as before. A small input with a quick map is thus checked whole. [A check that compares nothing](unchecked_kept_runs_count_as_checked.md) no longer passes.
 
-**Narrowed again.** The argument says nothing of the usual case, a map that loads its table as it starts. Any split shows that, whichever rows have changed. So the check now runs under a second
-Landlock layer that allows only the task's files and installed software, and no TCP. If it fails there and passes without the layer, nothing is reused. The check's records are never output, so a
-wrong guess about what is software costs only time. The first try broke `$TMPDIR`, whose short name leads through the worker's `/proc`, and a hermetic script now gets the long one.
+**Narrowed again.** The argument says nothing of the usual case, a map that loads its table as it starts. Any split shows that, whichever rows have changed. So each check is repeated under a second
+Landlock layer that allows only the task's files and installed software, and no TCP. If it then fails, differs or [takes far longer](hermetic_check_hangs_pool.md), nothing is reused. The check's records are never output, so a
+wrong guess about what is software costs only time.
 
 **Left:** the clock; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for servers).
 
@@ -33,5 +33,5 @@ wrong guess about what is software costs only time. The first try broke `$TMPDIR
 `OrdinaryScriptsIT.aChangeOutsideThatTouchesOneSplitIsNotMissed` and `IncrementalTest.everySplitOfASmallInputIsChecked`. What is left is shown by
 `IncrementalTest.aChangeInOneOfManySlowSplitsIsNoticed`, which is expected to fail.
 
-**Cost.** An incremental job of many small splits may take up to 30 s and one map longer. Splits of 2 MB or more are drawn as before. A pure map is run in full every night if its software lies in an unusual place that is not on `PATH`,
+**Cost.** An incremental job of many small splits may take up to 30 s and one map longer. Splits of 2 MB or more are drawn as before. A script's checks take twice as long. A pure map is run in full every night if its software lies in an unusual place that is not on `PATH`,
 if it talks to itself over TCP, or if it reads back what it wrote outside `$TMPDIR`. The report says what was denied.

@@ -122,11 +122,11 @@ final class PurityCheck {
     TaskResult result = done.getResult();
     if (result.hasOutput()) {
       List<Long> hashes = result.getOutput().getSplitHashesList();
-      if (!result.getHermeticFailure().isEmpty()) {
+      if (hashes.size() != 1 || !job.kept.emitsAsBefore(split, hashes.getFirst())) {
+        differing = job.splits.path(split);
+      } else if (!result.getHermeticFailure().isEmpty()) {
         differing = job.splits.path(split);
         hermeticFailure = result.getHermeticFailure();
-      } else if (hashes.size() != 1 || !job.kept.emitsAsBefore(split, hashes.getFirst())) {
-        differing = job.splits.path(split);
       }
       compared = true;
       open.remove(split);

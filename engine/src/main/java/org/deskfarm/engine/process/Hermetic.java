@@ -7,34 +7,58 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Runs a job's code with only its own files and the PC's {@link Software}, to see whether it needs
  * more. Code may take a denial for an empty file, so what it emits there must never be output.
+ *
+ * <p>An instance starts one script, from a thread of its own so that no other is bound.
  */
-public final class Hermetic {
-  private Hermetic() {}
+public final class Hermetic implements ScriptStarter {
+  private final List<Path> own;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("hermetic").factory());
+
+  public Hermetic(List<Path> own) {
+    this.own = own;
+  }
 
   /** Binds this thread, and all that it starts, for good. */
   public static void enter(List<Path> own) throws IOException {
     enter(own, System.getenv(), "");
   }
 
-  /** Binds only the script, by starting it from a thread that then ends. */
-  public static ProcessFamily start(ProcessBuilder script, List<Path> own) throws IOException {
+  /** The name leads through a thread, and the script may look only into the one that is bound. */
+  @Override
+  public Alias shortName(Path folder) throws IOException {
+    return call(() -> Platform.CURRENT.shortName(folder));
+  }
+
+  @Override
+  public ProcessFamily start(ProcessBuilder script) throws IOException {
+    return call(
+        () -> {
+          try {
+            enter(own, script.environment(), script.command().getFirst());
+            return new ProcessFamily(script);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private <T> T call(Supplier<T> step) throws IOException {
     try {
-      return CompletableFuture.supplyAsync(
-              () -> {
-                try {
-                  enter(own, script.environment(), script.command().getFirst());
-                  return new ProcessFamily(script);
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              },
-              Thread.ofPlatform().name("hermetic")::start)
-          .join();
+      return CompletableFuture.supplyAsync(step, thread).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof UncheckedIOException failure
           ? failure.getCause()

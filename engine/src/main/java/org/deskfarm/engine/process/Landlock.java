@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,7 @@ final class Landlock {
   private static final long RESTRICT_SELF = 446;
   private static final long ASK_VERSION = 1;
   private static final long RULE_PATH_BENEATH = 1;
+  private static final long RULE_NET_PORT = 2;
   private static final long PR_SET_NO_NEW_PRIVS = 38;
 
   private static final long EXECUTE = 1;
@@ -51,6 +53,9 @@ final class Landlock {
 
   private static final int VERSION_WITH_NETWORK = 4;
   private static final int VERSION_WITH_SCOPES = 6;
+
+  /** R's parallel package reaches its own processes on one of a thousand ports from here on. */
+  private static final long R_CLUSTER_PORTS = 11_000;
 
   private static final Path ROOT = Path.of("/");
 
@@ -102,6 +107,9 @@ final class Landlock {
       // Moving a file to another folder is denied wherever it isn't allowed.
       var rules = new Landlock(arena, READ_FILE | MOVE, network, 0);
       places.forEach(place -> rules.allow(place, READ_FILE | MOVE));
+      if (network != 0) {
+        LongStream.range(R_CLUSTER_PORTS, R_CLUSTER_PORTS + 1_000).forEach(rules::allowPort);
+      }
       rules.enforce();
     }
   }
@@ -193,6 +201,11 @@ final class Landlock {
         allowAround(entry, rights);
       }
     }
+  }
+
+  private void allowPort(long port) {
+    MemorySegment rule = arena.allocateFrom(JAVA_LONG, CONNECT_TCP, port);
+    call(SYSCALL, ADD_RULE, ruleset, RULE_NET_PORT, rule.address());
   }
 
   /** What can't be opened here is simply not allowed. */

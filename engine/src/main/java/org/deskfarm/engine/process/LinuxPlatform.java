@@ -41,8 +41,13 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public boolean canBeHermetic() {
+    return Landlock.isAvailable();
+  }
+
+  @Override
   public void makeThreadHermetic(List<Path> readable) throws IOException {
-    if (Landlock.isAvailable()) {
+    if (canBeHermetic()) {
       Landlock.readOnlyFrom(readable);
     }
   }
@@ -146,8 +151,7 @@ final class LinuxPlatform implements Platform {
     return descriptor < 0
         ? portable.shortName(folder)
         : new Alias(
-            proc(ProcessHandle.current(), "fd/" + descriptor),
-            () -> CLibrary.call(CLibrary.CLOSE, descriptor));
+            ofThisThread("fd/" + descriptor), () -> CLibrary.call(CLibrary.CLOSE, descriptor));
   }
 
   @Override
@@ -220,6 +224,11 @@ final class LinuxPlatform implements Platform {
       }
     }
     return 0;
+  }
+
+  private static Path ofThisThread(String entry) {
+    String id = read(Path.of("/proc/thread-self/stat")).split(" ", 2)[0];
+    return id.isEmpty() ? proc(ProcessHandle.current(), entry) : Path.of("/proc", id, entry);
   }
 
   static Path proc(ProcessHandle process, String entry) {

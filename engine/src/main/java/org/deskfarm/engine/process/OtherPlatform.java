@@ -22,6 +22,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public boolean canBeHermetic() {
+    return false;
+  }
+
+  @Override
   public void makeThreadHermetic(List<Path> readable) {}
 
   @Override

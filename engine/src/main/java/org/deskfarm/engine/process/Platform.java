@@ -33,6 +33,8 @@ public interface Platform {
   /** Empty if this system can't keep a process out of a folder of its own account. */
   Optional<Launcher> confining(Enclosure enclosure);
 
+  boolean canBeHermetic();
+
   /**
    * For good, this thread and all that it starts read files only in these places, and make no TCP
    * connection. Does nothing on a system that can't see to that.
@@ -94,7 +96,10 @@ public interface Platform {
   /** Whether the session or group that this leader began is killed once this process has ended. */
   void endWithThisProcess(long leader, boolean wanted);
 
-  /** A name under which programs have room for a socket's, whose path may have only 107 bytes. */
+  /**
+   * A name under which programs have room for a socket's, whose path may have only 107 bytes. It
+   * lasts no longer than this thread.
+   */
   Alias shortName(Path folder);
 
   /** Waits for a killed process to end and clears it away, if it is an adopted child. */

@@ -14,6 +14,7 @@ import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
+import org.deskfarm.engine.process.ScriptStarter;
 import org.deskfarm.engine.process.ShortNames;
 import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.Task;
@@ -78,14 +79,14 @@ final class Scripts {
       return input.lines();
     }
     Path folder = ShortNames.newFolder(scratch, "");
-    // A short name leads through this process, which is closed to a hermetic one.
-    try (Alias alias =
-        hermetic ? new Alias(folder, () -> {}) : Platform.CURRENT.shortName(folder)) {
+    try (ScriptStarter starter =
+            hermetic ? new Hermetic(List.of(shipped, scratch)) : ScriptStarter.PLAIN;
+        Alias alias = starter.shortName(folder)) {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
       Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));
       try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
-        return runProcess(subject, builder, feed, tolerance, output);
+        return runProcess(subject, starter, builder, feed, tolerance, output);
       }
     } finally {
       Folders.delete(folder);
@@ -93,12 +94,17 @@ final class Scripts {
   }
 
   private long runProcess(
-      String subject, ProcessBuilder builder, Feed feed, Tolerance tolerance, LineSplitter output)
+      String subject,
+      ScriptStarter starter,
+      ProcessBuilder builder,
+      Feed feed,
+      Tolerance tolerance,
+      LineSplitter output)
       throws IOException {
     long memoryBytes = task.getProgram().getMemoryBytes();
     var errors = new LineSplitter(new StandardError(context, log), LogTail.CAPACITY);
     try (InputPipe pipe = Platform.CURRENT.pipeInto(builder);
-        ProcessFamily family = start(subject, builder)) {
+        ProcessFamily family = start(subject, starter, builder)) {
       context.start();
       Tolerance ignorable = settings.unreadInputFails ? tolerance : Tolerance.ANY;
       var input = new ScriptInput(pipe, family.head(), ignorable, context);
@@ -143,11 +149,10 @@ final class Scripts {
     return builder.command(new Executables(workingFolder, path).resolve(command));
   }
 
-  private ProcessFamily start(String subject, ProcessBuilder builder) {
+  private static ProcessFamily start(
+      String subject, ScriptStarter starter, ProcessBuilder builder) {
     try {
-      return hermetic
-          ? Hermetic.start(builder, List.of(shipped, scratch))
-          : new ProcessFamily(builder);
+      return starter.start(builder);
     } catch (IOException e) {
       throw new TaskException(Blame.HOST, subject + " could not be started: " + e.getMessage(), e);
     }

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import org.deskfarm.format.wire.WorkerReport;
 
@@ -23,6 +24,7 @@ final class Silence {
   private final long limitNanos;
   private long silentNanos = -GRACE_NANOS;
   private long unreportedNanos;
+  private long waitedNanos;
 
   /** A limit of 0 is none. */
   Silence(long limitMillis) {
@@ -31,6 +33,12 @@ final class Silence {
 
   void waited(long nanos) {
     unreportedNanos += Math.min(nanos, LONGEST_STEP_NANOS);
+    waitedNanos += Math.min(nanos, LONGEST_STEP_NANOS);
+  }
+
+  /** How long the task has run, silent or not. */
+  long waitedMillis() {
+    return NANOSECONDS.toMillis(waitedNanos);
   }
 
   void heard(WorkerReport report) {

@@ -164,6 +164,9 @@ public final class Workers implements AutoCloseable {
     try {
       String log = "";
       while (!silence.isTooLong()) {
+        if (workload.getMostMillis() > 0 && silence.waitedMillis() > workload.getMostMillis()) {
+          return lastReport(failure(Blame.PROGRAM, "The task took far longer than usual.", log));
+        }
         long before = System.nanoTime();
         News news = inbox.poll(Silence.TICK_MILLIS, MILLISECONDS);
         silence.waited(System.nanoTime() - before);

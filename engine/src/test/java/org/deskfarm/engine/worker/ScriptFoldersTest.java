@@ -62,6 +62,7 @@ class ScriptFoldersTest {
             + " $TMPDIR";
 
     assertThat(output(run(script(socket)))).startsWith(deep.toString());
+    assertThat(output(run(hermetic(socket)))).startsWith(deep.toString());
   }
 
   @Test
@@ -168,9 +169,17 @@ class ScriptFoldersTest {
     }
   }
 
+  @Test
+  void aScriptThatComplainsWithoutEndIsStoppedAtItsLimit() throws Exception {
+    Workload endless = hermetic("while sleep 0.1; do echo denied >&2; done");
+
+    TaskResult result = run(endless.toBuilder().setMostMillis(1_000).build());
+
+    assertThat(result.getFailure().getMessage()).contains("far longer");
+  }
+
   static void assumeHermetic() {
-    var anything = new Platform.Enclosure(Path.of("/none"), List.of(), List.of());
-    assumeTrue(Platform.CURRENT.confining(anything).isPresent());
+    assumeTrue(Platform.CURRENT.canBeHermetic());
   }
 
   private Workload hermetic(String script) throws IOException {

@@ -10,8 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.wire.Extent;
@@ -35,6 +37,11 @@ final class KeptRuns {
 
   private static final Set<Blame> NO_SIGN_OF_NEED = Set.of(Blame.NOBODY, Blame.CORRUPTION);
   private static final int MOST_DESCRIBED = 300;
+
+  /** A hermetic run may take so many times as long as the plain one, and this much more. */
+  private static final int SLOWDOWN = 4;
+
+  private static final long SLACK_MILLIS = 30_000;
 
   private KeptRuns() {}
 
@@ -70,23 +77,37 @@ final class KeptRuns {
 
   /**
    * A map that needs something from outside its job may have changed for any split, however alike
-   * this one's records are. A second run tells that from a map, or a PC, that fails anyway.
+   * this one's records are. So it runs again without that, and may then fail, differ or never end.
    */
   private static TaskResult check(Workload workload, Worker worker)
       throws IOException, InterruptedException {
-    TaskResult hermetic = worker.run(workload.toBuilder().setHermetic(true).build());
-    TaskResult.Builder result = hermetic.toBuilder();
-    if (hermetic.hasFailure() && !NO_SIGN_OF_NEED.contains(hermetic.getFailure().getBlame())) {
-      Folders.empty(Path.of(workload.getScratch()));
-      result = worker.run(withUpperIds(workload.toBuilder()).build()).toBuilder();
-      if (result.hasOutput()) {
-        result.setHermeticFailure(describe(hermetic));
-      }
+    long start = System.nanoTime();
+    TaskResult plain = worker.run(workload);
+    if (!plain.hasOutput()) {
+      return plain;
     }
-    if (result.hasOutput()) {
-      result.getOutputBuilder().clearRuns();
+    TaskResult.Builder result = plain.toBuilder();
+    result.getOutputBuilder().clearRuns();
+    if (workload.getTask().getProgram().getJava().getSelfContained()
+        || !Platform.CURRENT.canBeHermetic()) {
+      return result.build();
     }
-    return result.build();
+    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+    Folders.empty(Path.of(workload.getScratch()));
+    TaskResult hermetic =
+        worker.run(
+            withUpperIds(workload.toBuilder())
+                .setHermetic(true)
+                .setMostMillis(SLOWDOWN * millis + SLACK_MILLIS)
+                .build());
+    if (hermetic.hasFailure()) {
+      return NO_SIGN_OF_NEED.contains(hermetic.getFailure().getBlame())
+          ? hermetic
+          : result.setHermeticFailure(describe(hermetic)).build();
+    }
+    boolean alike =
+        hermetic.getOutput().getSplitHashesList().equals(plain.getOutput().getSplitHashesList());
+    return result.setHermeticFailure(alike ? "" : "it gave other records").build();
   }
 
   /** A script names the file that it was denied on its standard error. */
