@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** The first bytes of an object: magic, format version, kind, id and a checksum of them. */
@@ -36,9 +37,10 @@ public final class ObjectHeader {
     throw new DamagedObjectException(id, "it does not start with its header, of version 1 or 2");
   }
 
-  /** Whether an object starts with a sound header that the first release doesn't know. */
-  public static boolean isCurrent(long id, InputStream object) throws IOException {
-    return Arrays.equals(object.readNBytes(BYTES), encode(id, false));
+  /** Whether the first release doesn't know an object's version. Parity is of no use to tell. */
+  public static Optional<Boolean> isCurrent(long id, InputStream object) throws IOException {
+    byte[] header = object.readNBytes(BYTES);
+    return isParity(id, header) ? Optional.empty() : Optional.of(header[Integer.BYTES] == VERSION);
   }
 
   /** Parity keeps the first version, so that building it again gives the very same bytes. */

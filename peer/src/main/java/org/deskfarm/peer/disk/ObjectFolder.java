@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
@@ -222,19 +223,20 @@ final class ObjectFolder implements Closeable {
     return found.raised();
   }
 
-  /** Goes by the newest objects, of which only parity is still written in the first version. */
+  /** Goes by the newest objects but for parity, which is still written in the first version. */
   private boolean holdsSecondVersion() throws IOException {
     return list().stream()
         .sorted(Comparator.reverseOrder())
+        .flatMap(id -> isOfSecondVersion(id).stream())
         .limit(NEWEST_OBJECTS)
-        .anyMatch(this::isOfSecondVersion);
+        .anyMatch(second -> second);
   }
 
-  private boolean isOfSecondVersion(long id) {
+  private Optional<Boolean> isOfSecondVersion(long id) {
     try (InputStream object = Files.newInputStream(fileOf(id))) {
       return ObjectHeader.isCurrent(id, object);
     } catch (IOException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

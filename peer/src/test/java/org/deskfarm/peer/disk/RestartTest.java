@@ -3,8 +3,11 @@ package org.deskfarm.peer.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,7 @@ class RestartTest extends OfficeTest {
     String earlier = current.replace("objects 2", "objects 1");
     peer(0).close();
     Files.writeString(label, earlier);
+    addNewerParity(label.resolveSibling("objects"), 150);
 
     TestPeer again = office.start(0, "a", Long.MAX_VALUE);
     again.storage.officeIsAt(1);
@@ -65,6 +69,17 @@ class RestartTest extends OfficeTest {
     again.storage.officeIsAt(2);
     while (!Files.readString(label).equals(current)) {
       Thread.sleep(10);
+    }
+  }
+
+  /** Only their headers, which are of the first version. */
+  private static void addNewerParity(Path objects, int count) throws IOException {
+    for (long id = Long.MAX_VALUE - count; id < Long.MAX_VALUE; id++) {
+      var header = ByteBuffer.allocate(18).putInt(0x44464f42).putShort((short) 0x0101).putLong(id);
+      var checksum = new CRC32C();
+      checksum.update(header.array(), 0, header.position());
+      header.putInt((int) checksum.getValue());
+      Files.write(objects.resolve("%016x".formatted(id)), header.array());
     }
   }
 
