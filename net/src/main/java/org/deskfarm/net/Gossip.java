@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Spreads revocations over a process's control links, and signs them if it leads. Each end says
  * which version it has, on a new link and after a change, and whoever has the newer sends it. A
- * cluster that has revoked nobody sends nothing.
+ * cluster that has revoked nobody sends nothing. Lists from two histories are sent whole, until
+ * they reach a process that has led and signs their union.
  */
 final class Gossip implements Notary {
   private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -39,6 +40,7 @@ final class Gossip implements Notary {
   private final RevocationList list;
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Path file;
+  private volatile @Nullable Issuer signer;
 
   Gossip(Credentials own, Loop loop, Connector connector) {
     this.own = own;
@@ -56,7 +58,7 @@ final class Gossip implements Notary {
   void opened(Link link) {
     links.add(link);
     if (list.signed().getVersion() > 0) {
-      tellVersion(link);
+      tell(link);
     }
   }
 
@@ -68,6 +70,10 @@ final class Gossip implements Notary {
     SignedRevocations ours = list.signed();
     if (!theirs.getList().isEmpty()) {
       adopt(theirs);
+      if (theirs.getOthersCount() > 0) {
+        // It stood in for a word of its version, which may be the lower.
+        tellVersion(from);
+      }
     } else if (theirs.getVersion() < ours.getVersion()) {
       from.send(Message.newBuilder().setRevocations(ours).build());
     } else if (theirs.getVersion() > ours.getVersion()) {
@@ -86,6 +92,7 @@ final class Gossip implements Notary {
 
   @Override
   public void publish(Issuer issuer, List<Revocation> revocations) {
+    signer = issuer;
     Thread.startVirtualThread(
         () -> {
           try {
@@ -124,7 +131,11 @@ final class Gossip implements Notary {
   private void adopt(SignedRevocations signed) {
     if (list.adopt(signed)) {
       connector.closeRevoked();
-      links.forEach(this::tellVersion);
+      links.forEach(this::tell);
+      Issuer issuer = signer;
+      if (issuer != null && list.signed().getOthersCount() > 0) {
+        publish(issuer, List.of());
+      }
       Path memory = file;
       if (memory != null) {
         Thread.startVirtualThread(() -> list.save(memory));
@@ -136,6 +147,15 @@ final class Gossip implements Notary {
   private void checkSelf() {
     if (list.bars(own.identity(), own.certificate)) {
       ownRevocation.complete(true);
+    }
+  }
+
+  private void tell(Link link) {
+    SignedRevocations ours = list.signed();
+    if (ours.getOthersCount() > 0) {
+      link.send(Message.newBuilder().setRevocations(ours).build());
+    } else {
+      tellVersion(link);
     }
   }
 

@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,19 +27,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest list of revocations that a process has seen. The issuer signs it, so it can be taken
- * from anyone. Any thread may call any method.
+ * Every revocation that a process has seen. The issuer signs each list, so it can be taken from
+ * anyone. One list has them all, unless two histories have met and no leader has signed since. Any
+ * thread may call any method.
  */
 final class RevocationList {
   private static final Logger log = LoggerFactory.getLogger(RevocationList.class);
   private static final String VERSION = "deskfarm-revocations-1\n";
   private static final byte[] PURPOSE = VERSION.getBytes(UTF_8);
 
-  private record Held(SignedRevocations signed, Map<String, Revocation> bySubject) {}
+  private record Signed(SignedRevocations message, List<Revocation> revocations) {}
+
+  private record Held(
+      List<Signed> lists, SignedRevocations signed, Map<String, Revocation> bySubject) {}
 
   private final X509Certificate authority;
   private final Object saving = new Object();
-  private volatile Held held = new Held(SignedRevocations.getDefaultInstance(), Map.of());
+  private volatile Held held =
+      new Held(List.of(), SignedRevocations.getDefaultInstance(), Map.of());
 
   RevocationList(X509Certificate authority) {
     this.authority = authority;
@@ -52,32 +59,65 @@ final class RevocationList {
     return revocation != null && Credentials.generationOf(certificate) < revocation.getGeneration();
   }
 
-  /** Takes the list if it is newer and the cluster's issuer signed it, and says whether it did. */
+  /** Takes those lists that bar more and that the cluster's issuer signed. False if none does. */
   synchronized boolean adopt(SignedRevocations offered) {
-    if (offered.getVersion() <= held.signed.getVersion()) {
-      return false;
-    }
+    Held before = held;
+    List<SignedRevocations> lists = new ArrayList<>(offered.getOthersList());
+    lists.addFirst(offered);
     try {
-      X509Certificate issuer = Pem.certificate(offered.getIssuer().toByteArray());
-      issuer.verify(authority.getPublicKey());
-      var signature = Signature.getInstance(Keys.SIGNATURE);
-      signature.initVerify(issuer.getPublicKey());
-      signature.update(PURPOSE);
-      signature.update(offered.getList().toByteArray());
-      if (issuer.getBasicConstraints() < 0
-          || !signature.verify(offered.getSignature().toByteArray())) {
-        return false;
+      for (SignedRevocations each : lists) {
+        var list =
+            new Signed(
+                each.toBuilder().clearOthers().build(),
+                Revocations.parseFrom(each.getList()).getRevocationsList());
+        if (each.getVersion() > held.signed.getVersion() || adds(list, held.bySubject)) {
+          verify(list);
+          held = merge(Stream.concat(held.lists.stream(), Stream.of(list)));
+        }
       }
-      List<Revocation> list = Revocations.parseFrom(offered.getList()).getRevocationsList();
-      if (offered.getVersion() != versionOf(list)) {
-        return false;
-      }
-      held = new Held(offered, newestOf(list.stream()));
-      return true;
     } catch (GeneralSecurityException | InvalidProtocolBufferException e) {
       log.debug("Ignoring a list of revocations: {}", e.toString());
-      return false;
     }
+    return !held.equals(before);
+  }
+
+  private void verify(Signed list) throws GeneralSecurityException {
+    X509Certificate issuer = Pem.certificate(list.message.getIssuer().toByteArray());
+    issuer.verify(authority.getPublicKey());
+    var signature = Signature.getInstance(Keys.SIGNATURE);
+    signature.initVerify(issuer.getPublicKey());
+    signature.update(PURPOSE);
+    signature.update(list.message.getList().toByteArray());
+    if (issuer.getBasicConstraints() < 0
+        || !signature.verify(list.message.getSignature().toByteArray())
+        || list.message.getVersion() != versionOf(list.revocations)) {
+      throw new GeneralSecurityException("the issuer did not sign it");
+    }
+  }
+
+  /** Keeps the list of the highest version, and each other that adds to those before it. */
+  private static Held merge(Stream<Signed> lists) {
+    List<Signed> kept = new ArrayList<>();
+    Map<String, Revocation> all = Map.of();
+    for (Signed list :
+        lists.sorted(Comparator.comparingLong(each -> -each.message.getVersion())).toList()) {
+      if (kept.isEmpty() || adds(list, all)) {
+        kept.add(list);
+        all = newestOf(Stream.concat(all.values().stream(), list.revocations.stream()));
+      }
+    }
+    SignedRevocations.Builder signed = kept.getFirst().message.toBuilder();
+    kept.stream().skip(1).forEach(other -> signed.addOthers(other.message));
+    return new Held(kept, signed.build(), all);
+  }
+
+  private static boolean adds(Signed list, Map<String, Revocation> known) {
+    return list.revocations.stream()
+        .anyMatch(
+            revocation -> {
+              Revocation same = known.get(subject(revocation.getRole(), revocation.getName()));
+              return same == null || same.getGeneration() < revocation.getGeneration();
+            });
   }
 
   /** Signs these and those held, since a catalogue recovered from an old copy may lack some. */

@@ -100,6 +100,44 @@ class IssuerTest {
   }
 
   @Test
+  void theListsOfTwoHistoriesBothCountWhicheverIsMetFirst(@TempDir Path folder) throws Exception {
+    var signer = new RevocationList(anyone.authority);
+    var lists =
+        List.of(
+            signer.sign(issuer, List.of(revocation("ann", 2))),
+            signer.sign(issuer, List.of(revocation("bob", 5), revocation("cat", 6))));
+    for (var order : List.of(lists, lists.reversed())) {
+      var list = new RevocationList(anyone.authority);
+      order.forEach(list::adopt);
+      list.save(folder.resolve("list"));
+      var restarted = new RevocationList(anyone.authority);
+      restarted.load(folder.resolve("list"));
+
+      for (String name : List.of("ann", "bob", "cat")) {
+        Credentials old = certified(Role.USER, name, 1);
+        assertThat(restarted.bars(old.identity(), old.certificate)).as(name).isTrue();
+      }
+      assertThat(order).noneMatch(restarted::adopt);
+    }
+  }
+
+  @Test
+  void aShorterListReachesTheLeaderWhoSignsBoth() throws Exception {
+    Office.Node leader = office.peer("leader");
+    Office.Node old = office.peer("old");
+    RevocationList list = old.transport.connector.revocations;
+    list.adopt(list.sign(issuer, List.of(revocation("ann", 2))));
+    leader.transport.notary().publish(issuer, List.of(revocation("bob", 5)));
+
+    old.transport.to(leader.contact);
+
+    for (int waited = 0; list.signed().getVersion() != 7 && waited < 30_000; waited += 10) {
+      Thread.sleep(10);
+    }
+    assertThat(list.signed().getVersion()).isEqualTo(7);
+  }
+
+  @Test
   void aRunningPeerShowsItsRenewedCertificate() throws Exception {
     KeyPair keys = Keys.generate();
     var identity = new Identity(Role.PEER, "peer");
