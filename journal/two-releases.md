@@ -20,7 +20,7 @@ The rule is that a job's winners are all of one release. The older leader can't 
 
 The mark is a field that the older seats don't know. They keep such a field, and write it last, so its number is the highest in its message, and both releases' snapshots have the same bytes.
 
-An older PC [has no vote](bugs/older_leader_mixes_two_releases.md) while a job holds newer work, unless it is a seat that went back. The cost is capacity: during a rollout only one release's PCs work.
+An older PC [has no vote](bugs/older_leader_mixes_two_releases.md) while a job holds newer work (a seat that goes back then takes its log for damaged). The cost is capacity: during a rollout only one release's PCs work.
 
 ## Folders
 

@@ -1,4 +1,4 @@
-# An older leader could mix two releases' tasks (open only for going back)
+# An older leader could mix two releases' tasks
 
 **Found by** a model, as tester of [the fix for mixed releases](../two-releases.md).
 
@@ -21,6 +21,16 @@
 | Newer seats never vote for an older one | The older may have the longest log, and then nobody is elected |
 | Send an older seat nothing until the newer results are revoked | The revocation may need its acknowledgement |
 
-**Still open.** A seat that goes back to the older release keeps its log and its vote. If seats go back one at a time, the first one hands the work to the older PCs, and the newer results are revoked within a second or so. If they all go back at once,
-the older leader finds those results, and can't be taught the rule. The cures are to run nothing on a newer PC until there is no way back, which stops jobs for up to three days while one old laptop is away; or to make the log unreadable to the older release, which would then
-stop at every start with no word of why. The manual says to cancel jobs first. `UpgradeTest.seatsThatAllGoBackFindNoWorkOfTheNewerRelease` is expected to fail.
+## Going back
+
+A seat that went back kept its log and its vote. If all went back at once, the older leader found the newer results. This was left open, since that release can't be taught the rule, and the cures seemed to be
+running nothing on newer PCs, or a log that stops the older release at every start. But it has a rule that serves: it never votes from a damaged log, and joins again instead.
+
+**Fix.** The leader marks each batch of records for as long as a job may hold newer work (`NewerWork`). Before a seat writes a marked batch, it changes its log's first four bytes, and syncs. It changes them back after an unmarked one.
+So every majority that has a newer result has a log which the older release takes for damaged. One seat that goes back joins again, under the invariant above, which also closes the second in which it could have been elected.
+If most go back there is no leader, until they are upgraded again or the older `admin recover` runs. That reads the whole log, and fails every unfinished job.
+
+**Tests.** `UpgradeTest.seatsThatAllGoBackHaveNoMajorityWhileAJobHoldsWorkOfTheNewerRelease`, `seatsMayAllGoBackWhileTheOlderPcsDoTheWork`, and `SeatFilesTest.theLastReleaseKnowsALogsHeaderOnlyWhileItsLastBatchHasNoNewerWork`.
+They replace an expected failure that asked for no newer work at all, which is only one way to keep it from an older leader.
+
+**Cost.** That outage, in place of a wrong answer. The mark outlasts the job by up to 10 s, until the next record. The older release's word for it, "damaged", is misleading, and the manual explains it.

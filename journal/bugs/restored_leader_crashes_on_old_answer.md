@@ -8,6 +8,6 @@
 
 **Fix.** A leader that is told so steps down.
 
-**Test.** That seed, which passes with the fix. It has no test of its own, and CI doesn't run that seed.
+**Test.** `ConsensusTest.aLeaderThatIsToldOfAnEntryWhichItLacksStepsDown`, which fails with the fix taken out.
 
 **Cost.** None.

@@ -8,6 +8,10 @@
 
 **Fix.** A lone epoch's seating says that it is one. A client forgets it when the founder itself has given that log up, and names a leader of an older epoch.
 
-**Test.** `LoneEpochTest.anEpochThatNobodyUsedGivesWayToOldSeatsThatWork`.
+That left a profile shut out for as long as the founder was off. So once its log is gone from its disk, the founder also tells the leader that the epoch is void. The leader tells every peer that it knows, and each keeps the last eight in its directory and repeats them in its answers.
 
-**Cost.** Not cured while the founder is off: the profile's `.peers` file must then be deleted.
+**Tests.** `LoneEpochTest.anEpochThatNobodyUsedGivesWayToOldSeatsThatWork` and `aProfileThatMetAnEpochWhichGaveWayNeedsNoWordFromItsFounder`.
+
+**Cost.** A few bytes in each seating of such an office. If the founder loses power in the moment between giving up its log and saying so, the profile still waits for it.
+
+**Rejected.** A client could follow any working leader of an older epoch while the founder is silent. But the epoch may have been used since, and only the founder knows.

@@ -97,11 +97,14 @@ public final class Access {
     revokePeers(List.of(name), force);
   }
 
-  /** All or none. Each call makes every PC hear a new list of revocations, and so takes many. */
-  public void revokePeers(List<String> names, boolean force)
+  /**
+   * All or none. Each call makes every PC hear a new list of revocations, and so takes many. False
+   * if a name was not listed, as after a recovery.
+   */
+  public boolean revokePeers(List<String> names, boolean force)
       throws IOException, InterruptedException {
     var revoke = RevokePeers.newBuilder().addAllNames(names).setForce(force);
-    ask(AccessRequest.newBuilder().setRevokePeers(revoke));
+    return !ask(AccessRequest.newBuilder().setRevokePeers(revoke)).getUnlisted();
   }
 
   public Policy policy() throws IOException, InterruptedException {

@@ -8,9 +8,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +39,8 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
 
   /** With this much unsent, messages are dropped. With this much undelivered, reading pauses. */
   static final long MAX_BACKLOG_BYTES = 64_000_000;
+
+  static final AttributeKey<Long> GENERATION = AttributeKey.valueOf("generation");
 
   private static final Logger log = LoggerFactory.getLogger(ControlLink.class);
   private static final int TICK_SECONDS = 5;
@@ -73,6 +77,11 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   @Override
   public Identity remote() {
     return remote;
+  }
+
+  @Override
+  public synchronized long generation() {
+    return channel == null ? 0 : Objects.requireNonNullElse(channel.attr(GENERATION).get(), 0L);
   }
 
   @Override

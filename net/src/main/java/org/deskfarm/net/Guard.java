@@ -82,6 +82,7 @@ final class Guard extends ChannelInboundHandlerAdapter {
       if (Credentials.isSeatless(certificate)) {
         context.channel().attr(Seatless.MARK).set(true);
       }
+      context.channel().attr(ControlLink.GENERATION).set(Credentials.generationOf(certificate));
       Protocol protocol = Protocol.of(handler.applicationProtocol());
       // Set before the check, so that a revocation which comes in between finds it.
       shown = new Shown(remote, certificate);

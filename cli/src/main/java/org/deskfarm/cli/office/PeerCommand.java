@@ -205,7 +205,12 @@ public final class PeerCommand extends AccessCommand {
         if (!force) {
           awaitReading(access, names.subList(from, to));
         }
-        access.revokePeers(names.subList(from, to), force);
+        if (!access.revokePeers(names.subList(from, to), force)) {
+          terminal()
+              .message(
+                  "A name was not listed; check the spelling. It is revoked all the same, since a"
+                      + " recovery may have forgotten it.");
+        }
         terminal().message("Revoked " + String.join(", ", names.subList(from, to)));
       }
     }

@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
@@ -68,6 +69,9 @@ public final class Authorizer {
   /** The peers whose revocation is on its way through the log. */
   private final List<String> beingRevoked = new ArrayList<>();
 
+  /** Those whose revocation has been asked for, and may not have had its turn. */
+  private final List<String> toBeRevoked = new ArrayList<>();
+
   private long levelReviewAt;
   private boolean raising;
 
@@ -89,6 +93,8 @@ public final class Authorizer {
     rollout =
         new Rollout(loop, log, sessionManager, jobs, books.catalogue().departures().members());
     sessionManager.announce(policy.current(), level.current());
+    log.markNewerWorkWhile(() -> level.current() < 2 && rollout.mayHoldNewerWork());
+    sessionManager.bar(peer -> toBeRevoked.contains(peer) || isOut(peer));
     levelReviewAt = loop.now();
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
@@ -99,8 +105,9 @@ public final class Authorizer {
   }
 
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
-  public void screen(Identity caller, Request request) {
-    requireUnrevoked(caller);
+  public void screen(Link from, Request request) {
+    requireUnrevoked(from);
+    Identity caller = from.remote();
     level.checkRequest(request, rollout.newerWorks());
     level.checkClient(request.getKnownLevel());
     boolean allowed =
@@ -119,8 +126,9 @@ public final class Authorizer {
    *
    * @throws Refused if it may not be present
    */
-  public Hello screen(Identity peer, Hello hello) {
-    requireUnrevoked(peer);
+  public Hello screen(Link from, Hello hello) {
+    requireUnrevoked(from);
+    Identity peer = from.remote();
     if (hello.getInfo().hasRelease()) {
       level.checkPeer(hello.getInfo().getRelease());
     }
@@ -157,27 +165,32 @@ public final class Authorizer {
       case RENEW -> log.read(() -> renew(call));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case QUARANTINE, RELIANCE_ON, RAISE_FEATURE_LEVEL, KIND_NOT_SET ->
+      case QUARANTINE, RELIANCE_ON, RAISE_FEATURE_LEVEL, READMITTED, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
 
   /** The request as it is logged. */
   public AccessRequest toLog(AccessRequest request) {
-    if (!request.hasRevoke()) {
-      return request;
-    }
     boolean recovered = log.position().getEpoch() > 1 && level.current() >= 2;
-    return request.toBuilder()
-        .setRevoke(request.getRevoke().toBuilder().setEvenIfUnlisted(recovered))
-        .build();
+    AccessRequest.Builder logged = request.toBuilder();
+    if (request.hasRevoke()) {
+      logged.getRevokeBuilder().setEvenIfUnlisted(recovered);
+    } else if (request.hasRevokePeers()) {
+      logged.getRevokePeersBuilder().setEvenIfUnlisted(recovered);
+    }
+    return logged.build();
   }
 
   public Objection objectionTo(String peer) {
-    if (beingRevoked.contains(peer) || register.isRevoked(new Identity(Role.PEER, peer))) {
+    if (isOut(peer)) {
       return Objection.REVOKED;
     }
     return level.current() >= 2 ? Objection.NONE : rollout.objectionTo(peer);
+  }
+
+  private boolean isOut(String peer) {
+    return beingRevoked.contains(peer) || register.isRevoked(new Identity(Role.PEER, peer));
   }
 
   public void tick() {
@@ -249,15 +262,18 @@ public final class Authorizer {
     if (peers.size() > PrincipalRegistry.REVOKED_AT_ONCE) {
       throw new Refused(INVALID, "too many peers for one request");
     }
+    toBeRevoked.addAll(peers);
     call.decide(
-        () ->
-            logRevocation(
-                peers,
-                logged,
-                reply -> {
-                  call.answer(reply.toBuilder());
-                  expel(peers, reply);
-                }));
+        () -> {
+          peers.forEach(toBeRevoked::remove);
+          logRevocation(
+              peers,
+              logged,
+              reply -> {
+                call.answer(reply.toBuilder());
+                expel(peers, reply);
+              });
+        });
   }
 
   private void logRevocation(
@@ -329,10 +345,22 @@ public final class Authorizer {
     }
   }
 
-  private void requireUnrevoked(Identity caller) {
-    if (register.isRevoked(caller)) {
+  /** A recovered catalogue may have a name's revocation, and lack its next admission. */
+  private void requireUnrevoked(Link from) {
+    Identity caller = from.remote();
+    if (!register.isRevoked(caller)) {
+      return;
+    }
+    if (level.current() < 2 || !register.outdatesRevocation(caller, from.generation())) {
       throw new Refused(FORBIDDEN, "these credentials have been revoked");
     }
+    var shown =
+        Revocation.newBuilder()
+            .setRole(caller.role().name())
+            .setName(caller.name())
+            .setGeneration(from.generation());
+    var readmitted = AccessRequest.newBuilder().setReadmitted(shown);
+    log.append(LogRecord.newBuilder().setAccess(readmitted).build(), _ -> {});
   }
 
   /**

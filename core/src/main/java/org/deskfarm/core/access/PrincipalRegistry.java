@@ -27,6 +27,7 @@ import org.deskfarm.format.wire.PriorityGrant;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.format.wire.RevokePeers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,11 +75,10 @@ public final class PrincipalRegistry {
       case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now));
       case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now));
       case REVOKE -> revoke(change.getRevoke(), caller, now, reply);
-      case REVOKE_PEERS ->
-          revokePeers(
-              change.getRevokePeers().getNamesList(), change.getRevokePeers().getForce(), now);
+      case REVOKE_PEERS -> revokePeers(change.getRevokePeers(), now, reply);
       case GRANT_PRIORITY -> grant(change.getGrantPriority());
       case DRAIN -> drain(change.getDrain());
+      case READMITTED -> readmit(change.getReadmitted());
       default -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
@@ -120,7 +120,23 @@ public final class PrincipalRegistry {
   }
 
   public boolean isRevoked(Identity identity) {
-    return revocations.containsKey(identity) && !holders.containsKey(identity);
+    Revocation revocation = revocations.get(identity);
+    return revocation != null && !revocation.getReadmitted() && !holders.containsKey(identity);
+  }
+
+  /** Whether a certificate of this generation was issued after its name's last revocation. */
+  boolean outdatesRevocation(Identity identity, long certified) {
+    Revocation revocation = revocations.get(identity);
+    return revocation != null && certified > revocation.getGeneration();
+  }
+
+  private void readmit(Revocation shown) {
+    Identity identity = identity(shown.getRole(), shown.getName());
+    if (outdatesRevocation(identity, shown.getGeneration())) {
+      generation = Math.max(generation, shown.getGeneration());
+      revocations.computeIfPresent(
+          identity, (_, old) -> old.toBuilder().setReadmitted(true).build());
+    }
   }
 
   private void appoint(Issuer appointed, String admin) {
@@ -225,6 +241,27 @@ public final class PrincipalRegistry {
       throw new Refused(NOT_FOUND, name + " has been drained or revoked already");
     }
     catalogue.departures().drain(name);
+  }
+
+  private void revokePeers(RevokePeers revoke, long now, Reply.Builder reply) {
+    List<String> names = revoke.getNamesList();
+    List<String> forgotten =
+        names.stream()
+            .filter(_ -> revoke.getEvenIfUnlisted() && catalogue.rules().atLeast(2))
+            .filter(name -> !isPeer(name) && Identity.NAME.matcher(name).matches())
+            .toList();
+    if (!forgotten.isEmpty() && !revoke.getForce()) {
+      throw new Refused(
+          NOT_FOUND,
+          "there is no peer named %s; if a recovery has forgotten it, add --force"
+              .formatted(forgotten.getFirst()));
+    }
+    revokePeers(
+        names.stream().filter(name -> !forgotten.contains(name)).toList(), revoke.getForce(), now);
+    for (String name : forgotten) {
+      bar(new Identity(Role.PEER, name), now);
+      reply.getAccessBuilder().setUnlisted(true);
+    }
   }
 
   private void revokePeers(List<String> names, boolean force, long now) {

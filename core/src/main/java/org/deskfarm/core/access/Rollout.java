@@ -42,6 +42,9 @@ public final class Rollout {
 
   private boolean olderMayVote;
 
+  /** False only if no job held newer work at the last review, and none has run since. */
+  private boolean unsettled = true;
+
   /**
    * {@code logged} are the peers as the log has them. The last leader may be one that is napping.
    */
@@ -65,6 +68,12 @@ public final class Rollout {
 
   boolean newerWorks() {
     return !olderWorks;
+  }
+
+  /** Whether a job holds the newer release's work, or may once the log has been applied. */
+  boolean mayHoldNewerWork() {
+    unsettled |= jobs.anyRunning();
+    return unsettled && !olderMayVote;
   }
 
   /** Only for as long as the office may have PCs of the older release. */
@@ -97,6 +106,7 @@ public final class Rollout {
       log.decide(() -> handovers--);
     }
     olderMayVote = olderWorks && handovers == 0 && (olderMayVote || !jobs.anyHoldsNewerWork());
+    unsettled = unsettled && !olderMayVote && (jobs.anyRunning() || jobs.anyHoldsNewerWork());
     if (olderWorks && !olderMayVote && anOlderPcStandsBy()) {
       jobs.abandonNewerWork();
     }

@@ -131,7 +131,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
   private void greet(Link from, Hello hello) {
     try {
-      sessionManager.hello(from, quarantine.screen(authorizer.screen(from.remote(), hello)));
+      sessionManager.hello(from, quarantine.screen(authorizer.screen(from, hello)));
     } catch (Refused refused) {
       SessionManager.dismiss(
           from, hello.getBoot(), hello.getSession(), refused.toMessage().getMessage());

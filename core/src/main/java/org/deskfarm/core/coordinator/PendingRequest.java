@@ -90,7 +90,7 @@ final class PendingRequest implements Call {
   private void orRefuse(Runnable step) {
     boolean heard = false;
     try {
-      leader.authorizer().screen(caller(), request);
+      leader.authorizer().screen(link, request);
       heard = true;
       step.run();
     } catch (Refused refused) {

@@ -9,6 +9,11 @@ public interface Link {
 
   Identity remote();
 
+  /** Of the certificate that the other end showed. It rises with each admission of a name. */
+  default long generation() {
+    return 0;
+  }
+
   /** Never blocks or fails. The message may be lost, but those that arrive are mostly in order. */
   void send(Message message);
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.seats.Replica;
@@ -74,6 +75,7 @@ public final class SessionManager {
   private final long openedAt;
   private long attentiveSince;
   private long awakeAt;
+  private Predicate<String> barred = _ -> false;
   private int arrived;
   private long arrivingUntil = Long.MIN_VALUE;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
@@ -94,6 +96,15 @@ public final class SessionManager {
 
   public Collection<Session> present() {
     return Collections.unmodifiableCollection(present.values());
+  }
+
+  public void bar(Predicate<String> peers) {
+    barred = peers;
+  }
+
+  /** Whether a peer is revoked, or may be before a record that is appended now is applied. */
+  public boolean isBarred(String name) {
+    return barred.test(name);
   }
 
   public @Nullable Session session(String name) {

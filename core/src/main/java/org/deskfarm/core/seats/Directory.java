@@ -53,6 +53,8 @@ public final class Directory implements Network.Receiver {
   private final List<Consumer<Contact>> listeners = new ArrayList<>();
   private final List<QuorumStatus.Sheet> rollCalls = new ArrayList<>();
   private final Search search;
+  private final VoidEpochs voidEpochs = new VoidEpochs();
+  private Runnable epochVoided = () -> {};
   private WhoLeads question = WhoLeads.getDefaultInstance();
   private Seating seating;
   private Seating saved;
@@ -81,6 +83,7 @@ public final class Directory implements Network.Receiver {
     search = new Search(loop, this);
     seating = memory.load();
     saved = seating;
+    voidEpochs.add(seating.getVoidEpochsList());
     seen = seating.getSeen();
     rumoured = seen;
     addresses.neverForget(seating);
@@ -132,6 +135,8 @@ public final class Directory implements Network.Receiver {
     return current
         .addAllPeers(addresses.all())
         .setSeen(seen)
+        .clearVoidEpochs()
+        .addAllVoidEpochs(voidEpochs.list())
         .clearSeated()
         .clearAbstention()
         .clearElectorate()
@@ -336,13 +341,13 @@ public final class Directory implements Network.Receiver {
   void learn(String teller, Seating news) {
     boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
     forgetStray(teller);
+    declareVoid(news.getVoidEpochsList());
     if (gaveWay(teller, news)) {
-      seating = Seating.getDefaultInstance();
-      seen = Position.getDefaultInstance();
-      rumoured = seen;
-      trusted = false;
+      forgetEpoch();
     }
-    if (!forkedFrom(news)) {
+    if (isVoid(news.getEpoch()) || isVoid(news.getSeen().getEpoch())) {
+      contactsIn(news).forEach(addresses::suggest);
+    } else if (!forkedFrom(news)) {
       follow(teller, news, firstHand);
     } else if (outgrows(news, seating())
         || (firstHand && !trusted && Lineages.includes(news.getLineage(), seen))) {
@@ -360,6 +365,35 @@ public final class Directory implements Network.Receiver {
         suspect();
       }
     }
+  }
+
+  void declareVoid(List<Long> epochs) {
+    if (voidEpochs.add(epochs)) {
+      if (isVoid(epoch())) {
+        forgetEpoch();
+      }
+      save();
+      epochVoided.run();
+    }
+  }
+
+  boolean isVoid(long epoch) {
+    return voidEpochs.contains(epoch);
+  }
+
+  List<Long> voidEpochs() {
+    return voidEpochs.list();
+  }
+
+  void onVoidEpoch(Runnable listener) {
+    epochVoided = listener;
+  }
+
+  private void forgetEpoch() {
+    seating = Seating.getDefaultInstance();
+    seen = Position.getDefaultInstance();
+    rumoured = seen;
+    trusted = false;
   }
 
   /**

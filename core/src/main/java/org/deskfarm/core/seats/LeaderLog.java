@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.CopyLabel;
@@ -32,6 +33,7 @@ final class LeaderLog implements Replica.Log {
   private final Deque<ByteString> unproposed = new ArrayDeque<>();
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
   private List<Runnable> reads = new ArrayList<>();
+  private BooleanSupplier newerWork = () -> false;
   private boolean confirming;
   private boolean over;
 
@@ -66,6 +68,11 @@ final class LeaderLog implements Replica.Log {
   @Override
   public void decide(Runnable decision) {
     barrier.decide(() -> runUnlessOver(decision));
+  }
+
+  @Override
+  public void markNewerWorkWhile(BooleanSupplier held) {
+    newerWork = held;
   }
 
   private void enqueue(LogRecord record, Consumer<Reply> applied) {
@@ -130,7 +137,7 @@ final class LeaderLog implements Replica.Log {
 
   private void propose() {
     while (!over && !unproposed.isEmpty()) {
-      var batch = RaftBatch.newBuilder();
+      var batch = RaftBatch.newBuilder().setNewerWork(newerWork.getAsBoolean());
       long bytes = 0;
       while (!unproposed.isEmpty()
           && (bytes == 0 || bytes + unproposed.getFirst().size() <= BATCH_BYTES)) {

@@ -29,6 +29,10 @@ final class LoneEpoch {
     awake = new Moment(loop.now(), loop.wallClock());
   }
 
+  long epoch() {
+    return epoch;
+  }
+
   /** The log or copy that it was made from. */
   CopyHead origin() {
     return origin;

@@ -21,11 +21,16 @@ public record QuorumStatus(
       "it follows another history than this profile has seen, as after a restore from backups."
           + " Switch on every seat, and if that does not help, run `deskfarm admin recover`";
 
+  private static final String BEHIND =
+      "its log lacks a commit that has been seen. Switch on every seat. If that does not help, as"
+          + " after a restore from backups, run `deskfarm admin recover`";
+
   /** The answers so far. */
   static final class Sheet {
     private final Set<String> seated = new HashSet<>();
     private final SortedMap<String, String> reasons = new TreeMap<>();
     private Electorate newest = Electorate.getDefaultInstance();
+    private Position awaited = Position.getDefaultInstance();
 
     void answered(String peer, Seating answer, boolean forked) {
       if (!answer.getAbstention().isEmpty()) {
@@ -37,6 +42,9 @@ public record QuorumStatus(
       if (Positions.before(newest.getEnd(), answer.getElectorate().getEnd())) {
         newest = answer.getElectorate();
       }
+      if (Positions.before(awaited, answer.getElectorate().getAwaited())) {
+        awaited = answer.getElectorate().getAwaited();
+      }
     }
 
     /**
@@ -44,10 +52,18 @@ public record QuorumStatus(
      * the newest log's voters are the seats, unless even that log lacks a known commit.
      */
     QuorumStatus result(Seating published, Position committed) {
+      boolean behind =
+          newest.getVotersCount() > 0
+              && (Positions.before(newest.getEnd(), committed)
+                  || Positions.before(newest.getEnd(), awaited));
       List<String> seats =
-          newest.getVotersCount() == 0 || Positions.before(newest.getEnd(), committed)
+          newest.getVotersCount() == 0 || behind
               ? published.getSeatsList().stream().map(Contact::getName).toList()
               : List.copyOf(newest.getVotersList());
+      // With a seat missing, that is the likelier cause, and is named.
+      if (behind && seated.containsAll(seats)) {
+        seats.forEach(seat -> reasons.putIfAbsent(seat, BEHIND));
+      }
       return new QuorumStatus(
           seats, seats.stream().filter(seat -> !seated.contains(seat)).toList(), reasons);
     }

@@ -3,9 +3,7 @@ package org.deskfarm.core.seats;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -15,7 +13,6 @@ import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
-import org.deskfarm.format.wire.SeatAcceptance;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
@@ -37,17 +34,14 @@ import org.slf4j.LoggerFactory;
 final class RaftMemberLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMemberLifecycle.class);
 
-  private static final long INQUIRY_MILLIS = 200;
-
-  /** How many inquiries must go unanswered before a dormant log votes. */
-  private static final int INQUIRIES_BEFORE_WAKING = 6;
-
   private final Loop loop;
   private final RaftTransport raftTransport;
   private final Directory directory;
   private final SeatDisk disk;
   private final SeatPorts ports;
-  private final boolean willing;
+  private final LogOnDisk onDisk;
+  private final Candidacy candidacy;
+  private final Inquiries inquiries;
   private final StaleLogGuard doubt;
   private final BranchGuard branch;
   private final ReplayPause pause;
@@ -62,19 +56,9 @@ final class RaftMemberLifecycle {
   /** Why the log will never vote again. */
   private @Nullable String distrust;
 
-  private boolean damaged;
-  private boolean copied;
-  private boolean keepCopy;
-  private boolean original;
   private boolean frozen;
   private boolean erasing;
-  private int unanswered;
-  private Member nextMember;
   private @Nullable Runnable left;
-  private boolean inquiring;
-
-  /** Accepts the last invitation that came while the peer still held a log. */
-  private @Nullable Runnable deferredAcceptance;
 
   RaftMemberLifecycle(SeatPorts ports, boolean willing) {
     this.ports = ports;
@@ -82,21 +66,18 @@ final class RaftMemberLifecycle {
     raftTransport = ports.raftTransport();
     directory = ports.directory();
     disk = ports.disk();
-    this.willing = willing;
+    onDisk = new LogOnDisk(disk);
+    inquiries = new Inquiries(ports, this::inquire);
     doubt = new StaleLogGuard(loop);
     branch = new BranchGuard(directory);
     pause = new ReplayPause(loop);
     directory.onBranchChange(() -> loop.execute(this::retireIfStray));
-    nextMember = drawMember();
+    candidacy = new Candidacy(ports, willing);
   }
 
   void start() {
-    SeatDisk.Contents contents = disk.load();
-    dormant = StoredSeat.read(contents.records());
-    damaged = contents.condition() == SeatDisk.Condition.DAMAGED;
-    copied = contents.condition() == SeatDisk.Condition.COPIED;
-    original = contents.condition() == SeatDisk.Condition.ORIGINAL;
-    if (damaged) {
+    dormant = onDisk.load();
+    if (onDisk.damaged()) {
       distrust("its log is damaged");
     }
     pause.begin(disk.stops());
@@ -109,7 +90,7 @@ final class RaftMemberLifecycle {
       if (distrust == null) {
         doubt.begin(dormant);
       }
-      if (copied) {
+      if (onDisk.copied()) {
         LOG.warn(
             "This seat's log is a copy, as from a backup. It will vote once a leader lets it, or"
                 + " all the other seats are on.");
@@ -118,8 +99,8 @@ final class RaftMemberLifecycle {
       branch.found(dormant);
       retireIfStray();
       inquire();
-    } else if (contents.condition() == SeatDisk.Condition.FOUNDING && directory.epoch() == 0) {
-      begin(StoredSeat.founding(1, nextMember, ports.replicas().get().snapshot()));
+    } else if (onDisk.founding() && directory.epoch() == 0) {
+      begin(StoredSeat.founding(1, candidacy.take(), ports.replicas().get().snapshot()));
     }
   }
 
@@ -148,7 +129,7 @@ final class RaftMemberLifecycle {
 
   /** Only while {@link #seated}. */
   Electorate electorate() {
-    var electorate = Electorate.newBuilder().setEnd(end());
+    var electorate = Electorate.newBuilder().setEnd(end()).setAwaited(directory.rumoured());
     membership().getVotersList().forEach(voter -> electorate.addVoters(voter.getName()));
     return electorate.build();
   }
@@ -167,9 +148,8 @@ final class RaftMemberLifecycle {
     return stored == null || stored.parts().isEmpty() ? null : stored;
   }
 
-  /** Whether the disk has more of a log than could be read. */
-  boolean damaged() {
-    return damaged;
+  LogOnDisk onDisk() {
+    return onDisk;
   }
 
   /**
@@ -177,11 +157,6 @@ final class RaftMemberLifecycle {
    */
   long fatalEntry() {
     return pause.entry();
-  }
-
-  /** Whether the log is not the one that this peer last wrote, and has not voted since. */
-  boolean copied() {
-    return copied;
   }
 
   /** Takes no part in Raft until {@link #thaw}, so that the log stays as it is. */
@@ -195,12 +170,12 @@ final class RaftMemberLifecycle {
 
   void thaw() {
     frozen = false;
-    unanswered = 0;
+    inquiries.countAfresh();
   }
 
   /** Begins a new history from this state, as its only member. */
   void found(long epoch, List<ByteString> state, CopyHead origin) {
-    begin(StoredSeat.founding(epoch, nextMember, state).madeFrom(origin));
+    begin(StoredSeat.founding(epoch, candidacy.take(), state).madeFrom(origin));
     requireNonNull(lone).ordered();
   }
 
@@ -210,7 +185,7 @@ final class RaftMemberLifecycle {
 
   /** Whether the log is of a {@link LoneEpoch} that may not run. */
   boolean unheardOf() {
-    return lone != null && !lone.mayRun();
+    return lone != null && (!lone.mayRun() || directory.isVoid(lone.epoch()));
   }
 
   void suspendIfUnheardOf() {
@@ -235,6 +210,7 @@ final class RaftMemberLifecycle {
 
   void leave(Runnable done) {
     left = done;
+    candidacy.withdraw();
     if (seat == null) {
       done.run();
     } else {
@@ -256,14 +232,16 @@ final class RaftMemberLifecycle {
       }
       return;
     }
-    if (message.hasBeat() && charter == null && message.getTo() == nextMember.getId()) {
-      begin(StoredSeat.joining(message.getEpoch(), nextMember, from));
+    if (message.hasBeat() && charter == null && candidacy.isAddressed(message)) {
+      begin(StoredSeat.joining(message.getEpoch(), candidacy.take(), from));
     }
     boolean ours = charter != null && message.getTo() == charter.getMember().getId();
     if (ours && !heeds(link, message)) {
       return;
     }
-    if (ours && message.hasBeat() && distrust == null && hasForgotten(message)) {
+    boolean forgetful = ours && message.hasBeat() && distrust == null && hasForgotten(message);
+    // A known copy is harmless already, and is needed if this leader has no quorum to replace it.
+    if (forgetful && !onDisk.copied()) {
       retire("its log is an old copy");
     }
     if (message.hasInvitation()) {
@@ -274,12 +252,13 @@ final class RaftMemberLifecycle {
         seat.judge(link, from, message);
       }
     } else if (ours && message.hasVerdict()) {
-      judged(from, message);
+      judged(link, from, message);
     } else if (ours && seat != null) {
       seat.receive(link, from, message);
       retireIfOutvoted();
     } else if (message.hasBeat()) {
-      var standing = ours && readmissible() ? SeatEcho.Standing.DORMANT : SeatEcho.Standing.LAPSED;
+      boolean welcome = ours && !forgetful && readmissible();
+      var standing = welcome ? SeatEcho.Standing.DORMANT : SeatEcho.Standing.LAPSED;
       var echo = SeatEcho.newBuilder().setStanding(standing);
       raftTransport.answer(link, message, SeatMessage.newBuilder().setEcho(echo));
     }
@@ -300,11 +279,7 @@ final class RaftMemberLifecycle {
       return false;
     }
     if ((removal || distrust == null) && branch.submitTo(message)) {
-      // A copy that was written anew would pass for an original after a restart.
-      keepCopy = copied;
-      if (!copied) {
-        disk.setAside(log().records());
-      }
+      onDisk.setAside(this::log);
     }
     return true;
   }
@@ -349,18 +324,26 @@ final class RaftMemberLifecycle {
     return dormant != null
         && distrust == null
         && !pause.lasts()
-        && (original || dormant.charter().getAddress().equals(raftTransport.contact()));
+        && onDisk.belongsAt(raftTransport.contact(), dormant);
   }
 
-  private void judged(Member judge, SeatMessage message) {
+  private void judged(Link link, Member judge, SeatMessage message) {
     SeatVerdict verdict = message.getVerdict();
-    unanswered = 0;
+    inquiries.countAfresh();
     if (verdict.getRemoved() && left != null && othersWithCatalogue() < Acknowledgements.ENOUGH) {
       // It is one of too few copies, and will be erased when this peer is back.
       retire("it has been replaced");
       disk.sync(left);
     } else if (verdict.getRemoved()) {
+      List<Long> unused = lone == null ? List.of() : List.of(lone.epoch());
       erase(lone != null || message.getLineage().getEpoch() > epoch());
+      if (!unused.isEmpty()) {
+        disk.sync(
+            () -> {
+              directory.declareVoid(unused);
+              directory.tell(link);
+            });
+      }
     } else if (verdict.getTwin() && seat != null && directory.leads(judge.getName())) {
       retire("another process runs on a copy of its log");
     } else if (verdict.getReadmittedBoot() == raftTransport.boot() && readmissible()) {
@@ -384,33 +367,19 @@ final class RaftMemberLifecycle {
   }
 
   private void wake(SeatVote vote) {
-    StoredSeat stored = requireNonNull(dormant).with(vote);
-    if (original && !stored.charter().getAddress().equals(raftTransport.contact())) {
-      stored = stored.at(raftTransport.contact());
-      disk.append(SeatRecord.newBuilder().setCharter(stored.charter()).build());
-    }
-    if (copied) {
-      write(stored.records(), false);
-    } else {
-      disk.append(SeatRecord.newBuilder().setVote(vote).build());
-    }
-    run(stored);
+    run(onDisk.wake(requireNonNull(dormant), vote, raftTransport.contact()));
   }
 
   private void invited(Link link, SeatMessage invitation) {
     if (charter != null) {
       // The inviter may be a deposed leader. Only a verdict, which takes a quorum, erases a log.
       raftTransport.send(link, inquiry(charter));
-      deferredAcceptance = () -> invited(link, invitation);
-    } else if (erasing) {
-      // A disk that can't even erase the last log would only hold up a standby's place.
-      deferredAcceptance = () -> invited(link, invitation);
-    } else if (willing
-        && left == null
-        && disk.writable()
-        && invitation.getEpoch() >= directory.epoch()) {
-      var acceptance = SeatMessage.newBuilder().setAcceptance(SeatAcceptance.getDefaultInstance());
-      raftTransport.answer(link, invitation, acceptance.setFrom(nextMember.getId()));
+    }
+    // A disk that can't even erase the last log would only hold up a standby's place.
+    if (charter != null || erasing) {
+      candidacy.defer(() -> invited(link, invitation));
+    } else {
+      candidacy.answer(link, invitation);
     }
   }
 
@@ -419,30 +388,17 @@ final class RaftMemberLifecycle {
     if (seat != null) {
       seat.stop();
     }
-    nextMember = drawMember();
     lone = loneEpochOf(stored.charter());
     doubt.end();
     replaceLog(stored.records(), charter != null);
     run(stored);
   }
 
-  /** A log that is superseded, or can't be read, may have changes that no other has. */
   private void replaceLog(List<SeatRecord> records, boolean superseded) {
-    write(records, superseded || damaged);
+    onDisk.replace(records, superseded);
     distrust = null;
-    damaged = false;
     pause.end();
     branch.reset();
-  }
-
-  private void write(List<SeatRecord> records, boolean keepOld) {
-    if (keepOld || keepCopy) {
-      disk.setAside(records);
-    } else {
-      disk.replace(records);
-    }
-    copied = false;
-    keepCopy = false;
   }
 
   private void run(StoredSeat stored) {
@@ -455,7 +411,7 @@ final class RaftMemberLifecycle {
     if (left != null) {
       seat.leave();
     }
-    inquireLater();
+    inquiries.scheduleRound();
   }
 
   /** Stops voting for good, but keeps the log in case it is the best that is left. */
@@ -500,22 +456,10 @@ final class RaftMemberLifecycle {
 
   private void erased() {
     erasing = false;
-    Runnable next = left != null ? left : deferredAcceptance;
-    deferredAcceptance = null;
-    if (next != null) {
-      next.run();
-    }
-  }
-
-  private void inquireLater() {
-    if (!inquiring) {
-      inquiring = true;
-      loop.after(
-          INQUIRY_MILLIS,
-          () -> {
-            inquiring = false;
-            inquire();
-          });
+    if (left != null) {
+      left.run();
+    } else {
+      candidacy.resume();
     }
   }
 
@@ -524,7 +468,7 @@ final class RaftMemberLifecycle {
     if (own == null) {
       return;
     }
-    inquireLater();
+    inquiries.scheduleRound();
     if (frozen) {
       return;
     }
@@ -542,17 +486,8 @@ final class RaftMemberLifecycle {
       doubt.end();
       return;
     }
-    Set<String> names = new LinkedHashSet<>();
-    RaftModels.everyone(membership()).forEach(member -> names.add(member.getName()));
-    directory.check();
-    Contact leader = directory.leader();
-    if (leader != null) {
-      names.add(leader.getName());
-    }
-    names.remove(own.getMember().getName());
-    names.forEach(
-        name -> raftTransport.send(Member.newBuilder().setName(name).build(), inquiry(own)));
-    if (dormant != null && seated() && ++unanswered > INQUIRIES_BEFORE_WAKING) {
+    inquiries.send(membership(), inquiry(own).build());
+    if (dormant != null && seated() && inquiries.inVain()) {
       LOG.info("No quorum answers, so this peer takes up its old seat");
       wake(doubt.unusedTerm(dormant));
     }
@@ -565,12 +500,7 @@ final class RaftMemberLifecycle {
         .setInquiry(
             SeatInquiry.newBuilder()
                 .setSeen(directory.seen())
-                .setEnd(doubt.offer())
+                .setEnd(seat != null && seat.mayStand() ? seat.end() : doubt.offer())
                 .setCopy(!doubt.mayWake()));
-  }
-
-  private Member drawMember() {
-    long id = loop.random().nextLong() | 1;
-    return Member.newBuilder().setName(raftTransport.contact().getName()).setId(id).build();
   }
 }

@@ -152,7 +152,7 @@ final class Refounder {
                 .setKnownLevel(self.getRelease().getHighestFeatureLevel())
                 .setFatalEntry(lifecycle.fatalEntry())
                 .setSeen(ports.directory().seen())
-                .setUnreadable(copy.getUnreadable() || lifecycle.damaged());
+                .setUnreadable(copy.getUnreadable() || lifecycle.onDisk().damaged());
     if (copy.hasHead()) {
       holdings.setCopy(copy.getHead());
     }
@@ -163,7 +163,7 @@ final class Refounder {
           .setLog(head)
           .setSnapshotIndex(
               log.charter().hasOrigin() ? head.getPosition().getIndex() : log.snapshot().getIndex())
-          .setLogPutBack(lifecycle.copied());
+          .setLogPutBack(lifecycle.onDisk().copied());
     }
     CopyDownload.send(to, RecoveryMessage.newBuilder().setHoldings(holdings));
   }

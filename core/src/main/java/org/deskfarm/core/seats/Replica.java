@@ -2,6 +2,7 @@ package org.deskfarm.core.seats;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Link;
@@ -63,6 +64,9 @@ public interface Replica {
     default void decide(Runnable decision) {
       decision.run();
     }
+
+    /** It is asked as each batch of records is proposed. See {@link NewerWork}. */
+    default void markNewerWorkWhile(BooleanSupplier held) {}
 
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);

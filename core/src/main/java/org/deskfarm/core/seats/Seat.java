@@ -272,7 +272,7 @@ final class Seat {
     return consensus.diskLagMillis() > STUCK_DISK_MILLIS;
   }
 
-  private boolean mayStand() {
+  boolean mayStand() {
     return !stopped
         && !retiring()
         && !doubt.beforeFence(consensus.end())

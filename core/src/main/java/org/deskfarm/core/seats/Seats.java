@@ -9,6 +9,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Dismissal;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
@@ -66,6 +67,7 @@ public final class Seats implements Network.Receiver {
     keeper = new MetadataBackupReceiver(shelf, network.notary());
     refounder = new Refounder(ports, lifecycle, self);
     directory.onLeader(_ -> announce());
+    directory.onVoidEpoch(() -> loop.execute(this::passOnVoidEpochs));
   }
 
   /** Reads the disk, and takes up what it finds there. */
@@ -235,6 +237,8 @@ public final class Seats implements Network.Receiver {
     }
     return seating
         .setSeen(directory.seen())
+        .clearVoidEpochs()
+        .addAllVoidEpochs(directory.voidEpochs())
         .setSeated(lifecycle.seated())
         .setLone(lead != null && lifecycle.lone() != null)
         .setAbstention(lifecycle.abstention())
@@ -261,12 +265,26 @@ public final class Seats implements Network.Receiver {
     audience.forEach(link -> link.send(news));
   }
 
+  /** Any seat may be the one that a profile asks, and any may lead next. */
+  private void passOnVoidEpochs() {
+    Contact leader = directory.leader();
+    if (lead() != null) {
+      tellEveryPeer();
+    } else if (leader != null) {
+      directory.tell(network.to(leader));
+    }
+  }
+
+  private void tellEveryPeer() {
+    Message news = Message.newBuilder().setSeating(seating()).build();
+    directory.addresses().all().forEach(peer -> network.to(peer).send(news));
+  }
+
   /** A peer that was off while all the others changed address can't find them, so it is told. */
   private void remind(Seat.Lead leaderLog) {
     if (leaderLog.equals(lead())) {
       if (lifecycle.lone() == null) {
-        Message news = Message.newBuilder().setSeating(seating()).build();
-        directory.addresses().all().forEach(peer -> network.to(peer).send(news));
+        tellEveryPeer();
       }
       loop.after(REMINDER_MILLIS, () -> remind(leaderLog));
     }

@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.StoreRecord;
 final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher {
   private record Discarded(long id, List<Peer> holders) {}
 
+  private static final long BARRED_MILLIS = 100;
   private static final int DELETES_PER_TICK = 20_000;
 
   private final Catalogue catalogue;
@@ -129,6 +130,11 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     Peer peer = catalogue.peers.named(name);
     if (session == null
         || (peer != null && !peer.away && !peer.lost && peer.info.equals(session.info()))) {
+      return;
+    }
+    if (sessionManager.isBarred(name)) {
+      // Its return would undo its dismissal. If that is refused, its session goes on.
+      recorder.loop().after(BARRED_MILLIS, () -> logIfChanged(name));
       return;
     }
     if (peer != null && peer.info.getDraining() != session.info().getDraining()) {

@@ -105,6 +105,17 @@ class PrincipalRegistryTest {
   }
 
   @Test
+  void aPcThatARecoveryForgotCanBeRevokedByForce() {
+    var revoke = RevokePeers.newBuilder().addNames("stolen").setEvenIfUnlisted(true);
+    assertThatThrownBy(() -> apply(AccessRequest.newBuilder().setRevokePeers(revoke), "admin", NOW))
+        .hasMessageContaining("add --force");
+
+    apply(AccessRequest.newBuilder().setRevokePeers(revoke.setForce(true)), "admin", NOW);
+
+    assertThat(register.isRevoked(new Identity(Role.PEER, "stolen"))).isTrue();
+  }
+
+  @Test
   void peersAreRevokedAllOrNone() {
     enrol("pc", invite(1, true), NOW);
     var both = RevokePeers.newBuilder().addNames("pc").addNames("typo");

@@ -46,9 +46,9 @@ final class LoneSeat extends FakeLog {
   private long serial;
 
   /** One end of a connection, with the replies that came on it. */
-  record Line(Identity remote, List<Reply> replies) implements Link {
-    Line(Identity remote) {
-      this(remote, new ArrayList<>());
+  record Line(Identity remote, long generation, List<Reply> replies) implements Link {
+    Line(Identity remote, long generation) {
+      this(remote, generation, new ArrayList<>());
     }
 
     @Override
@@ -68,7 +68,7 @@ final class LoneSeat extends FakeLog {
     }
     seating = seats.build();
     leader = coordinator.lead(this);
-    seating.getSeatsList().forEach(seat -> join(seat, memoryBytes));
+    seating.getSeatsList().forEach(seat -> join(seat, memoryBytes, 0));
     loop.run(5_000);
   }
 
@@ -84,7 +84,7 @@ final class LoneSeat extends FakeLog {
       request.setId(RequestId.newBuilder().setCaller(1).setSerial(++serial));
       request.setKnownLevel(Releases.own().getHighestFeatureLevel());
     }
-    var line = new Line(caller);
+    var line = new Line(caller, 0);
     leader.receive(line, Message.newBuilder().setRequest(request).build());
     return line;
   }
@@ -137,16 +137,16 @@ final class LoneSeat extends FakeLog {
   }
 
   /** A PC that holds no seat says hello, and goes on reporting. */
-  void join(String peer) {
-    join(Contact.newBuilder().setName(peer).build(), 0);
+  void join(String peer, long generation) {
+    join(Contact.newBuilder().setName(peer).build(), 0, generation);
   }
 
   int members() {
     return leader.members();
   }
 
-  private void join(Contact seat, long memoryBytes) {
-    var line = new Line(new Identity(Role.PEER, seat.getName()));
+  private void join(Contact seat, long memoryBytes, long generation) {
+    var line = new Line(new Identity(Role.PEER, seat.getName()), generation);
     var info =
         PeerInfo.newBuilder()
             .setContact(seat)

@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.seats.Replica.Objection;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.format.wire.StoreRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +70,50 @@ class RevocationsTest {
       assertThat(seat.objectionTo("3")).isEqualTo(Objection.NONE);
       seat.loop.run(1);
     }
+  }
+
+  @Test
+  void aPcThatReturnsAroundItsRevocationIsNoMemberAfterIt() {
+    for (int millis = -20; millis < 100; millis += 5) {
+      var office = new LoneSeat(0);
+      var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
+      office.have(
+          ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
+      office.commit(joined("9"), _ -> {});
+      office.loop.run(100);
+      int members = office.members();
+
+      office.loop.after(20 + millis, () -> office.join("9", 0));
+      office.loop.run(20);
+      office.have(ADMIN, revoke("9"));
+      office.loop.run(1_000);
+
+      assertThat(office.members()).as("a hello %d ms after", millis).isEqualTo(members - 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedNameIsAMemberAgainOnlyWithACertificateFromAfterItsRevocation(boolean later) {
+    var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
+    seat.have(ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
+    seat.commit(joined("9"), _ -> {});
+    long before = seat.loop.wallClock();
+    seat.loop.run(100);
+    seat.have(ADMIN, revoke("9"));
+    int members = seat.members();
+
+    // A recovery has lost the record of its second join.
+    seat.join("9", later ? seat.loop.wallClock() + 1 : before);
+    seat.loop.run(1_000);
+
+    assertThat(seat.members()).isEqualTo(members + (later ? 1 : 0));
+    assertThat(seat.objectionTo("9")).isEqualTo(later ? Objection.NONE : Objection.REVOKED);
+  }
+
+  private static LogRecord joined(String peer) {
+    var info = PeerInfo.newBuilder().setContact(Contact.newBuilder().setName(peer));
+    return LogRecord.newBuilder().setStore(StoreRecord.newBuilder().setJoined(info)).build();
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.deskfarm.core.seats.SeatDisk.Contents;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.RaftAppended;
 import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.RaftOperation;
@@ -95,6 +96,23 @@ class ConsensusTest {
     deliverAmong(0, 2);
     assertThat(first.commitIndex()).isGreaterThan(common);
     assertThat(second.commitIndex()).isEqualTo(common);
+  }
+
+  /** A log that was put back to an image can take up a term in which it has led before. */
+  @Test
+  void aLeaderThatIsToldOfAnEntryWhichItLacksStepsDown() {
+    Consensus leader = elect(3, 0, 1, 2);
+    int term = leader.term();
+    long committed = leader.commitIndex();
+    var beyond = RaftAppended.newBuilder().setSuccess(true).setLastIndex(leader.lastIndex() + 5);
+    SeatMessage answer = SeatMessage.newBuilder().setTerm(term).setAppended(beyond).build();
+
+    leader.receive(member(1), answer);
+    leader.receive(member(2), answer);
+
+    assertThat(leader.leading()).isFalse();
+    assertThat(leader.term()).isGreaterThan(term);
+    assertThat(leader.commitIndex()).isEqualTo(committed);
   }
 
   @Test

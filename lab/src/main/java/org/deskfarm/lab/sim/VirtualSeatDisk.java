@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.seats.Directory;
 import org.deskfarm.core.seats.MetadataBackupStore;
+import org.deskfarm.core.seats.NewerWork;
 import org.deskfarm.core.seats.SealedCopy;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.CatalogueCopy;
@@ -117,6 +118,10 @@ public final class VirtualSeatDisk {
     return Stream.concat(
         records.map(SeatRecord::toByteString),
         Stream.concat(copy.stream(), piecesSetAside.stream()));
+  }
+
+  public boolean barsLastRelease() {
+    return NewerWork.isIn(log);
   }
 
   public boolean holdsLog() {

@@ -241,6 +241,41 @@ class BranchesTest {
         .allMatch(why -> why.contains("another history"));
   }
 
+  @Test
+  void aLeaderThatHasLostItsQuorumRetiresNoCopy() {
+    var office = new Office(1, 3);
+    List<Pc> others = office.followers();
+    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.fileCopy()).toList();
+    office.client().change();
+    restore(others, backups);
+    others.forEach(Pc::start);
+
+    assertThat(office.client().change()).isEqualTo(2);
+    office.assertOneHistory();
+  }
+
+  @Test
+  void aRollCallSaysThatNoLogHasACommitWhichWasSeen() {
+    var office = new Office(1, 3);
+    Pc sleeper = office.leader();
+    List<Pc> others = office.followers();
+    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.fileCopy()).toList();
+    office.client().change();
+    sleeper.freezeFor(15_000);
+    office.timeline.runFor(3_000);
+    restore(others, backups);
+    others.forEach(Pc::start);
+    office.timeline.runFor(30_000);
+
+    Client admin = office.admin();
+    assertThat(admin.await(admin.directory::rollCall).reasons().values())
+        .isNotEmpty()
+        .allMatch(why -> why.contains("admin recover"));
+    admin.survey();
+    assertThat(admin.recover()).isTrue();
+    assertThat(admin.change()).isEqualTo(2);
+  }
+
   /** Two seats of three are restored from before a change, and lead while the third is off. */
   private static Pc forkBehindOneSeat(Office office) {
     Pc intact = office.leader();

@@ -3,11 +3,14 @@ package org.deskfarm.lab.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.seats.Recovery.Outcome;
 import org.deskfarm.core.seats.Survey;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery on the only PC that is on, and the old seats that may be used after all. */
 class LoneEpochTest {
@@ -18,6 +21,7 @@ class LoneEpochTest {
   }
 
   private Office office;
+  private VirtualSeatDisk profile;
   private Client admin;
   private Pc founder;
   private List<Pc> others;
@@ -70,6 +74,29 @@ class LoneEpochTest {
     assertThat(admin.change()).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProfileThatMetAnEpochWhichGaveWayNeedsNoWordFromItsFounder(boolean darkNight) {
+    assertThat(recover(Mishap.POWER_CUT, 2_000_000)).isEqualTo(Outcome.FOUNDED);
+    office.timeline.runFor(10_000);
+    admin.loop.kill();
+    admin.port.close(true);
+    others.forEach(Pc::start);
+    office.client().change();
+    comeBack();
+    office.timeline.runFor(10_000);
+    founder.cutPower();
+    if (darkNight) {
+      others.forEach(Pc::cutPower);
+      others.stream().filter(pc -> !pc.equals(others.getFirst())).forEach(Pc::start);
+    }
+
+    Client later = new Client(office, Identity.Role.ADMIN, profile);
+
+    assertThat(later.directory.seen().getEpoch()).isGreaterThan(1);
+    assertThat(later.change()).isEqualTo(3);
+  }
+
   @Test
   void aSecondRecoveryPrefersWhatTheOldSeatsDidMeanwhile() {
     assertThat(recover(Mishap.POWER_CUT, 2_000)).isEqualTo(Outcome.UNKNOWN);
@@ -117,7 +144,8 @@ class LoneEpochTest {
   private Outcome recover(Mishap mishap, int afterMicros) {
     office = new Office(1, 5);
     asleep = false;
-    admin = office.admin();
+    profile = office.newDisk(false);
+    admin = new Client(office, Identity.Role.ADMIN, profile);
     admin.change();
     founder = office.pcs.get(2);
     others = office.pcs.stream().filter(pc -> !pc.equals(founder)).toList();

@@ -109,7 +109,7 @@ public final class CopyFile implements MetadataBackupStore {
     write(
         done,
         () -> {
-          try (LogFile copy = LogFile.open(file)) {
+          try (LogFile copy = LogFile.open(file, false)) {
             copy.append(framed(piece));
           }
         });
@@ -179,7 +179,7 @@ public final class CopyFile implements MetadataBackupStore {
         LOG.warn("{} is damaged after {} pieces", file, records.size());
         LogFile.draft(folder, records).install(file);
       } else if (mend) {
-        LogFile.mend(file, found.end(), found.unsynced());
+        LogFile.mend(file, found);
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Can't use {}: {}", file, e.toString());

@@ -35,6 +35,7 @@ final class LogFile implements AutoCloseable {
    * @param generation as its first record has it, or 0
    * @param end where its last whole record ends
    * @param unsynced the bytes before that which are not known to be on the disk
+   * @param barred the last release takes it for damaged
    * @param unreadable the disk gave an error, which doesn't prove that the rest is gone
    */
   record Found(
@@ -43,10 +44,15 @@ final class LogFile implements AutoCloseable {
       long generation,
       long end,
       ByteString unsynced,
+      boolean barred,
       boolean unreadable) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final int MAGIC = 0x44465354; // "DFST"
+
+  /** The last release can read such a log for a recovery, but won't vote from it. */
+  private static final int BARRED_MAGIC = 0x4446534e; // "DFSN"
+
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 20;
   private static final int FRAME_BYTES = 8;
@@ -54,6 +60,7 @@ final class LogFile implements AutoCloseable {
   private final Path path;
   private final FileChannel channel;
   private long length;
+  private boolean barred;
 
   private LogFile(Path path, long length) throws IOException {
     this.path = path;
@@ -89,10 +96,13 @@ final class LogFile implements AutoCloseable {
     var unsynced = ByteString.newOutput();
     long end = HEADER_BYTES;
     long generation = 0;
+    boolean barred = false;
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
       long size = Files.size(path);
-      long synced = syncedLength(path, in.readNBytes(HEADER_BYTES));
+      byte[] header = in.readNBytes(HEADER_BYTES);
+      long synced = syncedLength(path, header);
+      barred = synced != Long.MAX_VALUE && ByteBuffer.wrap(header).getInt() == BARRED_MAGIC;
       FileIdentity identity = FileIdentity.getDefaultInstance();
       while (size - end >= FRAME_BYTES) {
         byte[] frame = in.readNBytes(FRAME_BYTES);
@@ -121,10 +131,11 @@ final class LogFile implements AutoCloseable {
           generation,
           end,
           unsynced.toByteString(),
+          barred,
           false);
     } catch (IOException e) {
       LOG.warn("Can't read {} beyond byte {}: {}", path, end, e.toString());
-      return new Found(Condition.DAMAGED, records, generation, end, ByteString.EMPTY, true);
+      return new Found(Condition.DAMAGED, records, generation, end, ByteString.EMPTY, barred, true);
     }
   }
 
@@ -133,10 +144,12 @@ final class LogFile implements AutoCloseable {
    * after one has failed, the system keeps the bytes in its cache, but no longer means to write
    * them.
    */
-  static void mend(Path path, long end, ByteString unsynced) throws IOException {
-    try (var file = new LogFile(path, end)) {
-      file.channel.truncate(end);
-      file.write(unsynced.asReadOnlyByteBuffer().slice(), end - unsynced.size());
+  static void mend(Path path, Found found) throws IOException {
+    try (var file = new LogFile(path, found.end())) {
+      file.barred = found.barred();
+      file.channel.truncate(found.end());
+      ByteString unsynced = found.unsynced();
+      file.write(unsynced.asReadOnlyByteBuffer().slice(), found.end() - unsynced.size());
       file.append(List.of());
     }
   }
@@ -155,8 +168,19 @@ final class LogFile implements AutoCloseable {
   }
 
   /** Opens a file that was installed or mended, for appending. */
-  static LogFile open(Path path) throws IOException {
-    return new LogFile(path, Files.size(path));
+  static LogFile open(Path path, boolean barred) throws IOException {
+    var file = new LogFile(path, Files.size(path));
+    file.barred = barred;
+    return file;
+  }
+
+  /** Has the last release take the file for damaged, or not, from now on. */
+  void bar(boolean wanted) throws IOException {
+    if (barred != wanted) {
+      writeHeader(length, wanted);
+      channel.force(false);
+      barred = wanted;
+    }
   }
 
   /** Adds the records and syncs them. After a failure, it may be called again with the same. */
@@ -174,10 +198,14 @@ final class LogFile implements AutoCloseable {
     end += write(buffer.flip(), end);
     channel.force(false);
     // The header reaches the disk with the next sync. Until then it claims too little, never more.
-    ByteBuffer header =
-        ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).putLong(end);
-    write(header.putInt(checksum(header.array(), header.position())).flip(), 0);
+    writeHeader(end, barred);
     length = end;
+  }
+
+  private void writeHeader(long synced, boolean barring) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(barring ? BARRED_MAGIC : MAGIC);
+    header.putInt(VERSION).putLong(synced);
+    write(header.putInt(checksum(header.array(), header.position())).flip(), 0);
   }
 
   /** Closes this draft, and puts it in the place of {@code target}, which must not be open. */
@@ -222,7 +250,7 @@ final class LogFile implements AutoCloseable {
     ByteBuffer header = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES
         || header.getInt(checked) != checksum(bytes, checked)
-        || header.getInt() != MAGIC) {
+        || !List.of(MAGIC, BARRED_MAGIC).contains(header.getInt())) {
       return Long.MAX_VALUE;
     }
     int version = header.getInt();

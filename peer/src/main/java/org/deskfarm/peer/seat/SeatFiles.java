@@ -1,5 +1,7 @@
 package org.deskfarm.peer.seat;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.deskfarm.core.seats.NewerWork;
 import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatRecord;
@@ -62,6 +65,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private @Nullable Compaction compaction;
   private long generation;
   private long lastGeneration;
+  private boolean barred;
   private Position reach = Position.getDefaultInstance();
 
   /** A compacted log that is being written, and the records that have been added since. */
@@ -104,6 +108,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       stops = replayNote.open(folder.resolve("replaying"));
       LogFile.Found found = LogFile.read(log);
       generation = found.generation();
+      barred = found.barred();
       reach = LogReach.of(found.records());
       lastGeneration = Math.max(lastGeneration, generation);
       return new Contents(
@@ -129,7 +134,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private Condition takeUp(LogFile.Found found) throws IOException {
     if (found.records().isEmpty()) {
-      steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found.end(), found.unsynced()))));
+      steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found))));
       return Condition.INTACT;
     }
     var note = new MoveNote(log, found);
@@ -156,7 +161,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private void mend(LogFile.Found found) throws IOException {
     bookmark.loosen();
-    LogFile.mend(log, found.end(), found.unsynced());
+    LogFile.mend(log, found);
     bookmark.move(log, generation, found.end(), reach);
   }
 
@@ -205,6 +210,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           compaction = null;
           long next = ++lastGeneration;
           reach = LogReach.of(records);
+          barred = NewerWork.isIn(records);
           persist(
               () -> {
                 LogFile draft = LogFile.draft(folder, records, next);
@@ -293,19 +299,31 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       return;
     }
     reach = LogReach.extend(reach, records);
+    boolean newerWork = NewerWork.isAfter(barred, records);
     persist(
         () -> {
           if (file == null) {
-            file = LogFile.open(log);
+            file = LogFile.open(log, barred);
           }
           bookmark.loosen();
+          file.bar(barred || newerWork);
           file.append(records);
           bookmark.move(log, generation, file.length(), reach);
         });
+    if (barred && !newerWork) {
+      persist(this::lift);
+    }
+    barred = newerWork;
     if (compaction != null) {
       compaction.tail.addAll(records);
     }
     records.clear();
+  }
+
+  private void lift() throws IOException {
+    bookmark.loosen();
+    requireNonNull(file).bar(false);
+    bookmark.move(log, generation, file.length(), reach);
   }
 
   private void draft(Compaction started, List<SeatRecord> records) {
@@ -329,6 +347,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   private void install(LogFile draft, long drafted) {
+    persist(() -> draft.bar(barred));
     persist(
         () -> {
           closeFile();

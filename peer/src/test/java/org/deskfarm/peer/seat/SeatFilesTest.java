@@ -1,5 +1,6 @@
 package org.deskfarm.peer.seat;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,6 +161,33 @@ class SeatFilesTest {
     assertThat(load(false)).isEqualTo(new Contents(Condition.COPIED, records(0, 3)));
     write(disk -> disk.replace(records(0, 3)));
     assertThat(load(false).condition()).isEqualTo(Condition.INTACT);
+  }
+
+  @Test
+  void theLastReleaseKnowsALogsHeaderOnlyWhileItsLastBatchHasNoNewerWork() throws Exception {
+    write(disk -> disk.replace(List.of(batch(false))));
+    assertThat(log()).binaryContent().startsWith("DFST".getBytes(US_ASCII));
+
+    write(disk -> disk.append(batch(true)));
+    write(disk -> disk.append(record(1)));
+    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, false)) {
+      assertThat(disk.load().condition()).isEqualTo(Condition.INTACT);
+      disk.compact(records(0, 1));
+      do {
+        sync(disk);
+      } while (LogFile.read(log()).records().size() > 1);
+    }
+    assertThat(log()).binaryContent().startsWith("DFSN".getBytes(US_ASCII));
+
+    write(disk -> disk.append(batch(false)));
+    assertThat(log()).binaryContent().startsWith("DFST".getBytes(US_ASCII));
+  }
+
+  private static SeatRecord batch(boolean newerWork) {
+    var record = SeatRecord.newBuilder();
+    var batch = record.getEntryBuilder().getOperationBuilder().getBatchBuilder();
+    batch.addRecords(ByteString.EMPTY).setNewerWork(newerWork);
+    return record.build();
   }
 
   @Test

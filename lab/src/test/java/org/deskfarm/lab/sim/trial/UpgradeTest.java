@@ -6,11 +6,12 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Seating;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two neighbouring releases in one office. */
 class UpgradeTest {
@@ -129,23 +130,36 @@ class UpgradeTest {
     assertThat(isSeat(office, older)).isTrue();
   }
 
-  @Test
-  @KnownBug(
-      slug = "older_leader_mixes_two_releases",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A job can commit the tasks of two releases if the seats go back to the older one all at"
-              + " once, while it is running or can be retried.",
-      failsWith = "work that an older leader would take for its own")
-  void seatsThatAllGoBackFindNoWorkOfTheNewerRelease() {
+  @ParameterizedTest
+  @EnumSource(names = {"STEADY", "BROKEN"})
+  void seatsThatAllGoBackHaveNoMajorityWhileAJobHoldsWorkOfTheNewerRelease(Code.Kind kind) {
     Scene scene = withOneOlderPc();
-    scene.office.pcs.getLast().crash();
-    long job = scene.submit(scene.generator(10_000, 100));
-    scene.office.runFor(180_000);
+    Office office = scene.office;
+    office.pcs.getLast().crash();
+    long job = scene.submit(scene.job(kind, 500, 2));
+    Runnable check =
+        () -> {
+          if (scene.status(job).getState() != JobState.COMMITTED && holdsNewerWork(scene, job)) {
+            assertThat(barredSeats(office)).isGreaterThanOrEqualTo(3);
+          }
+        };
 
-    assertThat(holdsNewerWork(scene, job))
-        .as("work that an older leader would take for its own")
-        .isFalse();
+    watch(office, check, () -> holdsNewerWork(scene, job));
+    office.leader().crash();
+    long later = office.now() + 40_000;
+    watch(office, check, () -> office.now() > later);
+
+    // A job that failed can be retried.
+    assertThat(barredSeats(office) >= 3).isEqualTo(kind == Code.Kind.BROKEN);
+  }
+
+  @Test
+  void seatsMayAllGoBackWhileTheOlderPcsDoTheWork() {
+    Scene scene = withOneOlderPc();
+    long job = scene.submit(scene.generator(5_000, 20));
+    scene.awaitWinners(job, false, 3);
+
+    assertThat(barredSeats(scene.office)).isZero();
   }
 
   @EverySeed
@@ -176,6 +190,12 @@ class UpgradeTest {
       office.runFor(20);
       check.run();
     }
+  }
+
+  private static long barredSeats(Office office) {
+    return office.pcs.stream()
+        .filter(pc -> isSeat(office, pc) && pc.seatDisk.barsLastRelease())
+        .count();
   }
 
   private static boolean isSeat(Office office, Pc pc) {
