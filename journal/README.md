@@ -30,6 +30,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Hadoop's defaults and command lines](hadoop-defaults.md): one reducer, whole files, and Windows's pipes
 - [Checking shipped files](shipped-files.md)
 - [PCs with bad memory](unsound-pcs.md): checks that overlap, and three ways to catch one
+- [Undoing the fixes for wrong answers](undoing-fixes.md), to see that their tests fail
 - [The fault simulator](simulator.md), and the real and planted bugs that it caught
 - [Testing the promises](audit.md) on real processes, through power cuts and old disks
 - [An audit from the outside](outside-audit.md), through the command line alone

@@ -27,7 +27,7 @@ they can't start within 30 s, so slow maps are sampled as before. A small input 
 Landlock layer that allows only the task's files and installed software, and no TCP. If it then fails, differs or [takes far longer](hermetic_check_hangs_pool.md), nothing is reused. The check's records are never output, so a
 wrong guess about what is software costs only time.
 
-**Left:** the clock; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for servers).
+**Left:** the clock; a server on a Unix socket, which a model showed as tester, and which the rules in use here can't deny; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for servers).
 
 **Test.** `OrdinaryScriptsIT.aMapThatNeedsAnOutsideTableReusesNothing`, `IncrementalTest.aMapThatNeedsSomethingOutsideReusesNothingThoughItsSampleIsAlike`, the hermetic tests of `ScriptFoldersTest` and `IsolationTest`,
 `OrdinaryScriptsIT.aChangeOutsideThatTouchesOneSplitIsNotMissed` and `IncrementalTest.everySplitOfASmallInputIsChecked`. What is left is shown by
