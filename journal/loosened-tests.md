@@ -34,6 +34,16 @@ A model that wrote none of the changes read each changed test. These stay looser
 - `LandlockTest` wants Python's locks to work only where the peer's account may make user namespaces.
 - `SeatsLostIT` finds its file below `/recovered`, not under its old name. [Tags](tags.md) says why.
 
+## The store's tests, with their fixes taken out
+
+For 22 bugs in which the store lost data, a model that wrote none of the fixes disabled each, and ran the tests that its page names: 36 in all. 35 failed.
+
+- `AcknowledgementsTest.whereAllAreMembersAPutOutlivesTheQuickDisks` passed. It is now stricter, fails in all four cases without the fix, and [found a hole in it](bugs/put_lost_with_two_disks.md).
+- The fix for a failed sync of the objects' folder had no test. `ObjectFolderTest` fails without it.
+- Nothing fails if a keeper's copy isn't written again after a failed sync. The seat's log shares that code, and is tested.
+
+The seven bugs of restored seats, clones and recovery were not tried.
+
 ## A test that failed by chance
 
 `GatheringTest` made a range's file by hand, and waited for the gathering to delete it. If the range was released before the gathering's thread had once planned for it, the gathering knew of no such file, and the test timed out.

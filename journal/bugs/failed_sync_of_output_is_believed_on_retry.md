@@ -7,7 +7,7 @@ only in the page cache, and lost 90,000 lines with the other two.
 of the same file succeeded.
 
 **Fix.** After such a failure a peer copies outputs instead of linking them. Likewise, a failed sync of the folder now
-fails every rename that it might have covered; that part has no test.
+fails every rename that it might have covered, which `ObjectFolderTest` shows.
 
 **Test.** `DiskFaultsTest.aFileWhoseSyncFailedIsWrittenAgain`. It fails with the fix taken out.
 
