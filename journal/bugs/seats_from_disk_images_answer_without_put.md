@@ -16,6 +16,18 @@ So they behave alike. Either the second answers without the put, or the first do
 one PC that is broken, or whose owner is on holiday, would stop it. The same holds for any number of witnesses short of all.
 A counter that no image holds, as in a TPM, would tell the two apart. The peer's account can't count on one.
 
+**Looked at again,** allowing a fix to cost availability. The argument holds, and fixes the price exactly. A put is on a majority of the seats and three PCs, and an image can undo it on any of them.
+To outlast images on *k* PCs, a start must hear *k* seats more than a majority, and for any *k* it must hear them all. But it can't know that it follows a restore, so it must do that after every dark night, and at every restart of a seat that the majority needs.
+
+| Option | Why not |
+|---|---|
+| After a full stop, wait for every seat, or for a person's word | It breaks the promise that a majority is enough, each morning that one PC is off. A word that is needed daily would be put in a script, and then tells nothing |
+| Wait only if the log has been idle for long | An image from last night is as old as last night's log |
+| Ask the keepers, the peers and the client | Done: any one of them that is on and saw the put stops the answer. The open case has them all off |
+| Something that rises outside the disk: a TPM's counter, an EFI variable, the disk's hours | Each needs rights that the peer's account doesn't have, and a virtual machine's snapshot takes them along |
+
+The same goes for a backup that leaves no trace in its file and is ahead of the bookmark: [one that 0.2.0 wrote, or that is written over the log](stale_bookmark_vouches_for_backup.md).
+
 The put isn't lost: the PCs that have it keep it, the restored seats give way to them, and `admin recover` takes it.
 
 **Tests.** `BookmarkTest` for what is caught. `BranchesTest.seatsFromDiskImagesGiveNoAnswerThatLacksAChange` is expected to fail.

@@ -83,8 +83,13 @@ public final class Access {
 
   /** A user, an administrator or an invitation. False if a recovered catalogue didn't list it. */
   public boolean revoke(String name) throws IOException, InterruptedException {
-    return !ask(AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName(name)))
-        .getUnlisted();
+    return revoke(name, false);
+  }
+
+  public boolean revoke(String name, boolean evenIfUnlisted)
+      throws IOException, InterruptedException {
+    var revoke = Revoke.newBuilder().setName(name).setEvenIfUnlisted(evenIfUnlisted);
+    return !ask(AccessRequest.newBuilder().setRevoke(revoke)).getUnlisted();
   }
 
   /** Sets the highest priority that a user may give a job. */
@@ -94,16 +99,17 @@ public final class Access {
   }
 
   public void revokePeer(String name, boolean force) throws IOException, InterruptedException {
-    revokePeers(List.of(name), force);
+    revokePeers(List.of(name), force, false);
   }
 
   /**
    * All or none. Each call makes every PC hear a new list of revocations, and so takes many. False
    * if a name was not listed, as after a recovery.
    */
-  public boolean revokePeers(List<String> names, boolean force)
+  public boolean revokePeers(List<String> names, boolean force, boolean evenIfUnlisted)
       throws IOException, InterruptedException {
     var revoke = RevokePeers.newBuilder().addAllNames(names).setForce(force);
+    revoke.setEvenIfUnlisted(evenIfUnlisted);
     return !ask(AccessRequest.newBuilder().setRevokePeers(revoke)).getUnlisted();
   }
 

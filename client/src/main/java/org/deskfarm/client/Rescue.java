@@ -67,7 +67,7 @@ public final class Rescue implements AutoCloseable {
     addresses.forEach(transport::identify);
   }
 
-  /** Asks the peers what they hold, which takes four seconds and changes nothing. */
+  /** Asks the peers what they hold, which takes four seconds or more and changes nothing. */
   public Survey survey() throws InterruptedException {
     return BlockingRequests.await(loop, recovery::survey);
   }

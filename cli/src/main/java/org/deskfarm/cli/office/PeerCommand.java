@@ -185,7 +185,9 @@ public final class PeerCommand extends AccessCommand {
       @Mixin PeerFilter filter,
       @Option(names = "--yes", description = "Needed unless each PC is named.") boolean yes,
       @Option(names = "--force", description = "Even if they have every copy of something.")
-          boolean force)
+          boolean force,
+      @Option(names = "--unlisted", description = "Even a name that a restore from backups forgot.")
+          boolean unlisted)
       throws IOException, InterruptedException {
     require(!filter.picksAll(), "name the PCs, or pick them with an option such as --floor");
     try (Cluster cluster = connect()) {
@@ -205,11 +207,11 @@ public final class PeerCommand extends AccessCommand {
         if (!force) {
           awaitReading(access, names.subList(from, to));
         }
-        if (!access.revokePeers(names.subList(from, to), force)) {
+        if (!access.revokePeers(names.subList(from, to), force, unlisted)) {
           terminal()
               .message(
                   "A name was not listed; check the spelling. It is revoked all the same, since a"
-                      + " recovery may have forgotten it.");
+                      + " recovery or restore may have forgotten it.");
         }
         terminal().message("Revoked " + String.join(", ", names.subList(from, to)));
       }

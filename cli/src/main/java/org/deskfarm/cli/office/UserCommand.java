@@ -59,17 +59,20 @@ public final class UserCommand extends AccessCommand {
   }
 
   @Command(name = "revoke", description = "Shut someone out. Their files and running jobs stay.")
-  void revoke(@Parameters(paramLabel = "NAME") String name)
+  void revoke(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--unlisted", description = "Even a name that a restore from backups forgot.")
+          boolean unlisted)
       throws IOException, InterruptedException {
     withAccess(
         access -> {
-          if (!access.revoke(name)) {
+          if (!access.revoke(name, unlisted)) {
             terminal()
                 .message(
                     "No user named "
                         + name
                         + " was listed; check the spelling. The name is revoked all the same, since"
-                        + " a recovery may have forgotten it.");
+                        + " a recovery or restore may have forgotten it.");
           }
         });
   }

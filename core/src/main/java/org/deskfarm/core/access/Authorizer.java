@@ -172,12 +172,14 @@ public final class Authorizer {
 
   /** The request as it is logged. */
   public AccessRequest toLog(AccessRequest request) {
-    boolean recovered = log.position().getEpoch() > 1 && level.current() >= 2;
+    boolean asked =
+        request.getRevoke().getEvenIfUnlisted() || request.getRevokePeers().getEvenIfUnlisted();
+    boolean anyName = (asked || log.position().getEpoch() > 1) && level.current() >= 2;
     AccessRequest.Builder logged = request.toBuilder();
     if (request.hasRevoke()) {
-      logged.getRevokeBuilder().setEvenIfUnlisted(recovered);
+      logged.getRevokeBuilder().setEvenIfUnlisted(anyName);
     } else if (request.hasRevokePeers()) {
-      logged.getRevokePeersBuilder().setEvenIfUnlisted(recovered);
+      logged.getRevokePeersBuilder().setEvenIfUnlisted(anyName);
     }
     return logged.build();
   }

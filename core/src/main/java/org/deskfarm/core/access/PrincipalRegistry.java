@@ -223,7 +223,7 @@ public final class PrincipalRegistry {
             && catalogue.rules().atLeast(2)
             && Identity.NAME.matcher(name).matches();
     if (target == null && !forgotten) {
-      throw new Refused(NOT_FOUND, "there is no user named " + name);
+      throw unlisted("user", name);
     } else if (name.equals(admin) && (target == null || target.role() == Role.ADMIN)) {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
     } else if (target == null) {
@@ -253,7 +253,7 @@ public final class PrincipalRegistry {
     if (!forgotten.isEmpty() && !revoke.getForce()) {
       throw new Refused(
           NOT_FOUND,
-          "there is no peer named %s; if a recovery has forgotten it, add --force"
+          "there is no peer named %s; if it has been forgotten, add --force"
               .formatted(forgotten.getFirst()));
     }
     revokePeers(
@@ -267,11 +267,19 @@ public final class PrincipalRegistry {
   private void revokePeers(List<String> names, boolean force, long now) {
     for (String name : names) {
       if (!isPeer(name)) {
-        throw new Refused(NOT_FOUND, "there is no peer named " + name);
+        throw unlisted("peer", name);
       }
     }
     catalogue.departures().dismiss(names.stream().distinct().toList(), force);
     names.forEach(name -> bar(new Identity(Role.PEER, name), now));
+  }
+
+  /** Answers are part of the state, so at level 1 they are the last release's. */
+  private Refused unlisted(String kind, String name) {
+    String advice = "; if a restore from backups has forgotten it, add --unlisted";
+    return new Refused(
+        NOT_FOUND,
+        "there is no " + kind + " named " + name + (catalogue.rules().atLeast(2) ? advice : ""));
   }
 
   private void bar(Identity target, long now) {

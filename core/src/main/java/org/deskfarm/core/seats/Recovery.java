@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.deskfarm.core.env.Identity;
@@ -42,6 +44,11 @@ public final class Recovery implements Network.Receiver {
   /** Together, longer than a leader takes to notice that it has no quorum. */
   private static final int SURVEY_ROUNDS = 8;
 
+  /** A survey goes on for up to so many rounds, until its last news is this many rounds old. */
+  private static final int MOST_SURVEY_ROUNDS = 120;
+
+  private static final int QUIET_ROUNDS = 6;
+
   private static final long ROUND_MILLIS = 500;
   private static final int REFOUND_ROUNDS = 120;
   private static final long EPOCHS_A_SECOND = 1_000_000;
@@ -52,6 +59,10 @@ public final class Recovery implements Network.Receiver {
   private final Map<String, Holdings> holdings = new TreeMap<>();
   private final Map<String, Contact> asked = new TreeMap<>();
   private final Map<String, Link> answeredOn = new TreeMap<>();
+
+  /** The peers that have shown that they run, and may still be reading their disks. */
+  private final Set<String> running = new TreeSet<>();
+
   private @Nullable CopyDownload download;
   private @Nullable Link founding;
 
@@ -73,7 +84,13 @@ public final class Recovery implements Network.Receiver {
   /** Asks every peer that is known, or becomes known. It changes nothing. */
   public void survey(Consumer<Survey> done) {
     holdings.clear();
-    surveyRound(SURVEY_ROUNDS, done);
+    running.clear();
+    gather(
+        this::askEveryone,
+        (round, quiet) ->
+            round >= SURVEY_ROUNDS
+                && (heardAll(asked.keySet()) || (quiet >= QUIET_ROUNDS && heardAll(running))),
+        () -> done.accept(conclude()));
   }
 
   /**
@@ -94,8 +111,17 @@ public final class Recovery implements Network.Receiver {
             + loop.random().nextLong(EPOCHS_A_SECOND);
     Set<String> awaited = Set.copyOf(holdings.keySet());
     holdings.clear();
+    running.clear();
     keepFrozen(frozenFor);
-    awaitFrozen(awaited, SURVEY_ROUNDS, done);
+    gather(
+        () -> {},
+        (_, quiet) -> heardAll(awaited) || (quiet >= SURVEY_ROUNDS && heardAll(running)),
+        () -> {
+          Survey survey = conclude();
+          considered =
+              survey.sources().stream().map(Source::lastChange).collect(Collectors.toSet());
+          done.accept(survey);
+        });
   }
 
   /** Fetches a sealed source. {@code done} gets nothing if its peer stops answering. */
@@ -126,6 +152,7 @@ public final class Recovery implements Network.Receiver {
   public void receive(Link from, Message message) {
     RecoveryMessage recovery = message.getRecovery();
     if (message.hasSeating() && from.remote().role() == Identity.Role.PEER) {
+      running.add(from.remote().name());
       // In a large office, the directory may have forgotten them by the next round.
       Survey.holdersIn(message.getSeating())
           .forEach(holder -> asked.putIfAbsent(holder.getName(), holder));
@@ -144,6 +171,7 @@ public final class Recovery implements Network.Receiver {
 
   @Override
   public void broken(Link link) {
+    running.remove(link.remote().name());
     if (link.equals(answeredOn.get(link.remote().name()))) {
       holdings.remove(link.remote().name());
     }
@@ -154,13 +182,29 @@ public final class Recovery implements Network.Receiver {
     asked.put(peer.getName(), peer);
   }
 
-  private void surveyRound(int left, Consumer<Survey> done) {
-    if (left == 0) {
-      done.accept(conclude());
-      return;
-    }
-    askEveryone();
-    loop.after(ROUND_MILLIS, () -> surveyRound(left - 1, done));
+  /** {@code enough} is given the rounds so far, and those since the last new answer. */
+  private void gather(Runnable ask, BiPredicate<Integer, Integer> enough, Runnable done) {
+    new Runnable() {
+      private int round;
+      private int quiet = -1;
+      private int most;
+
+      @Override
+      public void run() {
+        quiet = holdings.size() > most ? 0 : quiet + 1;
+        most = Math.max(most, holdings.size());
+        if (enough.test(round, quiet) || round++ == MOST_SURVEY_ROUNDS) {
+          done.run();
+        } else {
+          ask.run();
+          loop.after(ROUND_MILLIS, this);
+        }
+      }
+    }.run();
+  }
+
+  private boolean heardAll(Set<String> peers) {
+    return peers.stream().allMatch(peer -> holdings.containsKey(peer) || !asked.containsKey(peer));
   }
 
   private void askEveryone() {
@@ -181,16 +225,6 @@ public final class Recovery implements Network.Receiver {
     if (frozenFor == epoch) {
       askEveryone();
       loop.after(ROUND_MILLIS, () -> keepFrozen(epoch));
-    }
-  }
-
-  private void awaitFrozen(Set<String> awaited, int left, Consumer<Survey> done) {
-    if (left > 0 && !holdings.keySet().containsAll(awaited)) {
-      loop.after(ROUND_MILLIS, () -> awaitFrozen(awaited, left - 1, done));
-    } else {
-      Survey survey = conclude();
-      considered = survey.sources().stream().map(Source::lastChange).collect(Collectors.toSet());
-      done.accept(survey);
     }
   }
 

@@ -111,6 +111,21 @@ class RevocationsTest {
     assertThat(seat.objectionTo("9")).isEqualTo(later ? Objection.NONE : Objection.REVOKED);
   }
 
+  @Test
+  void aNameThatARestoreForgotIsRevokedOnRequest() {
+    var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
+    seat.have(ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
+    var ann = AccessRequest.newBuilder().setRevoke(Revoke.newBuilder().setName("ann"));
+    assertThat(seat.ask(ADMIN, Request.newBuilder().setAccess(ann)).getRefusal().getMessage())
+        .contains("--unlisted");
+
+    ann.getRevokeBuilder().setEvenIfUnlisted(true);
+    seat.have(ADMIN, Request.newBuilder().setAccess(ann));
+
+    assertThat(seat.ask(LoneSeat.ANN, Request.newBuilder()).getRefusal().getMessage())
+        .contains("revoked");
+  }
+
   private static LogRecord joined(String peer) {
     var info = PeerInfo.newBuilder().setContact(Contact.newBuilder().setName(peer));
     return LogRecord.newBuilder().setStore(StoreRecord.newBuilder().setJoined(info)).build();

@@ -177,9 +177,10 @@ class BranchesTest {
     var office = new Office(1, 3);
     Pc restored = office.leader();
     List<Pc> others = office.followers();
-    others.forEach(Pc::cutPower);
-    office.client().put(500);
+    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.image()).toList();
+    office.client().change();
     restored.cutPower();
+    restore(others, backups);
     others.forEach(Pc::start);
     office.timeline.runFor(10_000);
     // No entry is committed, so the leader's beats come with no consent.
@@ -274,6 +275,22 @@ class BranchesTest {
     admin.survey();
     assertThat(admin.recover()).isTrue();
     assertThat(admin.change()).isEqualTo(2);
+  }
+
+  /** As on a network or an administrator's PC that is short of time. */
+  @Test
+  void aSurveyGoesOnWhileAnswersAreStillComingIn() {
+    var office = new Office(1, 3, 6);
+    office.client().change();
+    office.timeline.runFor(35_000);
+    Client admin = office.admin();
+    admin.change();
+    office.desktops().stream().skip(1).forEach(Pc::wipe);
+    for (int number = 0; number < 6; number++) {
+      office.laptops().get(number).freezeFor(2_000L * (number + 1));
+    }
+
+    assertThat(admin.survey().answers()).isEqualTo(7);
   }
 
   /** Two seats of three are restored from before a change, and lead while the third is off. */
