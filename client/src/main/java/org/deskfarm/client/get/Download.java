@@ -3,7 +3,6 @@ package org.deskfarm.client.get;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -12,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
@@ -80,26 +78,20 @@ public final class Download {
   /** Fetches ahead, and writes in order. */
   public void toStream(List<NamedFile> files, OutputStream stream)
       throws IOException, InterruptedException {
-    var out = new BufferedOutputStream(stream);
-    try (var crew = new Crew(BUDGET / 2)) {
-      var previous = new CountDownLatch(0);
+    try (var writer = new OrderedWriter(stream, BUDGET / 2)) {
       for (Batch batch : Batch.of(files)) {
-        CountDownLatch turn = previous;
-        var written = new CountDownLatch(1);
-        crew.start(
+        writer.add(
             batch.storedBytes(),
             () -> {
               SealedChunks chunks = batch.fetch(transfers);
-              turn.await();
-              for (Batch.Part part : batch.parts()) {
-                chunks.unseal(part, out);
-              }
-              out.flush();
-              written.countDown();
+              return out -> {
+                for (Batch.Part part : batch.parts()) {
+                  chunks.unseal(part, out);
+                }
+              };
             });
-        previous = written;
       }
-      crew.finish();
+      writer.finish();
     }
   }
 
