@@ -80,10 +80,15 @@ final class NightlyIT {
       pay(THIRD, 100);
       for (int copy = 1; copy <= 7; copy++) {
         Samples.text(folder.resolve("signed/" + FOURTH + "-signed-" + copy), "x");
+        Samples.text(folder.resolve("signed/2026-04-0" + copy + "/part-00000"), "x");
       }
       farm.ok("put", "signed", "/risk");
       assertThat(paidBy(THIRD, environment)).isEqualTo(131);
-      assertThat(farm.ok("ls", "/risk").out()).as("beside names like dates").hasLineCount(8);
+      assertThat(farm.ok("ls", "/risk").out())
+          .as("the seven latest, beside seven names like dates")
+          .hasLineCount(14)
+          .contains("/risk/2026-04-02")
+          .doesNotContain("/risk/2026-04-01");
 
       Files.delete(claims.resolve(FIRST));
       Files.createSymbolicLink(claims.resolve(FIRST), approved);
