@@ -74,6 +74,23 @@ final class AwkwardFilesIT extends OnOneFarm {
   }
 
   @Test
+  void aPartOfATableThatHasALogIsReadOnlyFileByFile() throws Throwable {
+    write("lake/table/_delta_log/0.json", "{}\n");
+    write("lake/table/year=2024/old.csv", "paid\n10\n");
+    write("lake/plain/other.csv", "paid\n20\n");
+    farm.ok("put", "lake", "/lake");
+
+    for (String part : List.of("/lake/table/year=2024", "/lake/table/y*", "/lake/*/*/*.csv")) {
+      assertThat(farm.refused("get", "--table", part, "part.csv")).contains("_delta_log");
+      assertThat(farm.refused("run", "risk", "--input", part, "--output", "/part.out"))
+          .contains("_delta_log");
+    }
+    farm.ok("get", "--table", "/lake/table/year=2024/old.csv", "outright.csv");
+    farm.ok("get", "--table", "/lake/*/other.csv", "beside.csv");
+    assertThat(farm.lines("/lake/table/year=2024")).containsExactly("paid", "10");
+  }
+
+  @Test
   void aFileThatATablesLogHasRemovedIsNotRead() throws Throwable {
     write("delta/_delta_log/00000000000000000000.json", "{\"add\":{\"path\":\"old.parquet\"}}\n");
     write(

@@ -35,7 +35,7 @@ public final class TableDownload {
       throws IOException, InterruptedException {
     int depth = Paths.names(opened.getBase()).size();
     List<NamedFile> files = new ArrayList<>();
-    List<String> hidden = new ArrayList<>();
+    List<String> hidden = new ArrayList<>(opened.getTableLogsList());
     for (NamedFile file : opened.getFilesList()) {
       List<Kind> kinds =
           Paths.names(file.getPath()).stream().skip(depth).map(InputNames::kindOf).toList();

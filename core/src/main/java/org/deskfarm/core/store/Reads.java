@@ -30,7 +30,9 @@ final class Reads {
         new TreeWalk(files, (_, _) -> true, emptyFolders::add)
             .withKeptStates(request.getKeptStates());
     for (String each : typed) {
-      var matches = names.selection().matches(each);
+      Selection selection = names.selection();
+      var matches = selection.matches(each);
+      selection.tableLogs().stream().limit(1).forEach(opened::addTableLogs);
       matches.forEach(walk::add);
       String base = Selection.base(each, matches.firstKey());
       opened.setBase(base).setFolder(names.get(base).isFolder());

@@ -36,6 +36,8 @@ public final class Selection {
   private final Inode root;
   private final NavigableSet<String> leftOut = new TreeSet<>();
 
+  private final NavigableSet<String> tableLogs = new TreeSet<>();
+
   Selection(Inode root) {
     this.root = root;
   }
@@ -46,6 +48,7 @@ public final class Selection {
     typed.forEach(each -> named.putAll(matches(each)));
     FileList files = TreeWalk.files(named, this::taken);
     leftOut.removeAll(named.keySet());
+    leftOut.addAll(tableLogs);
     String objection = InputNames.objectionToLeavingOut(leftOut);
     if (objection != null) {
       throw new Refused(INVALID, objection);
@@ -74,8 +77,12 @@ public final class Selection {
   NavigableMap<String, Inode> matches(String typed) {
     String path = Paths.tidy(typed);
     var found = new TreeMap<>(Map.of(Paths.ROOT, root));
+    var logsPassed = new ArrayList<String>();
     for (String part : Paths.names(path)) {
       var below = new TreeMap<String, Inode>();
+      if (InputNames.isInput(part)) {
+        found.forEach((at, folder) -> addLogs(at, folder, logsPassed));
+      }
       found.forEach(
           (at, folder) ->
               matching(part, folder.children(), name -> taken(at, name))
@@ -88,7 +95,35 @@ public final class Selection {
           NOT_FOUND,
           path + " does not exist" + hint + (leftOut.isEmpty() ? "" : "; " + whyLeftOut()));
     }
+    noteLogsAbove(path, found, logsPassed);
     return found;
+  }
+
+  /** The logs of the tables that lie above what has been matched, but for files named outright. */
+  NavigableSet<String> tableLogs() {
+    return tableLogs;
+  }
+
+  /** The top is everybody's, so it is never taken for a table. */
+  private static void addLogs(String path, Inode folder, List<String> logs) {
+    for (String log : InputNames.TABLE_LOGS) {
+      if (folder.children().containsKey(log) && !path.equals(Paths.ROOT)) {
+        logs.add(Paths.join(path, log));
+      }
+    }
+  }
+
+  private void noteLogsAbove(String typed, NavigableMap<String, Inode> found, List<String> logs) {
+    String first = found.firstKey();
+    boolean outright =
+        base(typed, first).equals(first) && !found.firstEntry().getValue().isFolder();
+    for (String log : outright ? List.<String>of() : logs) {
+      String table = Paths.parent(log) + "/";
+      String below = found.ceilingKey(table);
+      if (below != null && below.startsWith(table)) {
+        tableLogs.add(log);
+      }
+    }
   }
 
   /**

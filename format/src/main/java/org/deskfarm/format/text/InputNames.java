@@ -59,7 +59,7 @@ public final class InputNames {
       Pattern.compile("(?s).*\\.(?!\\d+\\.)[^.]+\\.[^.]+");
 
   /** Delta's and Hudi's. Such a table's folder also holds the rows that have been replaced. */
-  private static final List<String> TABLE_LOGS = List.of("/_delta_log/", "/.hoodie/");
+  public static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie");
 
   /** What a job does with a name. */
   public enum Kind {
@@ -95,13 +95,13 @@ public final class InputNames {
   /** Why the files beside these hidden paths can't simply be read, if there is a reason. */
   public static @Nullable String objectionToLeavingOut(Collection<String> hidden) {
     return hidden.stream()
-        .filter(path -> TABLE_LOGS.stream().anyMatch((path + "/")::contains))
+        .filter(path -> TABLE_LOGS.stream().anyMatch(log -> (path + "/").contains("/" + log + "/")))
         .findFirst()
         .map(
             log ->
                 log
                     + " says which of a table's files are current, and deskfarm can't follow it;"
-                    + " export the table, or name the files to read")
+                    + " export the table, or name each file to read, with no wildcard")
         .orElse(null);
   }
 
