@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -8,8 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
@@ -28,17 +31,32 @@ final class FrameTypes {
   private final Map<String, String> zones = new HashMap<>();
   private final Map<String, String> foreignTypes = new HashMap<>();
 
+  private final List<RangeIndex> indexes = new ArrayList<>();
+
   FrameTypes(Map<String, String> notes) {
     String arrow = notes.get("ARROW:schema");
     String pandas = notes.get("pandas");
     if (arrow != null) {
       readArrow(ByteBuffer.wrap(Base64.getDecoder().decode(arrow)).order(ByteOrder.LITTLE_ENDIAN));
-    } else if (pandas != null) {
-      JsonParser.parseString(pandas)
-          .getAsJsonObject()
-          .getAsJsonArray("columns")
-          .forEach(column -> readPandas(column.getAsJsonObject()));
     }
+    if (pandas != null && JsonParser.parseString(pandas) instanceof JsonObject frame) {
+      // Arrow's note is the truer, since pandas's outlives changes to the table.
+      if (arrow == null) {
+        frame.getAsJsonArray("columns").forEach(column -> readPandas(column.getAsJsonObject()));
+      }
+      if (frame.get("index_columns") instanceof JsonArray indexes) {
+        indexes.forEach(this::readIndex);
+      }
+    }
+  }
+
+  /** The named indexes that pandas has kept only in its note, since they are evenly spaced. */
+  List<RangeIndex> indexes() {
+    return indexes;
+  }
+
+  boolean hasZone(String column) {
+    return zones.containsKey(column);
   }
 
   /** The zone in which a column's instants were written down. */
@@ -85,8 +103,23 @@ final class FrameTypes {
         && more.get("timezone") instanceof JsonPrimitive zone) {
       zones.put(name.getAsString(), zone.getAsString());
     }
-    if (name.isJsonPrimitive() && String.valueOf(column.get("numpy_type")).startsWith("\"period")) {
+    String type = String.valueOf(column.get("numpy_type"));
+    if (name.isJsonPrimitive() && type.startsWith("\"period")) {
       foreignTypes.put(name.getAsString(), "period");
+    } else if (name.isJsonPrimitive() && type.startsWith("\"timedelta")) {
+      foreignTypes.put(name.getAsString(), "duration");
+    }
+  }
+
+  private void readIndex(JsonElement entry) {
+    if (entry instanceof JsonObject index
+        && index.get("name") instanceof JsonPrimitive name
+        && index.get("start") instanceof JsonPrimitive start
+        && index.get("stop") instanceof JsonPrimitive stop
+        && index.get("step") instanceof JsonPrimitive step) {
+      indexes.add(
+          new RangeIndex(
+              name.getAsString(), start.getAsLong(), stop.getAsLong(), step.getAsLong()));
     }
   }
 }

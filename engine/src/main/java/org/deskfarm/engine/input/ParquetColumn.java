@@ -28,21 +28,22 @@ import org.deskfarm.api.Text;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a split's row groups, a batch at a time, and the spelling of its values. */
-final class ParquetColumn {
+final class ParquetColumn implements ParquetValues {
   private static final long NANOS_PER_DAY = 86_400_000_000_000L;
   private static final int JULIAN_DAY_OF_1970 = 2_440_588;
 
   /** Beyond this many zeros, a number is written with an exponent. */
   private static final int MOST_ZEROS = 30;
 
-  /** Whether {@link #number} is the value times ten to the {@link #scale}. */
-  final boolean isExact;
+  /** The day and the time of day of the least number of nanoseconds. */
+  private static final long LEAST_DAY = Math.floorDiv(Long.MIN_VALUE, NANOS_PER_DAY);
 
-  final int scale;
+  private static final long LEAST_NANOS = Math.floorMod(Long.MIN_VALUE, NANOS_PER_DAY);
 
-  /** Whether {@link #number} is a day since 1970. */
-  final boolean isDate;
-
+  private final boolean isExact;
+  private final int scale;
+  private final boolean isDate;
+  private final boolean isTimestamp;
   private final ParquetFile file;
   private final ColumnSchema schema;
   private final List<RowGroup> groups;
@@ -83,6 +84,7 @@ final class ParquetColumn {
     scale = logical instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
     isString = logical instanceof LogicalType.StringType;
     isDate = logical instanceof LogicalType.DateType;
+    isTimestamp = logical instanceof LogicalType.TimestampType;
     isExact =
         (type == PhysicalType.INT32 || (type == PhysicalType.INT64 && !unsigned))
             && (logical == null
@@ -92,8 +94,8 @@ final class ParquetColumn {
     reader = file.open(schema, groups);
   }
 
-  /** Returns where a row is in the batch. A batch that has been passed can't be had again. */
-  int seek(long row) {
+  @Override
+  public int seek(long row) {
     while (row >= end) {
       if (end > 0) {
         used.add(reader, type);
@@ -110,10 +112,11 @@ final class ParquetColumn {
   }
 
   /**
-   * Ends the reading, and tells whether a second decoding gives the values that were used. The
-   * library's pages and dictionaries have no checksum, and lie in memory for long.
+   * Decodes them a second time. The library's pages and dictionaries have no checksum, and lie in
+   * memory for long.
    */
-  boolean wasIntact() {
+  @Override
+  public boolean wasIntact() {
     if (end == 0) {
       return true;
     }
@@ -128,28 +131,43 @@ final class ParquetColumn {
     return fresh.value() == used.value();
   }
 
-  boolean isText() {
+  @Override
+  public boolean isText() {
     return spelling == null;
   }
 
-  boolean isDouble() {
-    return type == PhysicalType.DOUBLE;
+  @Override
+  public boolean isDate() {
+    return isDate;
   }
 
-  boolean isNull(int at) {
-    return validity.isNull(at);
+  @Override
+  public boolean isScaledBy(int decimals) {
+    return isExact && scale == decimals;
   }
 
-  long number(int at) {
+  /** Where a column may have no nulls, fastparquet writes a missing time as the least number. */
+  @Override
+  public boolean isNull(int at) {
+    return validity.isNull(at)
+        || (isTimestamp && number(at) == Long.MIN_VALUE)
+        || (type == PhysicalType.INT96
+            && dayOfInt96(at) == LEAST_DAY
+            && littleEndian(at).getLong() == LEAST_NANOS);
+  }
+
+  @Override
+  public long number(int at) {
     return type == PhysicalType.INT64 ? longs[at] : unsigned ? ints[at] & 0xffffffffL : ints[at];
   }
 
-  double real(int at) {
-    return doubles[at];
+  @Override
+  public double real(int at) {
+    return type == PhysicalType.DOUBLE && !isNull(at) ? doubles[at] : Double.NaN;
   }
 
-  /** Empty for a null. */
-  Text text(int at) {
+  @Override
+  public Text text(int at) {
     if (isNull(at)) {
       return text.wrap(bytes, 0, 0);
     } else if (spelling == null) {
@@ -226,14 +244,16 @@ final class ParquetColumn {
       case FLOAT -> at -> plain(reader.getFloats()[at]);
       case DOUBLE -> at -> plain(doubles[at], Double.toString(doubles[at]));
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> null;
-      case INT96 ->
-          // Spark's timestamps: nanoseconds of the day, and then the Julian day.
-          at -> {
-            ByteBuffer value = littleEndian(at);
-            long nanos = value.getLong();
-            return timestamp(value.getInt() - JULIAN_DAY_OF_1970, nanos);
-          };
+      case INT96 -> {
+        ZoneId zone = file.hasZone(schema) ? file.zone(schema) : null;
+        yield at -> timestamp(dayOfInt96(at), littleEndian(at).getLong(), zone);
+      }
     };
+  }
+
+  /** Spark's timestamps have the nanoseconds of the day, and then the Julian day. */
+  private long dayOfInt96(int at) {
+    return (long) littleEndian(at).getInt(offsets[at] + Long.BYTES) - JULIAN_DAY_OF_1970;
   }
 
   /** DuckDB writes its infinite dates and timestamps as the largest number, and its negative. */
@@ -270,11 +290,14 @@ final class ParquetColumn {
     return Math.abs(value.scale()) > MOST_ZEROS ? number : value.toPlainString();
   }
 
-  /** As the clocks of its zone showed it, so that it has the date that its writer saw. */
   private static String timestamp(long ticks, LogicalType.TimeUnit unit, @Nullable ZoneId zone) {
     long perDay = NANOS_PER_DAY / nanosIn(unit);
-    long day = Math.floorDiv(ticks, perDay);
-    long nanos = Math.floorMod(ticks, perDay) * nanosIn(unit);
+    return timestamp(
+        Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay) * nanosIn(unit), zone);
+  }
+
+  /** As the clocks of its zone showed it, so that it has the date that its writer saw. */
+  private static String timestamp(long day, long nanos, @Nullable ZoneId zone) {
     if (zone == null) {
       return timestamp(day, nanos);
     }

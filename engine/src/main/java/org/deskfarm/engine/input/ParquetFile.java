@@ -70,6 +70,14 @@ final class ParquetFile implements Closeable {
     return fields().stream().map(SchemaNode::name).toList();
   }
 
+  /** The columns that come after the {@link #names}, and lie in no row group. */
+  List<RangeIndex> indexes() {
+    long rows = reader.getFileMetaData().numRows();
+    return frameTypes.indexes().stream()
+        .filter(index -> index.fits(rows) && !names().contains(index.name()))
+        .toList();
+  }
+
   static long start(RowGroup group) {
     return group.columns().getFirst().chunkStartOffset();
   }
@@ -128,6 +136,10 @@ final class ParquetFile implements Closeable {
         .filter(group -> group.numRows() > 0)
         .filter(group -> middle(group) >= from && middle(group) < to)
         .toList();
+  }
+
+  boolean hasZone(ColumnSchema column) {
+    return frameTypes.hasZone(column.name());
   }
 
   /** The zone of a column of instants. */

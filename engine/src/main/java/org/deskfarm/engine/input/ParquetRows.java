@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Row;
@@ -30,8 +31,10 @@ final class ParquetRows implements RowInput {
   private final List<RowGroup> groups;
   private final Runnable accented;
   private final List<String> names;
+  private final int storedColumns;
+  private final List<RangeIndex> indexes;
   private final Places places;
-  private final @Nullable ParquetColumn[] columns;
+  private final @Nullable ParquetValues[] columns;
 
   /** The reading options are for numbers and dates that were saved as text, and no others. */
   private final Numbers textNumbers;
@@ -47,9 +50,11 @@ final class ParquetRows implements RowInput {
   ParquetRows(Source source, Source.Parquet part, Readers readers) {
     path = source.path();
     file = new ParquetFile(path, part.bytes());
-    names = file.names();
+    indexes = file.indexes();
+    storedColumns = file.names().size();
+    names = Stream.concat(file.names().stream(), indexes.stream().map(RangeIndex::name)).toList();
     places = new Places(new Header(names, true, names.size(), false, false, 0, 0, List.of()));
-    columns = new ParquetColumn[names.size()];
+    columns = new ParquetValues[names.size()];
     TextOptions options = readers.optionsOf(source);
     textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');
     textDates = readers.dates(options);
@@ -61,7 +66,7 @@ final class ParquetRows implements RowInput {
     rows = groups.stream().mapToLong(RowGroup::numRows).sum();
     storedBytes = groups.stream().mapToLong(ParquetFile::length).sum();
     try {
-      if (!skipPrefixes.isEmpty() && !names.isEmpty()) {
+      if (!skipPrefixes.isEmpty() && storedColumns > 0) {
         refuseRowsThatStartWith(skipPrefixes);
       }
     } catch (RuntimeException e) {
@@ -118,7 +123,7 @@ final class ParquetRows implements RowInput {
   @Override
   public void requireColumns(List<Column> needed) {
     try {
-      needed.forEach(column -> file.column(places.of(column)));
+      needed.stream().map(places::of).filter(place -> place < storedColumns).forEach(file::column);
     } catch (BadRecordException e) {
       throw file.refusal(String.valueOf(e.getMessage()));
     }
@@ -126,7 +131,7 @@ final class ParquetRows implements RowInput {
 
   @Override
   public Text plainField(int place) {
-    ParquetColumn values = at(place);
+    ParquetValues values = at(place);
     return values.text(values.seek(row));
   }
 
@@ -137,7 +142,7 @@ final class ParquetRows implements RowInput {
 
   @Override
   public boolean isEmpty(Column column) {
-    ParquetColumn values = of(column);
+    ParquetValues values = of(column);
     return values.isText() ? peekText(column).isEmpty() : values.isNull(values.seek(row));
   }
 
@@ -157,11 +162,9 @@ final class ParquetRows implements RowInput {
 
   @Override
   public double getDouble(Column column) {
-    ParquetColumn values = of(column);
-    int at = values.seek(row);
-    return values.isDouble() && !values.isNull(at) && Double.isFinite(values.real(at))
-        ? values.real(at)
-        : numbers(column).toDouble(column, peekText(column));
+    ParquetValues values = of(column);
+    double real = values.real(values.seek(row));
+    return Double.isFinite(real) ? real : numbers(column).toDouble(column, peekText(column));
   }
 
   @Override
@@ -171,9 +174,9 @@ final class ParquetRows implements RowInput {
 
   @Override
   public int getEpochDay(Column column) {
-    ParquetColumn values = of(column);
+    ParquetValues values = of(column);
     int at = values.seek(row);
-    long day = values.isDate && !values.isNull(at) ? values.number(at) : Long.MIN_VALUE;
+    long day = values.isDate() && !values.isNull(at) ? values.number(at) : Long.MIN_VALUE;
     return day >= FIRST_DAY && day <= LAST_DAY
         ? (int) day
         : Dates.epochDay((values.isText() ? textDates : typedDates).parse(column, values.text(at)));
@@ -198,7 +201,7 @@ final class ParquetRows implements RowInput {
   private void requireIntact() {
     file.forget();
     for (int place = 0; place < columns.length; place++) {
-      ParquetColumn values = columns[place];
+      ParquetValues values = columns[place];
       columns[place] = null;
       if (values != null && !values.wasIntact()) {
         throw TaskException.rowsChanged(path);
@@ -221,25 +224,26 @@ final class ParquetRows implements RowInput {
 
   /** The stored number, if it has just so many decimals. Otherwise {@link Digits#NOT_PLAIN}. */
   private long exact(Column column, int decimals) {
-    ParquetColumn values = of(column);
+    ParquetValues values = of(column);
     int at = values.seek(row);
-    return values.isExact && values.scale == decimals && !values.isNull(at)
-        ? values.number(at)
-        : Digits.NOT_PLAIN;
+    return values.isScaledBy(decimals) && !values.isNull(at) ? values.number(at) : Digits.NOT_PLAIN;
   }
 
   private Numbers numbers(Column column) {
     return of(column).isText() ? textNumbers : typedNumbers;
   }
 
-  private ParquetColumn of(Column column) {
+  private ParquetValues of(Column column) {
     return at(places.of(column));
   }
 
-  private ParquetColumn at(int place) {
-    ParquetColumn values = columns[place];
+  private ParquetValues at(int place) {
+    ParquetValues values = columns[place];
     if (values == null) {
-      values = new ParquetColumn(file, file.column(place), groups, accented);
+      values =
+          place < storedColumns
+              ? new ParquetColumn(file, file.column(place), groups, accented)
+              : indexes.get(place - storedColumns).after(rowsBefore);
       columns[place] = values;
     }
     return values;
