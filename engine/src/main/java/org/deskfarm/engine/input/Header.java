@@ -58,16 +58,21 @@ record Header(
         new Header(names, declared, names.size(), padded, false, first.line(), bodyLine, List.of());
     var filter = new RowFilter(alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
+    var rowNames = new RowNames();
     try {
       while (splitter.next()) {
         if (filter.isData()) {
+          rowNames.add(splitter);
           sample.add(values(splitter));
         }
       }
     } catch (BadRecordException e) {
       // The reader that owns the row reports it.
     }
-    int width = width(names, sample);
+    int width =
+        declared || !rowNames.areLikely()
+            ? width(names, sample)
+            : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));
     return new Header(
         names, declared, width, padded, filter.isRuled(), first.line(), bodyLine, sample);

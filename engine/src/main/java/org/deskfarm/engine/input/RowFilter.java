@@ -34,6 +34,9 @@ final class RowFilter {
       Pattern.compile(
           "(?=[TGS])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe)?|totaal) ?:?");
 
+  /** What pandas calls a total. It is a common value too, so only its figures give it away. */
+  private static final Text MARGIN = Text.of("All");
+
   /** An accountant's zero, a currency sign, or a spreadsheet's error. */
   private static final Pattern NO_FIGURE = Pattern.compile("[\\p{Sc}\\p{Pd}\\h]+|#[A-Z/0]+[!?]?");
 
@@ -71,7 +74,7 @@ final class RowFilter {
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
-    "-TGS".chars().forEach(initial -> doubtful[initial] = true);
+    "-TGSA".chars().forEach(initial -> doubtful[initial] = true);
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
   }
 
@@ -111,6 +114,7 @@ final class RowFilter {
         int at =
             firstFilled(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value));
         if (mayBeLabel(value, at)
+            || isMargin(value)
             || (at + 1 < value.length()
                 && value.byteAt(at) == '-'
                 && value.byteAt(at + 1) == '-')) {
@@ -265,8 +269,13 @@ final class RowFilter {
     }
     if (field > 0
         && mayHaveBareTotals
-        && usual.isBareTotal(Header.values(splitter), options.getDecimalMark())) {
+        && usual.isTotal(Header.values(splitter), options.getDecimalMark())) {
       throw total(splitter.window.end);
+    } else if (field == 0
+        && isMargin(value)
+        && !Allowance.TOTALS.isIn(options)
+        && usual.isTotal(Header.values(splitter), options.getDecimalMark())) {
+      throw total(splitter.start(1));
     } else if (!mayBeLabel(value, at)) {
       return false;
     } else if (Delimiters.namedBy(written()) != null) {
@@ -329,6 +338,10 @@ final class RowFilter {
       at++;
     }
     return at;
+  }
+
+  private static boolean isMargin(Text text) {
+    return text.equals(MARGIN);
   }
 
   private static boolean mayBeLabel(Text text, int from) {

@@ -45,7 +45,7 @@ final class UsualValues {
                         && holdsFigures(beneath, c));
   }
 
-  /** False if no row can be {@link #isBareTotal such a total}. */
+  /** False if no row can be a {@link #isTotal total} with no first value. */
   boolean mayHaveBareTotals() {
     return width > 1
         && rows.size() >= LEAST_ROWS
@@ -53,12 +53,14 @@ final class UsualValues {
   }
 
   /**
-   * Figures alone, with no first value though the other rows have one, and a figure as large as
-   * theirs together.
+   * Figures alone, after a first value that no other row has, and a figure as large as theirs
+   * together.
    */
-  boolean isBareTotal(List<String> values, String decimalMark) {
+  boolean isTotal(List<String> values, String decimalMark) {
     if (values.size() < width
-        || !values.stream().allMatch(value -> value.isEmpty() || HeaderCheck.isFigure(value))) {
+        || !values.stream()
+            .skip(1)
+            .allMatch(value -> value.isEmpty() || HeaderCheck.isFigure(value))) {
       return false;
     }
     List<List<String>> others = rows.stream().filter(row -> !row.equals(values)).toList();
@@ -73,7 +75,7 @@ final class UsualValues {
       if (terms >= LEAST_ROWS
           && sum != 0
           && amount(values.get(column), decimalMark) / sum >= ROUNDED_DOWN) {
-        return others.stream().noneMatch(row -> row.getFirst().isEmpty());
+        return others.stream().noneMatch(row -> row.getFirst().equals(values.getFirst()));
       }
     }
     return false;

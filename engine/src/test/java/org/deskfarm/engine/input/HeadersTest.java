@@ -84,6 +84,34 @@ class HeadersTest {
         .hasMessageContaining("--columns");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"1\",10,\n\"2\",20,\n",
+        "\"17\",10,\n\"4\",20,\n",
+        "\"1\",\"10\",\n\"2\",\"20\",\n"
+      })
+  void rowNamesOfRAreNotTakenForTheFirstColumn(String rows) throws IOException {
+    String text = "\"paid\",\"closed\"\n" + rows;
+    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", text)))
+        .hasMessageContaining("as R's does");
+
+    var named =
+        TextOptions.newBuilder().setSkipRows(1).addAllColumns(List.of("n", "paid", "closed"));
+    assertThat(plainRows(named.build(), fetched("/a.csv", text)))
+        .hasSize(2)
+        .last()
+        .asString()
+        .endsWith("|20|");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1,10,\n2,20,\n", "\"P1\",10,\n\"P2\",20,\n", "\"71\",\"10\",\n\"72\",\"20\",\n"})
+  void otherRowsMayEndWithADelimiter(String rows) throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/a.csv", "\"id\",\"paid\"\n" + rows))).hasSize(2);
+  }
+
   @Test
   void aJobsOutputOfWordsAloneNeedsItsColumns() {
     assertThatThrownBy(

@@ -10,6 +10,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +58,16 @@ class PackedFilesTest {
     byte[] packed = codec.equals("zip") ? zip("a.csv") : pack(codec);
     assertThatThrownBy(() -> read(Arrays.copyOf(packed, packed.length / 2)))
         .hasMessageMatching(".* file is (cut short|damaged).*");
+  }
+
+  @Test
+  void zstdMayStartWithASkippableFrame() throws IOException {
+    byte[] frame = pack("zstd");
+    var file = ByteBuffer.allocate(2 * (12 + frame.length)).order(ByteOrder.LITTLE_ENDIAN);
+    while (file.hasRemaining()) {
+      file.putInt(0x184D2A50).putInt(Integer.BYTES).putInt(frame.length).put(frame);
+    }
+    assertThat(read(file.array())).hasSize(1000);
   }
 
   @Test

@@ -48,6 +48,8 @@ class SameRowsTest {
         "Total,550,EUR|total of other rows",
         "Total,550,roof and gutters of the hall|total of other rows",
         ",Total,550|total of other rows",
+        "All,15000000000,|total of other rows",
+        "All,550,|data",
         ",15000000000,|total of other rows",
         "\"\",\"15,000,000,000.00\",\"\"|total of other rows",
         ",550,|data",
@@ -215,6 +217,13 @@ class SameRowsTest {
 
   @Test
   void theOptionThatARefusalNamesSettlesIt() throws IOException {
+    assertSettled(
+        "a,b\nx,1\nz,2\nAll,3\n",
+        options(),
+        "--skip-prefix 'All,'",
+        options().addSkipPrefixes("All,"),
+        "x|1",
+        "z|2");
     assertSettled(
         "a,b\nx,1\nTotal,2\n",
         options(),

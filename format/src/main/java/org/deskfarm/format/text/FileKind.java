@@ -15,7 +15,8 @@ public enum FileKind {
   XLS("an Excel workbook (xls)", "\\xd0\\xcf\\x11\\xe0"),
   BZIP2("compressed with bzip2", "BZh[1-9](1AY&SY|\\x17rE8P)"),
   XZ("compressed with xz", "\\xfd7zXZ\\x00"),
-  ZSTANDARD("compressed with zstd", "\\x28\\xb5\\x2f\\xfd"),
+  /** pzstd puts a skippable frame, with a length, before each of the others. */
+  ZSTANDARD("compressed with zstd", "(P\\*M\\x18\\x04\\x00{3}.{4})?\\x28\\xb5\\x2f\\xfd"),
   LZ4("compressed with lz4", "\\x04\\x22\\x4d\\x18"),
   LZMA("compressed with lzma", "\\x5d\\x00\\x00.{2}(\\xff{8}|.{5}\\x00{3})\\x00"),
   LZIP("compressed with lzip", "LZIP\\x01"),
