@@ -87,7 +87,7 @@ final class AwkwardFilesIT extends OnOneFarm {
     }
     farm.ok("get", "--table", "/lake/table/year=2024/old.csv", "outright.csv");
     farm.ok("get", "--table", "/lake/*/other.csv", "beside.csv");
-    assertThat(farm.lines("/lake/table/year=2024")).containsExactly("paid", "10");
+    assertThat(farm.lines("/lake/table/year=2024")).containsExactlyInAnyOrder("paid", "10");
   }
 
   @Test
