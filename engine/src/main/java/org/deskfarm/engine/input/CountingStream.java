@@ -7,6 +7,7 @@ import java.io.InputStream;
 final class CountingStream extends BulkInputStream {
   private final InputStream bytes;
   private long count;
+  private boolean ended;
 
   CountingStream(InputStream bytes) {
     this.bytes = bytes;
@@ -16,12 +17,18 @@ final class CountingStream extends BulkInputStream {
   public int read(byte[] into, int offset, int length) throws IOException {
     int read = bytes.read(into, offset, length);
     count += Math.max(read, 0);
+    ended |= read < 0;
     return read;
   }
 
   /** Counts bytes that went round this stream. */
   void add(int length) {
     count += length;
+  }
+
+  /** Whether a read has asked for more than there was. */
+  boolean hasEnded() {
+    return ended;
   }
 
   long count() {

@@ -55,7 +55,10 @@ public final class Unpacker extends BulkInputStream {
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     try {
-      return length == 0 ? 0 : plain.read(into, offset, length);
+      int count = length == 0 ? 0 : plain.read(into, offset, length);
+      // lz4's library gives an end for a block with no bytes, and notices the cut only when asked
+      // again.
+      return count < 0 ? plain.read(into, offset, length) : count;
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);
     } catch (IOException e) {

@@ -19,13 +19,15 @@ final class ZippedFile extends BulkInputStream {
   private static final Set<String> DOCUMENT_PARTS =
       Set.of("[Content_Types].xml", "_rels", "docProps", "xl", "mimetype");
 
+  private final CountingStream packed;
   private final Archive archive;
   private final ZipEntry entry;
   private final CRC32 checksum = new CRC32();
   private boolean ended;
 
   ZippedFile(InputStream packed) throws IOException {
-    archive = new Archive(packed);
+    this.packed = new CountingStream(packed);
+    archive = new Archive(this.packed);
     ZipEntry first = nextFile();
     if (first == null) {
       throw new BadRecordException("the zip archive holds no file");
@@ -75,6 +77,10 @@ final class ZippedFile extends BulkInputStream {
           && Arrays.stream(names).noneMatch(n -> InputNames.kindOf(n) == InputNames.Kind.LITTER)) {
         return next;
       }
+    }
+    // The library takes a cut where a header should be for the archive's end.
+    if (packed.hasEnded()) {
+      throw new EOFException();
     }
     return null;
   }

@@ -2,13 +2,16 @@ package org.deskfarm.engine.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.input.Records.DEFAULTS;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,6 +27,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorOutputStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.RecordKind;
 import org.junit.jupiter.api.Test;
@@ -58,6 +63,46 @@ class PackedFilesTest {
     byte[] packed = codec.equals("zip") ? zip("a.csv") : pack(codec);
     assertThatThrownBy(() -> read(Arrays.copyOf(packed, packed.length / 2)))
         .hasMessageMatching(".* file is (cut short|damaged).*");
+  }
+
+  /** Random bytes are stored as they are, by other code than text's. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"gz", "deflate", "bzip2", "xz", "zstd", "lz4-framed", "hadoop", "snappy-framed"})
+  void aCutAnywhereInAStreamIsNoticed(String codec) throws IOException {
+    byte[] noise = new byte[200];
+    new Random(1).nextBytes(noise);
+    for (byte[] plain : List.of(noise, TEXT.substring(0, 400).getBytes(UTF_8))) {
+      byte[] packed = pack(codec, plain);
+      FileKind kind = FileKind.of(packed, packed.length);
+      byte[] twice = ByteBuffer.allocate(2 * packed.length).put(packed).put(packed).array();
+      // Snappy's frames have no end mark, so a stream's first ten bytes are a whole empty one.
+      assertThat(cutsThatPass(kind, twice))
+          .isEqualTo(
+              kind == FileKind.SNAPPY
+                  ? List.of(10, packed.length, packed.length + 10)
+                  : List.of(packed.length));
+    }
+  }
+
+  @Test
+  void aZipThatIsCutAnywhereIsRefused() throws IOException {
+    assertThat(cutsThatPass(FileKind.ZIP, zip("a.csv"))).isEmpty();
+    assertThat(cutsThatPass(FileKind.ZIP, zip("a.csv", "b.csv"))).isEmpty();
+  }
+
+  private static List<Integer> cutsThatPass(FileKind kind, byte[] packed) throws IOException {
+    List<Integer> passed = new ArrayList<>();
+    for (int length = 1; length < packed.length; length++) {
+      try (InputStream plain =
+          requireNonNull(Unpacker.open(kind, new ByteArrayInputStream(packed, 0, length)))) {
+        plain.transferTo(OutputStream.nullOutputStream());
+        passed.add(length);
+      } catch (BadRecordException refused) {
+        // As it should be.
+      }
+    }
+    return passed;
   }
 
   @Test
@@ -134,7 +179,10 @@ class PackedFilesTest {
   }
 
   private static byte[] pack(String codec) throws IOException {
-    byte[] plain = TEXT.getBytes(UTF_8);
+    return pack(codec, TEXT.getBytes(UTF_8));
+  }
+
+  private static byte[] pack(String codec, byte[] plain) throws IOException {
     var packed = new ByteArrayOutputStream();
     try (OutputStream out =
         codec.equals("hadoop")

@@ -47,7 +47,7 @@ public final class InputNames {
 
   /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
-      Set.of(".lnk", ".xlk", ".wbk", ".crdownload", ".opdownload");
+      Set.of(".lnk", ".xlk", ".wbk", ".crdownload", ".opdownload", ".filepart", "._copying_");
 
   /**
    * Browsers add these to a file's own ending. After a bare number, as Dask has them, they are
@@ -72,7 +72,10 @@ public final class InputNames {
 
   private InputNames() {}
 
-  /** Names that start with a dot or an underscore are hidden, as in Hadoop. */
+  /**
+   * Names that start with a dot or an underscore are hidden, as in Hadoop, and so are editors'
+   * backups.
+   */
   public static Kind kindOf(String name) {
     String lower = name.toLowerCase(Locale.ROOT);
     String extension = lower.substring(Math.max(0, lower.lastIndexOf('.')));
@@ -87,6 +90,7 @@ public final class InputNames {
     boolean hidden =
         name.startsWith("_")
             || name.startsWith(".")
+            || name.endsWith("~")
             || (UNFINISHED_EXTENSIONS.contains(extension)
                 && TWO_EXTENSIONS.matcher(name).matches());
     return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
