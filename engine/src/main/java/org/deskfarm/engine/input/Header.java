@@ -46,8 +46,10 @@ record Header(
     List<String> names = List.copyOf(options.getColumnsList());
     boolean declared = !names.isEmpty();
     boolean padded = false;
+    boolean quoted = false;
     if (!declared && splitter.next()) {
       names = values(splitter);
+      quoted = splitter.quotes(0) > 0;
       padded = splitter.fields() > 1;
       for (int field = 1; field < splitter.fields(); field++) {
         padded &= window.bytes[splitter.start(field)] == ' ';
@@ -70,7 +72,7 @@ record Header(
       // The reader that owns the row reports it.
     }
     int width =
-        declared || !rowNames.areLikely()
+        !quoted || !rowNames.areLikely()
             ? width(names, sample)
             : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));

@@ -53,6 +53,7 @@ final class RowFilter {
   private final boolean namesHaveFigures;
   private final UsualValues usual;
   private final boolean mayHaveBareTotals;
+  private final List<String> margin;
   private final List<byte[]> prefixes;
   private final Text value = new Text();
 
@@ -70,11 +71,16 @@ final class RowFilter {
     namesHaveFigures = headers.haveFigures();
     usual = new UsualValues(header);
     mayHaveBareTotals = !Allowance.TOTALS.isIn(options) && usual.mayHaveBareTotals();
+    margin =
+        Allowance.TOTALS.isIn(options)
+            ? List.of()
+            : usual.margin(MARGIN.toString(), options.getDecimalMark());
     prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
-    "-TGSA".chars().forEach(initial -> doubtful[initial] = true);
+    "-TGS".chars().forEach(initial -> doubtful[initial] = true);
+    doubtful[MARGIN.byteAt(0)] |= !margin.isEmpty();
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
   }
 
@@ -269,13 +275,10 @@ final class RowFilter {
     }
     if (field > 0
         && mayHaveBareTotals
-        && usual.isTotal(Header.values(splitter), options.getDecimalMark())) {
+        && usual.isBareTotal(Header.values(splitter), options.getDecimalMark())) {
       throw total(splitter.window.end);
-    } else if (field == 0
-        && isMargin(value)
-        && !Allowance.TOTALS.isIn(options)
-        && usual.isTotal(Header.values(splitter), options.getDecimalMark())) {
-      throw total(splitter.start(1));
+    } else if (field == 0 && isMargin(value) && Header.values(splitter).equals(margin)) {
+      throw total(splitter.window.end);
     } else if (!mayBeLabel(value, at)) {
       return false;
     } else if (Delimiters.namedBy(written()) != null) {
@@ -340,8 +343,8 @@ final class RowFilter {
     return at;
   }
 
-  private static boolean isMargin(Text text) {
-    return text.equals(MARGIN);
+  private boolean isMargin(Text text) {
+    return !margin.isEmpty() && text.equals(MARGIN);
   }
 
   private static boolean mayBeLabel(Text text, int from) {

@@ -45,7 +45,7 @@ final class UsualValues {
                         && holdsFigures(beneath, c));
   }
 
-  /** False if no row can be a {@link #isTotal total} with no first value. */
+  /** False if no row can be {@link #isBareTotal such a total}. */
   boolean mayHaveBareTotals() {
     return width > 1
         && rows.size() >= LEAST_ROWS
@@ -53,14 +53,12 @@ final class UsualValues {
   }
 
   /**
-   * Figures alone, after a first value that no other row has, and a figure as large as theirs
-   * together.
+   * Figures alone, with no first value though the other rows have one, and a figure as large as
+   * theirs together.
    */
-  boolean isTotal(List<String> values, String decimalMark) {
+  boolean isBareTotal(List<String> values, String decimalMark) {
     if (values.size() < width
-        || !values.stream()
-            .skip(1)
-            .allMatch(value -> value.isEmpty() || HeaderCheck.isFigure(value))) {
+        || !values.stream().allMatch(value -> value.isEmpty() || HeaderCheck.isFigure(value))) {
       return false;
     }
     List<List<String>> others = rows.stream().filter(row -> !row.equals(values)).toList();
@@ -75,10 +73,34 @@ final class UsualValues {
       if (terms >= LEAST_ROWS
           && sum != 0
           && amount(values.get(column), decimalMark) / sum >= ROUNDED_DOWN) {
-        return others.stream().noneMatch(row -> row.getFirst().equals(values.getFirst()));
+        return others.stream().noneMatch(row -> row.getFirst().isEmpty());
       }
     }
     return false;
+  }
+
+  /**
+   * The last of the first rows, if it alone has this label, and a figure that is the others' sum.
+   * Otherwise nothing.
+   */
+  List<String> margin(String label, String decimalMark) {
+    if (rows.size() <= LEAST_ROWS || width == 0 || !rows.getLast().getFirst().equals(label)) {
+      return List.of();
+    }
+    List<List<String>> others = rows.subList(0, rows.size() - 1);
+    for (int column = 1; column < width; column++) {
+      double sum = 0;
+      for (List<String> row : others) {
+        sum += amount(row.get(column), decimalMark);
+      }
+      double ratio = amount(rows.getLast().get(column), decimalMark) / sum;
+      if (ratio >= ROUNDED_DOWN && 1 / ratio >= ROUNDED_DOWN) {
+        return others.stream().anyMatch(row -> row.getFirst().equals(label))
+            ? List.of()
+            : rows.getLast();
+      }
+    }
+    return List.of();
   }
 
   private static double amount(String written, String decimalMark) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.engine.process.Seccomp.Call;
 import org.deskfarm.engine.process.Seccomp.Match;
 
@@ -45,9 +46,25 @@ final class DivertedSharedMemory {
     SystemCalls table = SystemCalls.ofThisProcessor().orElse(null);
     if (table != null && isClosed()) {
       var diverted = new DivertedSharedMemory(table, Files.createDirectories(folder));
-      if (!Seccomp.intercept(table, diverted.matches(), diverted::carryOut)) {
-        throw new IOException("the system refused a seccomp filter");
-      }
+      Seccomp.intercept(table, diverted.matches(), diverted::carryOut);
+    }
+  }
+
+  /**
+   * Only tells of an open in a closed /dev/shm. A signal can fail a call that waits for an answer,
+   * and while interpreters repeat an open, they don't repeat an unlink.
+   */
+  static void watchIfClosed(Runnable wanted) throws IOException {
+    SystemCalls table = SystemCalls.ofThisProcessor().orElse(null);
+    if (table != null && isClosed()) {
+      Seccomp.intercept(
+          table,
+          opens(table),
+          call -> {
+            if (entry(call, call.number() == table.openAt() ? 1 : 0).matches()) {
+              wanted.run();
+            }
+          });
     }
   }
 
@@ -62,15 +79,20 @@ final class DivertedSharedMemory {
   }
 
   /** A filter can't read paths. By their flags it at least lets most opens pass at full speed. */
-  private List<Match> matches() {
+  private static List<Match> opens(SystemCalls table) {
     int flags = O_RDWR | table.noFollowFlag();
-    return List.of(
-        new Match(table.open(), 1, flags),
-        new Match(table.openAt(), 2, flags),
-        new Match(table.link(), 0, 0),
-        new Match(table.linkAt(), 0, 0),
-        new Match(table.unlink(), 0, 0),
-        new Match(table.unlinkAt(), 0, 0));
+    return List.of(new Match(table.open(), 1, flags), new Match(table.openAt(), 2, flags));
+  }
+
+  private List<Match> matches() {
+    Stream<Match> others =
+        Stream.of(table.link(), table.linkAt(), table.unlink(), table.unlinkAt())
+            .map(number -> new Match(number, 0, 0));
+    return Stream.concat(opens(table).stream(), others).toList();
+  }
+
+  private static Matcher entry(Call call, int argument) {
+    return ENTRY.matcher(call.text(argument, LONGEST_PATH));
   }
 
   private void carryOut(Call call) {
@@ -106,7 +128,7 @@ final class DivertedSharedMemory {
 
   /** The address of the path that takes an argument's place; 0 unless that lies in /dev/shm. */
   private long diverted(Call call, int argument, Arena arena) {
-    Matcher entry = ENTRY.matcher(call.text(argument, LONGEST_PATH));
+    Matcher entry = entry(call, argument);
     return entry.matches() ? arena.allocateFrom(folder + entry.group(1), ISO_8859_1).address() : 0;
   }
 }

@@ -58,6 +58,11 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public void whenSharedMemoryIsWanted(Runnable action) throws IOException {
+    DivertedSharedMemory.watchIfClosed(action);
+  }
+
+  @Override
   public void hideMemory() {
     CLibrary.call(CLibrary.PRCTL, PR_SET_DUMPABLE, 0);
   }

@@ -33,6 +33,9 @@ final class OtherPlatform implements Platform {
   public void provideSharedMemory(Path folder) {}
 
   @Override
+  public void whenSharedMemoryIsWanted(Runnable action) {}
+
+  @Override
   public void hideMemory() {}
 
   @Override

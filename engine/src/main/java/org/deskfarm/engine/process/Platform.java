@@ -47,6 +47,9 @@ public interface Platform {
    */
   void provideSharedMemory(Path folder) throws IOException;
 
+  /** In place of that, which disturbs other calls: runs the action if one of them wants it. */
+  void whenSharedMemoryIsWanted(Runnable action) throws IOException;
+
   /** Closes the memory of this process to others of its account, and keeps it out of core dumps. */
   void hideMemory();
 

@@ -65,10 +65,9 @@ final class Seccomp {
   /**
    * From now on, a new thread gives the handler the matching calls of this thread, and of all that
    * this one starts. A call that the handler doesn't answer goes on to the kernel.
-   *
-   * @return false if the system refused
    */
-  static boolean intercept(SystemCalls table, Iterable<Match> matches, Consumer<Call> handler) {
+  static void intercept(SystemCalls table, Iterable<Match> matches, Consumer<Call> handler)
+      throws IOException {
     var listener = new CompletableFuture<Integer>();
     // It starts first, or it would wait for itself to answer its own calls.
     Thread.ofPlatform().daemon().name("seccomp").start(() -> serve(listener.join(), handler));
@@ -79,7 +78,9 @@ final class Seccomp {
       listener.complete(
           call(SYSCALL, table.seccomp(), SET_FILTER, NEW_LISTENER | WAIT_KILLABLE, program));
     }
-    return listener.join() >= 0;
+    if (listener.join() < 0) {
+      throw new IOException("the system refused a seccomp filter");
+    }
   }
 
   private static long[] filter(SystemCalls table, Iterable<Match> matches) {

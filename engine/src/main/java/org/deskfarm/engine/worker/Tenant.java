@@ -9,11 +9,13 @@ import org.deskfarm.format.wire.Task;
  *
  * @param owner a user; or, where workers are confined and the code can reach files, one job
  */
-record Tenant(String owner, long memoryBytes) {
+record Tenant(String owner, long memoryBytes, boolean wantsSharedMemory) {
   static Tenant of(Task task, Launcher launcher) {
     boolean byJob = launcher.keepsApart() && !task.getProgram().getJava().getSelfContained();
     return new Tenant(
-        (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
+        (byJob ? task.getJob() : "") + ":" + task.getUser(),
+        task.getProgram().getMemoryBytes(),
+        task.getWantsSharedMemory());
   }
 
   /** Whether the task's code could notice or disturb another task in the same process. */

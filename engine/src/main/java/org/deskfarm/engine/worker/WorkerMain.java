@@ -22,6 +22,9 @@ import org.deskfarm.format.wire.Workload;
  * is gone, however it went, and the worker ends with all that it started.
  */
 public final class WorkerMain {
+  /** The exit status that has a worker's tasks run again in one that provides shared memory. */
+  static final int WANTS_SHARED_MEMORY = 93;
+
   private static final long REPORT_MILLIS = 200;
 
   private final Link link;
@@ -68,11 +71,15 @@ public final class WorkerMain {
     } catch (Exception | Error e) {
       System.err.println("The worker is ending: " + e);
     } finally {
-      try {
-        killDescendants();
-      } finally {
-        Runtime.getRuntime().halt(1);
-      }
+      end(1);
+    }
+  }
+
+  private void end(int exitStatus) {
+    try {
+      killDescendants();
+    } finally {
+      Runtime.getRuntime().halt(exitStatus);
     }
   }
 
@@ -91,7 +98,7 @@ public final class WorkerMain {
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void start(Workload workload) {
     if (!workload.getTask().getProgram().getJava().getSelfContained()) {
-      provideSharedMemory();
+      provideSharedMemory(workload.getTask().getWantsSharedMemory());
     }
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
@@ -107,11 +114,15 @@ public final class WorkerMain {
   }
 
   /** On the thread that starts the tasks, which inherit it. Most do well without. */
-  private void provideSharedMemory() {
+  private void provideSharedMemory(boolean wanted) {
     if (!sharedMemoryProvided) {
       sharedMemoryProvided = true;
       try {
-        Platform.CURRENT.provideSharedMemory(folder.resolve("shm"));
+        if (wanted) {
+          Platform.CURRENT.provideSharedMemory(folder.resolve("shm"));
+        } else {
+          Platform.CURRENT.whenSharedMemoryIsWanted(() -> end(WANTS_SHARED_MEMORY));
+        }
       } catch (IOException e) {
         System.err.println("Tasks have no /dev/shm on this PC: " + e.getMessage());
       }

@@ -7,8 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
@@ -51,6 +52,8 @@ public final class Workers implements AutoCloseable {
   private final WorkerPool pool;
   private final Habits habits = new Habits();
 
+  private final Set<Long> jobsThatWantSharedMemory = ConcurrentHashMap.newKeySet();
+
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
   private volatile long suspectJob = -1;
 
@@ -78,10 +81,13 @@ public final class Workers implements AutoCloseable {
    */
   public TaskResult run(Workload workload, Listener listener) throws InterruptedException {
     Task task = workload.getTask();
+    boolean wanted = jobsThatWantSharedMemory.contains(task.getJob());
     try {
-      WorkerReport first = runIn(pool.acquire(task, runsAlone(task)), workload, listener);
+      WorkerReport first = runOnce(workload, runsAlone(task), listener);
       if (first == null) {
-        suspectJob = task.getJob();
+        if (wanted == jobsThatWantSharedMemory.contains(task.getJob())) {
+          suspectJob = task.getJob();
+        }
       } else if (first.getResult().getFailure().getBlame() == Blame.HOST
           || habits.strange(task.getJob(), first.getChangedCopiesList()).isEmpty()) {
         return first.getResult();
@@ -97,8 +103,10 @@ public final class Workers implements AutoCloseable {
       throws IOException, InterruptedException {
     Task task = workload.getTask();
     Folders.empty(Path.of(workload.getScratch()));
-    WorkerReport second =
-        Objects.requireNonNull(runIn(pool.acquire(task, true), secondRun(workload), listener));
+    WorkerReport second = runOnce(secondRun(workload), true, listener);
+    if (second == null) {
+      return failure(Blame.NOBODY, "The task needs a worker that has shared memory.", "");
+    }
     habits.learn(task.getJob(), changedBefore, second.getChangedCopiesList());
     List<String> strange = habits.strange(task.getJob(), second.getChangedCopiesList());
     return strange.isEmpty()
@@ -108,6 +116,18 @@ public final class Workers implements AutoCloseable {
             "The task's copy of the shipped file %s, perhaps by another program on this PC."
                 .formatted(strange.getFirst()),
             second.getResult().getLog());
+  }
+
+  private @Nullable WorkerReport runOnce(Workload workload, boolean alone, Listener listener)
+      throws IOException, InterruptedException {
+    Task task = withWants(workload.getTask());
+    return runIn(pool.acquire(task, alone), workload.toBuilder().setTask(task).build(), listener);
+  }
+
+  private Task withWants(Task task) {
+    return jobsThatWantSharedMemory.contains(task.getJob())
+        ? task.toBuilder().setWantsSharedMemory(true).build()
+        : task;
   }
 
   private boolean runsAlone(Task task) {
@@ -136,7 +156,7 @@ public final class Workers implements AutoCloseable {
   /** A hint that this task will run once its input is local: starts its worker meanwhile. */
   public void warm(Task task) {
     try {
-      pool.warm(task, runsAlone(task));
+      pool.warm(withWants(task), runsAlone(task));
     } catch (IOException e) {
       // As above.
     }
@@ -154,7 +174,7 @@ public final class Workers implements AutoCloseable {
     }
   }
 
-  /** Null if the worker died and another task may have killed it. */
+  /** Null if the worker died and another task may have killed it, or if it lacked shared memory. */
   private @Nullable WorkerReport runIn(Member worker, Workload workload, Listener listener)
       throws InterruptedException {
     Task task = workload.getTask();
@@ -183,6 +203,12 @@ public final class Workers implements AutoCloseable {
             silence.heard(report);
             log = report.getLog();
             listener.progress(report.getProgress(), report.getStatus());
+          }
+          case Death death
+              when death.exitStatus() == WorkerMain.WANTS_SHARED_MEMORY
+                  && !task.getWantsSharedMemory() -> {
+            jobsThatWantSharedMemory.add(task.getJob());
+            return null;
           }
           case Death death -> {
             ProcessTree.allowForDeparture(death.exitStatus());

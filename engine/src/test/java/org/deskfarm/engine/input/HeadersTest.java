@@ -113,6 +113,12 @@ class HeadersTest {
   }
 
   @Test
+  void quotedNumbersUnderABareHeaderAreNotRs() throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/a.csv", "id,paid\n\"71\",10,\n\"72\",20,\n")))
+        .containsExactly("71|10", "72|20");
+  }
+
+  @Test
   void aJobsOutputOfWordsAloneNeedsItsColumns() {
     assertThatThrownBy(
             () -> plainRows(DEFAULTS, fetched("/out/part-00000", "al\tbath\nbo\tyork\n")))

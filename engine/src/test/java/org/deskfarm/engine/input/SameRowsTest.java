@@ -48,8 +48,7 @@ class SameRowsTest {
         "Total,550,EUR|total of other rows",
         "Total,550,roof and gutters of the hall|total of other rows",
         ",Total,550|total of other rows",
-        "All,15000000000,|total of other rows",
-        "All,550,|data",
+        "All,15000000000,|data",
         ",15000000000,|total of other rows",
         "\"\",\"15,000,000,000.00\",\"\"|total of other rows",
         ",550,|data",
@@ -220,8 +219,8 @@ class SameRowsTest {
     assertSettled(
         "a,b\nx,1\nz,2\nAll,3\n",
         options(),
-        "--skip-prefix 'All,'",
-        options().addSkipPrefixes("All,"),
+        "--skip-prefix 'All,3'",
+        options().addSkipPrefixes("All,3"),
         "x|1",
         "z|2");
     assertSettled(

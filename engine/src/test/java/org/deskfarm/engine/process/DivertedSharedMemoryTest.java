@@ -137,6 +137,38 @@ class DivertedSharedMemoryTest {
     assertThat(python("ann", "-c", script).replace('\n', ' ')).isEqualTo(each + each + "own");
   }
 
+  @Test
+  void aScriptThatWantsNoneIsNeverInterruptedInAnUnlink() throws Exception {
+    String script =
+        """
+        import os, signal
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        for _ in range(5000):
+            open("scenario", "w").close()
+            os.unlink("scenario")
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        print("done")
+        """;
+
+    assertThat(python("ann", "-c", script)).isEqualTo("done");
+  }
+
+  @Test
+  void aScriptThatWouldPassOverARefusalNeverSeesOne() throws Exception {
+    String script =
+        """
+        import multiprocessing
+        try:
+            multiprocessing.Lock()
+            print("a lock")
+        except OSError:
+            print("none")
+        """;
+
+    assertThat(python("ann", "-c", script)).isEqualTo("a lock");
+  }
+
   private String python(String user, String... arguments) throws Exception {
     var mapper =
         StreamingProgram.newBuilder().addMapper("python3").addAllMapper(List.of(arguments));
