@@ -103,6 +103,9 @@ class DivertedSharedMemoryTest {
               os.unlink(path)
           """;
 
+      // A job's first task runs again, in a worker that no later one uses.
+      python("ann", "-c", swap, real + "", "gone");
+
       assertThat(python("ann", "-c", swap, real + "", "hers")).isEqualTo("b''");
       assertThat(python("bob", "-c", swap, real + "", "gone")).isEqualTo("b''");
       assertThat(python("ann", "-c", swap, real + "", "more")).isEqualTo("b'hers'");
