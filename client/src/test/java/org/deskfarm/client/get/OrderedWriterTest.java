@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -41,13 +42,19 @@ class OrderedWriterTest {
 
   @Test
   void aLaterPiecesFailureWaitsForTheWriteThatIsUnderWay() throws Exception {
+    var written = new ByteArrayOutputStream();
     var slow =
-        new ByteArrayOutputStream() {
+        new OutputStream() {
+          @Override
+          public void write(int oneByte) {
+            written.write(oneByte);
+          }
+
           @Override
           public void write(byte[] bytes, int offset, int length) {
             begun.complete(null);
             mayGoOn.completeOnTimeout(null, 300, TimeUnit.MILLISECONDS).join();
-            super.write(bytes, offset, length);
+            written.write(bytes, offset, length);
           }
         };
     try (var writer = new OrderedWriter(slow, 1000)) {
@@ -61,6 +68,6 @@ class OrderedWriterTest {
       assertThatThrownBy(writer::finish).hasMessage("its holders are away");
     }
 
-    assertThat(slow.size()).isOne();
+    assertThat(written.size()).isOne();
   }
 }
