@@ -47,6 +47,9 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
 
   private static final long POLL_MILLIS = 200;
 
+  /** Once the feature level has risen, the leader asks the peers again what they hold. */
+  private static final long INVENTORY_MILLIS = 1_000;
+
   @Option(names = "--dry-run", description = "Say what would be recovered, and change nothing.")
   private boolean dryRun;
 
@@ -163,12 +166,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
 
   private void salvageAfter(Rescue rescue, Survey survey) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      ClusterStatus status = cluster.status();
-      for (int polls = 0; polls < POLLS && stillArriving(status, survey); polls++) {
-        Thread.sleep(POLL_MILLIS);
-        status = cluster.status();
-      }
-      if (status.getFeatureLevel() >= 2) {
+      if (awaitTags(cluster, survey.answers())) {
         Salvager salvager = rescue.salvager(cluster.requests());
         Findings found = salvager.search();
         bringBack(salvager);
@@ -187,9 +185,36 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     }
   }
 
-  private static boolean stillArriving(ClusterStatus status, Survey survey) {
-    return status.getPeersList().stream().filter(peer -> peer.getPresence() == PRESENT).count()
-        < survey.answers();
+  /** Waits for so many peers, and for the feature level at which their tags can be read. */
+  private static boolean awaitTags(Cluster cluster, int peers)
+      throws Unreachable, InterruptedException {
+    ClusterStatus status = cluster.status();
+    boolean lagged = false;
+    for (int polls = 0; polls < POLLS && (present(status) < peers || lags(status)); polls++) {
+      lagged |= status.getFeatureLevel() < 2;
+      Thread.sleep(POLL_MILLIS);
+      status = cluster.status();
+    }
+    if (lags(status)) {
+      throw new Refused(
+          Refusal.Reason.UNAVAILABLE,
+          "this catalogue is from before the office was upgraded, and later files can't come back"
+              + " while a PC runs the older release. Upgrade it or switch it off, then run this"
+              + " again");
+    }
+    if (lagged) {
+      Thread.sleep(INVENTORY_MILLIS);
+    }
+    return status.getFeatureLevel() >= 2;
+  }
+
+  private static long present(ClusterStatus status) {
+    return status.getPeersList().stream().filter(peer -> peer.getPresence() == PRESENT).count();
+  }
+
+  private static boolean lags(ClusterStatus status) {
+    return status.getFeatureLevel() < 2
+        && status.getPeersList().stream().anyMatch(peer -> peer.getDisk().getTagsDigest() != 0);
   }
 
   /** The coordinator works, but PCs that an earlier recovery missed may be back. */
@@ -219,7 +244,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   /** Only the administrator may be cut off from the leader. */
   private static boolean mayHaveUnnamed(Cluster cluster) throws InterruptedException {
     try {
-      return cluster.status().getFeatureLevel() >= 2;
+      return awaitTags(cluster, 0);
     } catch (Unreachable _) {
       return false;
     }

@@ -91,6 +91,7 @@ public final class Salvager {
   private final Map<Long, List<Copy>> holders = new HashMap<>();
   private final Jigsaw jigsaw = new Jigsaw();
   private final SortedSet<String> doubts = new TreeSet<>();
+  private final SortedSet<String> unreadable = new TreeSet<>();
   private final int requestBytes;
   private List<Commit> commits = List.of();
   private TaggedTree tree = new TaggedTree();
@@ -141,6 +142,12 @@ public final class Salvager {
   public void discardUnnamed() throws Unreachable, InterruptedException {
     bringBack();
     bringBackIncomplete();
+    if (!unreadable.isEmpty()) {
+      throw new Refused(
+          Refusal.Reason.UNAVAILABLE,
+          "nothing was discarded, since these could not read all their tags: %s. Run this again once their disks work, or switch them off to give up what they hold"
+              .formatted(String.join(", ", unreadable)));
+    }
     ask(StoreRequest.newBuilder().setDiscardUnnamed(true));
   }
 
@@ -197,6 +204,10 @@ public final class Salvager {
           return false;
         }
         throw refused;
+      }
+      if (page.getUnsure()) {
+        unreadable.add(name);
+        doubts.add("the disk of peer " + name + " would not read them");
       }
       if (page.getObjectsCount() == 0) {
         return true;

@@ -99,7 +99,8 @@ public final class Authorizer {
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
     publish();
-    if (!departures.knowsAny()) {
+    // A recovery may begin with an empty catalogue, among PCs that have yet to be upgraded.
+    if (!departures.knowsAny() && log.position().getEpoch() <= 1) {
       raiseLevel(level.sharedWith(Stream.of(Releases.own())));
     }
   }
@@ -208,8 +209,13 @@ public final class Authorizer {
     }
     levelReviewAt = loop.now() + LEVEL_REVIEW_MILLIS;
     Stream<PeerInfo> present = sessionManager.present().stream().map(Session::info);
-    raiseLevel(
-        level.sharedWith(Stream.concat(present, departures.members()).map(PeerInfo::getRelease)));
+    // Tags show that the office was upgraded, whatever an old catalogue says of the PCs that are
+    // off.
+    boolean lags =
+        level.current() < 2
+            && sessionManager.present().stream().anyMatch(peer -> peer.disk().getTagsDigest() != 0);
+    Stream<PeerInfo> awaited = lags ? present : Stream.concat(present, departures.members());
+    raiseLevel(level.sharedWith(awaited.map(PeerInfo::getRelease)));
   }
 
   private void raiseLevel(int to) {

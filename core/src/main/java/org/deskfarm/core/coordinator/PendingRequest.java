@@ -13,6 +13,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.seats.Instalments;
 import org.deskfarm.core.seats.Stake;
+import org.deskfarm.core.store.Waiter;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.LogRecord;
@@ -176,8 +177,13 @@ final class PendingRequest implements Call {
             answer(reply);
           }
         };
-    leader.store().whenTagged(request, reply, over);
+    leader.store().whenTagged(request, reply, new Waiter(over, this::encourage));
     leader.log().whenKept(Stake.of(request, reply), over);
+  }
+
+  private void encourage() {
+    var working = Reply.newBuilder().setId(request.getId()).setWorking(true);
+    link.send(Message.newBuilder().setReply(working).build());
   }
 
   /** The caller is told first, or nobody might learn that this PC needs looking at. */

@@ -173,7 +173,9 @@ public final class Caller implements Network.Receiver {
     if (call == null) {
       return;
     }
-    if (!reply.hasRedirect()) {
+    if (reply.hasWorking()) {
+      call.patience = call.patienceMillis;
+    } else if (!reply.hasRedirect()) {
       if (reply.getStamp() != 0 || call.request.getGreeting()) {
         stamps.heard(reply.getStamp());
       }

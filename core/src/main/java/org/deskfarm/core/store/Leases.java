@@ -32,6 +32,9 @@ final class Leases {
   /** Any peer can make such leases up, so they are not allowed to fill the seats' memory. */
   private static final int MOST_UNKNOWN = 100_000;
 
+  /** A lost history used its leases in a run, so each that is found stands for its neighbours. */
+  private static final int FOREIGN_BLOCK = 256;
+
   private static final int OBJECTS_PER_FACT = 50_000;
 
   /** Likewise. It is more than 60 TB have chunks. */
@@ -176,7 +179,8 @@ final class Leases {
   /** Such a lease is never opened, so its objects are never garbage. */
   void foreign(int lease) {
     if (isNewlyForeign(lease)) {
-      unknown.put(lease, lease);
+      int first = lease - lease % FOREIGN_BLOCK;
+      unknown.put(Math.max(first, last + 1), first + FOREIGN_BLOCK - 1);
     }
   }
 

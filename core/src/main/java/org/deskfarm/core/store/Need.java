@@ -8,7 +8,7 @@ enum Need {
   LAST_MAP_OUTPUT,
   /** It is read by day, and a few more departures would put it out of reach. */
   THIN_COVER,
-  /** Fewer than three copies, counting those that are away unless a drain or a purge waits. */
+  /** Fewer than three copies, counting those that are away unless someone waits for them. */
   LOST_COPY,
   /** One copy is present, and a job that is due would have to rebuild it if that one went. */
   COVERED_LAST_COPY,

@@ -129,7 +129,7 @@ final class Reconciler {
           .filter(catalogue.leases::isNewlyForeign)
           .forEach(change::addForeignLeases);
     }
-    tags.screen(member, garbage, this::delete, this::lookAgain);
+    deleteUnlessDoubted(garbage);
     unseen
         .longStream()
         .filter(id -> table.heldBy(id, member.peer))
@@ -191,6 +191,15 @@ final class Reconciler {
     }
   }
 
+  /** For garbage that a lost history may have committed. */
+  void deleteUnlessDoubted(LongList garbage) {
+    tags.screen(member, garbage, this::delete, this::lookAgain);
+  }
+
+  void deleteSetAsideUnlessDoubted(long id) {
+    tags.screen(member, LongList.of(id), own -> own.forEach(this::deleteSetAside), () -> {});
+  }
+
   void deleteSetAside(long id) {
     recorder.log().whenAgreed(() -> order(DeleteObjects.newBuilder().addSetAside(id)));
   }
@@ -203,7 +212,7 @@ final class Reconciler {
     member.session.order(StoreOrder.newBuilder().setDelete(delete).build());
   }
 
-  private void lookAgain() {
+  void lookAgain() {
     if (expected == null && unappliedRecords == 0) {
       askForInventory();
     }

@@ -20,7 +20,7 @@ import org.deskfarm.format.wire.StoreRecord;
 
 /** The leader's dealings with the peers as holders: admits them, hears their events, frees disk. */
 final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher {
-  private record Discarded(long id, List<Peer> holders) {}
+  private record Discarded(long id, List<Peer> holders, boolean uncommitted) {}
 
   private static final long BARRED_MILLIS = 100;
   private static final int DELETES_PER_TICK = 20_000;
@@ -34,6 +34,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   private final Deque<Discarded> discarded = new ArrayDeque<>();
   final Repairer repairer;
   final Tagger tagger;
+  private boolean atLevelTwo;
 
   ReplicaReports(
       Catalogue catalogue,
@@ -48,8 +49,10 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     this.sessionManager = sessionManager;
     this.recorder = recorder;
     this.members = members;
+    atLevelTwo = catalogue.rules.atLeast(2);
     this.moreCopiesCount = moreCopiesCount;
-    tagger = new Tagger(catalogue, sessionManager, members, recorder);
+    tagger = new Tagger(catalogue, sessionManager, members, recorder, this::suspect);
+    demands.awaited = tagger::awaitsACopyOf;
     repairer =
         new Repairer(
             recorder.loop(), catalogue, members, locator, placer, demands, this::reconciler);
@@ -107,21 +110,26 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   @Override
   public void discarded(long object, List<Peer> holders) {
     repairer.discarded(object);
-    discarded.add(new Discarded(object, holders));
+    discarded.add(
+        new Discarded(object, holders, catalogue.objects.kind(object) == Kind.UNCOMMITTED));
   }
 
   /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */
   void deleteDiscarded() {
     var deletes = new LinkedHashMap<Member, LongList>();
+    var uncommitted = new LinkedHashMap<Member, LongList>();
     for (int i = 0; i < DELETES_PER_TICK && !discarded.isEmpty(); i++) {
       Discarded object = discarded.remove();
       if (catalogue.leases.excludes(object.id) && !catalogue.objects.contains(object.id)) {
         for (Member holder : members.reconciled(object.holders)) {
-          deletes.computeIfAbsent(holder, _ -> new LongArrayList()).add(object.id);
+          (object.uncommitted ? uncommitted : deletes)
+              .computeIfAbsent(holder, _ -> new LongArrayList())
+              .add(object.id);
         }
       }
     }
     deletes.forEach((holder, objects) -> reconciler(holder).delete(objects));
+    uncommitted.forEach((holder, objects) -> reconciler(holder).deleteUnlessDoubted(objects));
   }
 
   /** Makes the log say what the present peer of this name says of itself. */
@@ -151,6 +159,20 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
             logIfChanged(name);
           }
         });
+  }
+
+  /** What was reconciled by the rules of a lower feature level is looked at again. */
+  void followLevel() {
+    if (!atLevelTwo && catalogue.rules.atLeast(2)) {
+      atLevelTwo = true;
+      members.everyReconciled().stream()
+          .filter(member -> member.session.disk().getTagsDigest() != 0)
+          .forEach(member -> reconciler(member).lookAgain());
+    }
+  }
+
+  private void suspect(long object) {
+    repairer.inspector.suspect(object);
   }
 
   private void screenAgain(Session session) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store;
 
+import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
@@ -149,19 +150,19 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     }
   }
 
-  /**
-   * Runs the action once the holders have the tags of any put or output that the reply tells of.
-   */
-  public void whenTagged(Request request, ReplyOrBuilder reply, Runnable action) {
+  /** Answers once the holders have the tags of any put or output that the reply tells of. */
+  public void whenTagged(Request request, ReplyOrBuilder reply, Waiter waiter) {
     JobStatus job = reply.getJob().getStatus();
     if (reply.getStore().hasCommitted()) {
       var put = new Tagger.Commit(request.getStore().getCommitPut().getLease(), 0);
-      replicaReports.tagger.whenTagged(put, reply.getStore().getCommitted(), action);
+      replicaReports.tagger.whenTagged(
+          put, reply.getStore().getCommitted(), request.getId(), waiter);
     } else if (job.getState() == JobState.COMMITTED
         && catalogue.writerOf(job.getOutput()) == job.getJob()) {
-      replicaReports.tagger.whenTagged(new Tagger.Commit(0, job.getJob()), job.getOutput(), action);
+      replicaReports.tagger.whenTagged(
+          new Tagger.Commit(0, job.getJob()), job.getOutput(), request.getId(), waiter);
     } else {
-      action.run();
+      waiter.answer().run();
     }
   }
 
@@ -172,6 +173,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     tickedAt = now;
     queries.retryHeld();
     replicaReports.deleteDiscarded();
+    replicaReports.followLevel();
     replicaReports.tagger.tick();
     if (!sessionManager.settled()) {
       return;
@@ -229,9 +231,13 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   public Reliance reliance(AccessRequest request) {
     Handovers handovers = replicaReports.repairer.handovers;
-    return request.getToRevokeCount() > 0
-        ? handovers.ofRevoked(request.getToRevokeList())
-        : handovers.ofDraining(request.getRelianceOn());
+    UnnamedObjects unnamed = replicaReports.tagger.unnamed;
+    if (request.getToRevokeCount() > 0) {
+      unnamed.requireSpare(request.getToRevokeList(), 1);
+      return handovers.ofRevoked(request.getToRevokeList());
+    }
+    unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
+    return handovers.ofDraining(request.getRelianceOn());
   }
 
   /** How many peers that may hold a seat are present or away. */

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.Sealed;
 import org.deskfarm.format.wire.SealedTag;
@@ -29,11 +32,14 @@ final class TagCourier {
   /** No piece of a copy has this number, so a tag can't be passed off as one. */
   private static final int LABEL_NUMBER = -1;
 
-  private record Sent(Member holder, long sum, int bytes, long at, Round round) {}
+  private record Sent(Member holder, LongList objects, long sum, int bytes, long at, Round round) {}
 
   private final Catalogue catalogue;
   private final Recorder recorder;
   private final Map<Member, Deque<Sent>> unanswered = new LinkedHashMap<>();
+
+  /** Those that have lately failed to write tags. */
+  private final Map<Member, Long> failedAt = new LinkedHashMap<>();
 
   TagCourier(Catalogue catalogue, Recorder recorder) {
     this.catalogue = catalogue;
@@ -44,16 +50,23 @@ final class TagCourier {
     holder.session.order(StoreOrder.newBuilder().setTags(order).build());
   }
 
-  /** Whether it keeps tags, and is not sitting on some that it was sent long ago. */
+  /** Whether it keeps tags, and has neither failed to write some nor sat on some for long. */
   boolean serves(Member member) {
-    return member.session.disk().hasTagsDigest() && !stuck(member);
+    return member.session.disk().hasTagsDigest() && !stuck(member) && !failedAt.containsKey(member);
   }
 
-  void kept(Member holder, long sum) {
+  void kept(Member holder, long sum, boolean failed) {
+    if (failed) {
+      failedAt.put(holder, recorder.loop().now());
+    }
     Deque<Sent> sent = unanswered.get(holder);
     // The answer may be to an order of an earlier session.
     if (sent != null && sent.getFirst().sum == sum) {
-      forget(sent.removeFirst());
+      Sent first = sent.removeFirst();
+      if (!failed && first.round.awaited.contains(first)) {
+        first.objects.forEach(first.round.synced);
+      }
+      forget(first);
       if (sent.isEmpty()) {
         unanswered.remove(holder);
       }
@@ -69,6 +82,7 @@ final class TagCourier {
 
   void stopWaitingForStuck() {
     long now = recorder.loop().now();
+    failedAt.values().removeIf(at -> now - at > STUCK_MILLIS);
     unanswered.forEach(
         (holder, sent) -> {
           boolean asleep = now - sent.getFirst().at > SILENT_MILLIS && holder.session.quiet(now);
@@ -94,11 +108,14 @@ final class TagCourier {
     private static final long MOST_AWAITED_BYTES = 8_000_000;
 
     private final TagWalk walk;
+    private final LongConsumer synced;
     private final CopyLabel label;
     private final Set<Sent> awaited = new HashSet<>();
     private long awaitedBytes;
 
-    Round(TagWalk walk) {
+    /** {@code synced} hears of an object once for each holder that has its tag in time. */
+    Round(TagWalk walk, LongConsumer synced) {
+      this.synced = synced;
       this.walk = walk;
       var position = recorder.log().position().toBuilder().clearChange();
       label = CopyLabel.newBuilder().setNumber(LABEL_NUMBER).setPosition(position).build();
@@ -152,7 +169,9 @@ final class TagCourier {
 
       void send() {
         order(holder, TagOrder.newBuilder().setKeep(batch));
-        var sent = new Sent(holder, sum, bytes, recorder.loop().now(), Round.this);
+        var objects =
+            LongArrayList.toList(batch.getTagsList().stream().mapToLong(SealedTag::getObject));
+        var sent = new Sent(holder, objects, sum, bytes, recorder.loop().now(), Round.this);
         unanswered.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(sent);
         awaited.add(sent);
         awaitedBytes += bytes;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.ObjectList;
 import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.StoreRecord;
@@ -40,10 +41,12 @@ final class TagReader {
   /**
    * For objects that no name refers to. Seats that were put back to a backup go on to close leases
    * under which files had been committed, so a tag of a lost history outweighs a closed lease. Such
-   * objects are logged as doubted, and {@code own} is given the others, if the holder answers.
+   * objects are logged as doubted, and {@code own} is given the others, if the holder answers. A
+   * catalogue from before the office had tags must first rise to their feature level.
    */
   void screen(Member holder, LongList objects, Consumer<LongList> own, Runnable doubted) {
-    if (objects.isEmpty()) {
+    boolean levelLags = !catalogue.rules.atLeast(2) && holder.session.disk().getTagsDigest() != 0;
+    if (objects.isEmpty() || levelLags) {
       return;
     } else if (!catalogue.rules.atLeast(2) || !holder.session.disk().hasTagsDigest()) {
       own.accept(objects);
@@ -61,6 +64,9 @@ final class TagReader {
           }
           var rest = new LongArrayList(page.getObjectsList());
           rest.removeAll(foreign);
+          if (page.getUnsure()) {
+            rest.retainAll(LongOpenHashSet.toSet(tagsIn(page).mapToLong(SealedTag::getObject)));
+          }
           own.accept(rest);
           screen(holder, objects.subList(page.getObjectsCount(), objects.size()), own, doubted);
         },
@@ -87,9 +93,12 @@ final class TagReader {
     }
   }
 
+  private static Stream<SealedTag> tagsIn(TagPage page) {
+    return page.getBatchesList().stream().flatMap(batch -> batch.getTagsList().stream());
+  }
+
   private LongStream foreignIn(TagPage page) {
-    return page.getBatchesList().stream()
-        .flatMap(batch -> batch.getTagsList().stream())
+    return tagsIn(page)
         .filter(tag -> catalogue.holdings.eras.isForeign(tag.getEra()))
         .mapToLong(SealedTag::getObject)
         .filter(id -> !catalogue.leases.isSettled(id) && !catalogue.holdings.isCommitted(id));

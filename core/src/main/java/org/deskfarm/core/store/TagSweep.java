@@ -167,7 +167,7 @@ final class TagSweep {
                     account.listed.keySet().longStream().filter(this::mayYetBeNamed));
           }
         });
-    round = courier.new Round(TagWalk.ofAll(catalogue));
+    round = courier.new Round(TagWalk.ofAll(catalogue), _ -> {});
   }
 
   private boolean mayYetBeNamed(long object) {

@@ -43,7 +43,7 @@ final class Trimmer {
   void considerSetAside(Member holder, long id) {
     Reconciler reconciler = reconcilers.apply(holder);
     if (!catalogue.objects.contains(id) && catalogue.leases.excludes(id)) {
-      reconciler.deleteSetAside(id);
+      reconciler.deleteSetAsideUnlessDoubted(id);
     } else if (catalogue.objects.contains(id)) {
       int needed = catalogue.holdings.fewestCopies(id);
       List<Member> readers = witnesses.among(catalogue.objects.holders(id), needed);

@@ -2,8 +2,12 @@ package org.deskfarm.core.store;
 
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Refused;
@@ -33,6 +37,35 @@ final class UnnamedObjects {
             .sorted()
             .toArray();
     return IntStream.range(0, all.length).filter(i -> i == 0 || all[i] != all[i - 1]).count();
+  }
+
+  /**
+   * Refuses to give up these peers while a lost history's file may need them. Repair doesn't know
+   * unnamed objects, so {@code copies} others must be present already. A peer that is absent may
+   * have what is missing from any of them.
+   */
+  void requireSpare(List<String> leaving, int copies) {
+    if (!catalogue.rules.atLeast(2)) {
+      return;
+    }
+    List<Member> others = new ArrayList<>(members.everyReconciled());
+    List<Member> present = others.stream().filter(peer -> leaving.contains(peer.name())).toList();
+    others.removeIf(peer -> leaving.contains(peer.name()) || !peer.peer.stays());
+    var elsewhere = new Long2IntOpenHashMap();
+    present.forEach(peer -> strays(catalogue, peer).forEach(id -> elsewhere.put(id, 0)));
+    if (!elsewhere.isEmpty()) {
+      others.forEach(
+          peer ->
+              strays(catalogue, peer)
+                  .forEach(id -> elsewhere.computeIfPresent(id, (_, n) -> n + 1)));
+    }
+    if (elsewhere.values().intStream().anyMatch(count -> count < copies)
+        || (present.size() < Set.copyOf(leaving).size() && count(catalogue, members) > 0)) {
+      throw new Refused(
+          UNAVAILABLE,
+          "files that the catalogue lost may still need %s. First run `deskfarm admin recover`, and once nothing is missing, again with --discard-unnamed. `peer revoke --force` doesn't wait"
+              .formatted(leaving.size() == 1 ? "peer " + leaving.getFirst() : "these PCs"));
+    }
   }
 
   void list(ListUnnamed request, Call call) {

@@ -116,6 +116,13 @@ class TagsTest {
         .isEqualTo(ids);
   }
 
+  @Test
+  void aMillionLeasesOfALostHistoryAreAllNoted() {
+    IntStream.range(5_000_000, 6_000_000).forEach(catalogue.leases::foreign);
+
+    assertThat(catalogue.leases.isUndecided(ObjectIds.first(5_999_999))).isTrue();
+  }
+
   private Salvage salvage(Salvage.Builder salvage) {
     catalogue.recovered(new Random(1));
     catalogue.apply(StoreRecord.newBuilder().setSalvage(salvage).build(), ADMIN, 1);

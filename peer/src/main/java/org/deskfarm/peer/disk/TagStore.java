@@ -49,6 +49,9 @@ final class TagStore implements AutoCloseable {
   /** The certificates of those that sealed what is held, and were not revoked then. */
   private final Set<ByteString> sealers = new HashSet<>();
 
+  /** The files that the disk would not give up at the last {@link #load}. */
+  private final Set<Long> unread = new TreeSet<>();
+
   private long lastFile;
   private boolean loaded;
   private boolean failing;
@@ -62,7 +65,7 @@ final class TagStore implements AutoCloseable {
     var _ = thread.scheduleWithFixedDelay(() -> attempt(this::load), 0, 1, TimeUnit.DAYS);
     var _ =
         thread.scheduleWithFixedDelay(
-            this::reviewSealers, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
+            this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
   }
 
   long digest() {
@@ -88,6 +91,7 @@ final class TagStore implements AutoCloseable {
     switch (order.getKindCase()) {
       case KEEP -> {
         attempt(() -> keep(order.getKeep()));
+        event.setFailed(failing);
         event.setKept(order.getKeep().getTagsList().stream().mapToLong(SealedTag::getDigest).sum());
       }
       case DROP -> attempt(() -> forget(order.getDrop().getObjectsList()));
@@ -125,7 +129,8 @@ final class TagStore implements AutoCloseable {
   }
 
   private TagPage read(List<Long> objects) {
-    var page = TagPage.newBuilder();
+    review();
+    var page = TagPage.newBuilder().setUnsure(!loaded || !unread.isEmpty());
     Set<Long> wanted = Set.copyOf(objects);
     Set<Long> opened = new HashSet<>();
     long bytes = 0;
@@ -141,6 +146,7 @@ final class TagStore implements AutoCloseable {
           bytes += batch.getSerializedSize();
         } catch (IOException e) {
           log.warn("Can't read some of this PC's tags: {}", e.toString());
+          page.setUnsure(true);
         }
       }
       page.addObjects(object);
@@ -152,6 +158,7 @@ final class TagStore implements AutoCloseable {
     List<Long> numbers = files.list();
     byObject.clear();
     sealers.clear();
+    unread.clear();
     digest = 0;
     Set<Long> stale = new TreeSet<>();
     for (long number : numbers) {
@@ -161,6 +168,7 @@ final class TagStore implements AutoCloseable {
         stale.addAll(batch.getTagsCount() == 0 ? Set.of(number) : index(number, batch));
       } catch (IOException e) {
         log.warn("Can't read some of this PC's tags: {}", e.toString());
+        unread.add(number);
       }
     }
     loaded = true;
@@ -231,9 +239,18 @@ final class TagStore implements AutoCloseable {
     return batch.toBuilder().clearTags().addAllTags(tags).build();
   }
 
-  private void reviewSealers() {
-    if (sealers.stream().anyMatch(revoked)) {
+  private void review() {
+    if (!loaded || sealers.stream().anyMatch(revoked) || unread.stream().anyMatch(this::canRead)) {
       attempt(this::load);
+    }
+  }
+
+  private boolean canRead(long file) {
+    try {
+      var _ = files.read(file);
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -89,6 +89,27 @@ class TagStoreTest {
     }
   }
 
+  @Test
+  void aFileThatFailsToBeReadIsOwnedUpToAndTriedAgain() throws Exception {
+    try (TagStore store = open(_ -> false)) {
+      keep(store, Map.of(1L, 10L), LEADER);
+    }
+    Path file = folder.resolve("tags/1");
+    Path aside = Files.move(file, folder.resolve("aside"));
+    Files.createDirectory(file);
+
+    try (TagStore store = open(_ -> false)) {
+      assertThat(read(store, List.of(1L)).getUnsure()).isTrue();
+      Files.delete(file);
+      Files.move(aside, file);
+
+      TagPage page = read(store, List.of(1L));
+
+      assertThat(page.getBatchesList()).hasSize(1);
+      assertThat(page.getUnsure()).isFalse();
+    }
+  }
+
   private TagStore open(Predicate<ByteString> revoked) throws IOException {
     var files = new TagFiles(folder.resolve("tags"), new SystemVolume(folder));
     return new TagStore(files, revoked, events::add);

@@ -23,8 +23,11 @@ record ModelTags(Loop loop, ObjectDisk disk, Consumer<StoreEvent> events) {
     switch (order.getKindCase()) {
       case KEEP -> {
         TagBatch batch = order.getKeep();
+        event.setFailed(disk.failsTags);
         for (SealedTag tag : batch.getTagsList()) {
-          disk.tags.put(tag.getObject(), batch.toBuilder().clearTags().addTags(tag).build());
+          if (!disk.failsTags) {
+            disk.tags.put(tag.getObject(), batch.toBuilder().clearTags().addTags(tag).build());
+          }
           event.setKept(event.getKept() + tag.getDigest());
         }
       }
@@ -42,6 +45,9 @@ record ModelTags(Loop loop, ObjectDisk disk, Consumer<StoreEvent> events) {
             .getPageBuilder()
             .addAllObjects(objects)
             .addAllBatches(objects.stream().map(disk.tags::get).filter(Objects::nonNull).toList());
+        if (disk.failsTags) {
+          event.getPageBuilder().clearBatches().setUnsure(true);
+        }
       }
       case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
     }

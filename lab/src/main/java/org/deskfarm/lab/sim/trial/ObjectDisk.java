@@ -27,6 +27,9 @@ final class ObjectDisk {
   /** The PC's owner has used up all the room. */
   boolean full;
 
+  /** It fails to read or write any tag. */
+  boolean failsTags;
+
   long capacity = 100_000_000_000L;
 
   /** Each in a batch of its own. */

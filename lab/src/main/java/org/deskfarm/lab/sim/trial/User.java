@@ -41,6 +41,10 @@ final class User {
   private static final long RETRY_MILLIS = 500;
 
   final Station station;
+
+  /** An operation that runs out of it never calls back. */
+  long patienceMillis = Long.MAX_VALUE;
+
   private final Office office;
 
   User(Office office) {
@@ -174,7 +178,7 @@ final class User {
   }
 
   void ask(Request.Builder request, Consumer<Reply> done) {
-    station.caller.ask(request, Long.MAX_VALUE, done, _ -> {});
+    station.caller.ask(request, patienceMillis, done, _ -> {});
   }
 
   private void fetch(Collection<Long> chunks, Runnable done) {

@@ -10,12 +10,18 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AbortPut;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -27,6 +33,8 @@ import org.junit.jupiter.api.Test;
 class SalvageTest {
   private static final int PCS = 12;
   private static final long CALM_MILLIS = 15_000;
+  private static final Release LEVEL_ONE =
+      Upgrade.OLD.toBuilder().setHighestFeatureLevel(1).build();
 
   @EverySeed
   void aPutAndAnOutputOutliveACatalogueThatIsLostAsTheyAreAcknowledged(long seed) {
@@ -168,16 +176,9 @@ class SalvageTest {
     assertThat(chunks(admin, "/recovered/later")).isEqualTo(later);
   }
 
-  @Test
-  @KnownBug(
-      slug = "holder_absent_at_commit_has_no_tag",
-      rank = Rank.LOST_DATA,
-      summary =
-          "A file is lost if every seat's log, every keeper's copy and two of a chunk's holders are"
-              + " destroyed, and its third holder has been off since before the commit.",
-      failsWith = "Expecting actual not to be empty")
-  void aHolderThatLeftBeforeTheCommitIsEnough() {
-    var scene = new Scene(1, PCS);
+  @EverySeed
+  void aHolderThatLeftBeforeTheCommitIsEnough(long seed) {
+    var scene = new Scene(seed, PCS);
     Office office = scene.office;
     List<Long> put = new ArrayList<>();
     List<Reply> answer = new ArrayList<>();
@@ -407,6 +408,223 @@ class SalvageTest {
     office.runFor(2 * CALM_MILLIS);
 
     assertThat(office.contents.holders(chunk)).isEmpty();
+  }
+
+  @Test
+  void aDrainWaitsForFilesThatHaveYetToComeBack() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    List<Pc> late = office.contents.holders(chunk);
+    Rescuer admin = loseCatalogue(office, late);
+    Pc only = late.getFirst();
+    only.start();
+    office.runFor(CALM_MILLIS);
+    var drain = AccessRequest.newBuilder().setRelianceOn(only.name());
+    var revoke = AccessRequest.newBuilder().setRelianceOn("").addToRevoke(only.name());
+
+    for (AccessRequest.Builder question : List.of(drain, revoke)) {
+      assertThatThrownBy(() -> admin.ask(Request.newBuilder().setAccess(question)))
+          .hasMessageContaining("admin recover");
+    }
+    admin.salvage(true);
+    office.runFor(CALM_MILLIS);
+    assertThat(admin.ask(Request.newBuilder().setAccess(drain)).hasAccess()).isTrue();
+  }
+
+  @Test
+  void anEmptyCatalogueInTheMiddleOfARolloutShutsNoPcOut() {
+    Office office = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1).office;
+    upgrade(office, office.pcs.subList(0, PCS - 1));
+    office.upgrade.rollOut(0);
+    wipeSeats(office);
+    office.pcs.forEach(Pc::start);
+    var admin = new Rescuer(office);
+
+    assertThat(admin.recover()).isPresent();
+    office.runFor(CALM_MILLIS);
+
+    ClusterStatus status =
+        admin.ask(Request.newBuilder().setStatus(StatusRequest.getDefaultInstance())).getStatus();
+    assertThat(status.getFeatureLevel()).isEqualTo(1);
+    assertThat(status.getPeersList()).hasSize(PCS);
+  }
+
+  @Test
+  void aCatalogueFromBeforeAnUpgradeDoesNotHideLaterFiles() {
+    var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
+    Office office = scene.office;
+    Pc restored = office.leader();
+    VirtualSeatDisk backup = restored.seatDisk.image();
+    upgrade(office, office.pcs);
+    office.runFor(CALM_MILLIS);
+    List<Long> later = put(scene, "/later", 1);
+    wipeSeats(office);
+    restored.seatDisk = backup;
+    Pc destroyed = office.pcs.stream().filter(pc -> !pc.equals(restored)).findFirst().orElseThrow();
+
+    Rescuer admin = recover(office, List.of(destroyed));
+
+    assertThat(chunks(admin, "/recovered/later")).isEqualTo(later);
+  }
+
+  @Test
+  void aPutIsAnsweredOnlyOnceThreeHoldersHaveWrittenItsTag() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    office.pcs.stream().skip(2).forEach(pc -> pc.disk.failsTags = true);
+    List<Long> put = new ArrayList<>();
+    List<Reply> answer = new ArrayList<>();
+    scene.user.station.loop.execute(() -> scene.user.put("/put", 1, put, answer::add));
+    office.runFor(CALM_MILLIS);
+    assertThat(answer).isEmpty();
+
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    office.await("it is acknowledged", 60_000, () -> !answer.isEmpty());
+
+    assertThat(office.pcs.stream().filter(pc -> Receipts.tagged(pc, put.getFirst())))
+        .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void tagsThatCannotBeReadStopEveryDeletion() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    Map<Pc, VirtualSeatDisk> backups = backUp(office);
+    List<Long> later = put(scene, "/later", 1);
+    List<Pc> late = office.contents.holders(later.getFirst());
+    putBack(office, backups, late);
+    var admin = new Rescuer(office);
+    admin.user.<Reply>await("a put", done -> admin.user.put("/other", 1, done));
+
+    late.forEach(pc -> pc.disk.failsTags = true);
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    late.forEach(pc -> pc.disk.failsTags = false);
+    office.runFor(3 * CALM_MILLIS);
+    late.forEach(pc -> pc.disk.failsTags = true);
+    assertThatThrownBy(() -> admin.salvage(true)).hasMessageContaining("nothing was discarded");
+    late.forEach(pc -> pc.disk.failsTags = false);
+    admin.salvage(false);
+
+    assertThat(chunks(admin, "/recovered/later")).isEqualTo(later);
+  }
+
+  @Test
+  void abortingAPutThatALostHistoryCommittedDeletesNothing() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = new ArrayList<>();
+    List<Reply> answer = new ArrayList<>();
+    scene.user.station.loop.execute(() -> scene.user.put("/put", 9, put, answer::add));
+    office.await("some chunks are logged", 10_000, () -> put.size() == 8);
+    Map<Pc, VirtualSeatDisk> backups = backUp(office);
+    office.await("it is acknowledged", 60_000, () -> !answer.isEmpty());
+    putBack(office, backups, List.of());
+    var admin = new Rescuer(office);
+    var abort = AbortPut.newBuilder().setLease(ObjectIds.lease(put.getFirst()));
+    chunks(admin, "/");
+    office.runFor(1_000);
+
+    change(admin.user, StoreRequest.newBuilder().setAbortPut(abort));
+    office.runFor(CALM_MILLIS);
+    admin.salvage(false);
+
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+
+  /** Holders that failed to write a tag are tried again after 10 s. */
+  @Test
+  void aClientWaitsBeyondItsPatienceWhileTagsAreOnTheirWay() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    List<Reply> answer = new ArrayList<>();
+    scene.user.patienceMillis = 5_000;
+    scene.user.station.loop.execute(() -> scene.user.put("/put", 1, answer::add));
+    office.runFor(1_000);
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+
+    office.runFor(7_000);
+    assertThat(answer).isEmpty();
+    office.runFor(7_000);
+
+    assertThat(answer).singleElement().matches(reply -> !reply.hasRefusal());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "output_acknowledged_without_tags",
+      rank = Rank.LOST_DATA,
+      summary =
+          "If for 3 s no PC can take a copy or a tag, a job is reported committed with fewer than"
+              + " three tagged copies. Its output is lost if those and every catalogue are"
+              + " destroyed before more are made.",
+      failsWith = "the output that was reported")
+  void anOutputIsReportedOnlyOnceItsHoldersHaveTags() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    scene.awaitEnd(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+
+    Rescuer admin = loseCatalogue(office, List.of());
+
+    assertThat(chunks(admin, "/recovered/output0")).as("the output that was reported").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "purge_misses_holder_after_old_recovery",
+      rank = Rank.SECURITY,
+      summary =
+          "After a recovery from a catalogue that is older than the office's upgrade, a file that"
+              + " is purged while a holder is off stays there, and `admin recover` brings it back.",
+      failsWith = "holders of the purged file")
+  void aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder() {
+    var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
+    Office office = scene.office;
+    long chunk = put(scene, "/secret", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    Pc restored = office.leader();
+    VirtualSeatDisk backup = restored.seatDisk.image();
+    upgrade(office, office.pcs);
+    office.runFor(CALM_MILLIS);
+    List<Pc> absent =
+        office.contents.holders(chunk).stream()
+            .filter(pc -> !pc.equals(restored))
+            .limit(1)
+            .toList();
+    wipeSeats(office);
+    restored.seatDisk = backup;
+    Rescuer admin = recover(office, absent);
+
+    remove(admin.user, "/secret", true);
+    absent.forEach(Pc::start);
+    office.runFor(2 * CALM_MILLIS);
+
+    assertThat(office.contents.holders(chunk)).as("holders of the purged file").isEmpty();
+  }
+
+  private static Map<Pc, VirtualSeatDisk> backUp(Office office) {
+    Map<Pc, VirtualSeatDisk> backups = new HashMap<>();
+    office.pcs.forEach(pc -> backups.put(pc, pc.seatDisk.image()));
+    return backups;
+  }
+
+  private static void putBack(Office office, Map<Pc, VirtualSeatDisk> backups, List<Pc> late) {
+    wipeSeats(office);
+    office.pcs.forEach(pc -> pc.seatDisk = requireNonNull(backups.get(pc)));
+    office.pcs.stream().filter(pc -> !late.contains(pc)).forEach(Pc::start);
+  }
+
+  private static void upgrade(Office office, List<Pc> pcs) {
+    office.upgrade.rollOut(1);
+    for (Pc pc : pcs) {
+      pc.crash();
+      pc.start();
+      office.runFor(5_000);
+    }
   }
 
   private static List<Long> putFolder(Scene scene, String name) {
