@@ -12,4 +12,4 @@
 
 **Cost.** One more sync on each holder before a commit is answered, and [a sweep on the leader](../tags.md#what-it-costs).
 
-**On the way.** One case is still open, as `holder_absent_at_commit_has_no_tag`: the only holder to survive has been off since before the commit, so its disk shows no commit. Closing it needs a put to wait until repair has made up for each absent holder. That was not tried.
+**On the way.** [A holder that was off at the commit](holder_absent_at_commit_has_no_tag.md) needed a fix of its own.
