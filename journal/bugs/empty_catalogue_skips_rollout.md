@@ -6,8 +6,6 @@
 
 **Cause.** A catalogue that knew no PC was taken for a new cluster's, which begins at the highest level.
 
-**Fix.** Only the first epoch does so. A later one rises once the peers have arrived, if all of them can. An older PC that is off then is still told to upgrade when it returns.
+**Fix.** Only the first epoch does so. A recovery's empty catalogue begins at the level that all who answered know. Letting it always begin at 1 and rise later failed 8 of 100 seeds, in which the salvage came too early. An older PC that is off then is still told to upgrade when it returns.
 
 **Test.** `SalvageTest.anEmptyCatalogueInTheMiddleOfARolloutShutsNoPcOut`.
-
-**Cost.** Such a recovery takes a few seconds more.

@@ -82,12 +82,14 @@ public final class Rescue implements AutoCloseable {
    *
    * @throws Unusable if the copy is damaged or forged, so that the next source should be tried
    */
-  public CatalogueCopy open(Source source) throws IOException, InterruptedException {
+  public CatalogueCopy open(Source source, Survey survey) throws IOException, InterruptedException {
     if (!source.sealed()) {
       return CatalogueCopy.getDefaultInstance();
     }
     if (source.isBlank()) {
-      return CatalogueCopy.newBuilder().addAllParts(new Coordinator(loop).snapshot()).build();
+      var empty = new Coordinator(loop);
+      empty.useLevel(survey.sharedLevel());
+      return CatalogueCopy.newBuilder().addAllParts(empty.snapshot()).build();
     }
     SealOpener withKey = opener();
     CatalogueCopy sealed = fetch(source);

@@ -131,7 +131,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     CatalogueCopy opened = null;
     while (opened == null) {
       try {
-        opened = rescue.open(source);
+        opened = rescue.open(source, survey);
       } catch (Rescue.Unusable unusable) {
         terminal().message("Passing over a source: " + unusable.getMessage());
         source = choice.insteadOf(source, survey);

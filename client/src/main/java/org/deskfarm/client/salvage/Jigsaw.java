@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.TaggedFolder;
 
 /**
  * Puts files together from tags. A file is whole if its chunks tile it, and a put or an output if
@@ -123,11 +124,10 @@ final class Jigsaw {
 
     /** A note by itself would pass for the output that it was added to, so it waits too. */
     List<Commit> commits() {
-      commits.replaceAll(
-          commit ->
-              !commit.resumed() && commit.files().anyMatch(this::isInAGappedFolder)
-                  ? new Commit(commit.links(), true, false)
-                  : commit);
+      for (int known = 0; known < gapped.size(); ) {
+        known = gapped.size();
+        commits.replaceAll(this::heldBackIfInAGap);
+      }
       commits.sort(Comparator.comparingLong(Commit::createdMillis).reversed());
       return commits;
     }
@@ -146,11 +146,26 @@ final class Jigsaw {
       }
     }
 
+    private Commit heldBackIfInAGap(Commit commit) {
+      if (commit.incomplete()
+          || commit.resumed()
+          || commit.files().noneMatch(this::isInAGappedFolder)) {
+        return commit;
+      }
+      commit.files().filter(file -> !isInAGappedFolder(file)).forEach(this::noteGap);
+      return new Commit(commit.links(), true, false);
+    }
+
+    /** What is missing may be anywhere below the top folder of its put. */
     private void noteGap(TaggedFile file) {
-      if (tree.above(file).isEmpty()) {
+      List<TaggedFolder> above = tree.above(file);
+      while (above.size() > 1 && above.getLast().getInner()) {
+        above = above.subList(0, above.size() - 1);
+      }
+      if (above.isEmpty()) {
         incomplete.add(tree.pathOf(file));
-      } else if (gapped.add(file.getParent())) {
-        incomplete.add(tree.folderOf(file));
+      } else if (gapped.add(above.getLast().getId())) {
+        incomplete.add(TaggedTree.pathOf(above, ""));
       }
     }
 

@@ -69,6 +69,12 @@ public final class Coordinator implements Replica {
     catalogue.rules().follow(level.current());
   }
 
+  /** Only a record may do this, unless the catalogue is an empty one for a recovery. */
+  public void useLevel(int featureLevel) {
+    level.raise(featureLevel);
+    catalogue.rules().follow(level.current());
+  }
+
   @Override
   public Reply apply(LogRecord logged) {
     LogRecord record;
@@ -190,8 +196,7 @@ public final class Coordinator implements Replica {
   private Reply.Builder changeAccess(LogRecord record) {
     AccessRequest change = record.getAccess();
     if (change.hasRaiseFeatureLevel()) {
-      level.raise(change.getRaiseFeatureLevel());
-      catalogue.rules().follow(level.current());
+      useLevel(change.getRaiseFeatureLevel());
       return Reply.newBuilder();
     } else if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());

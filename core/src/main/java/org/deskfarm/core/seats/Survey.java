@@ -168,6 +168,13 @@ public record Survey(
         .map(desktop -> new Source(desktop, CopyHead.getDefaultInstance(), true));
   }
 
+  /** The highest feature level that all who answered know. */
+  public int sharedLevel() {
+    return holdings.values().stream()
+        .mapToInt(held -> Math.max(1, held.getKnownLevel()))
+        .reduce(OWN_LEVEL, Math::min);
+  }
+
   /** One source for each history that has changes of its own. */
   public List<Source> branches() {
     List<Source> tips = new ArrayList<>();

@@ -42,7 +42,15 @@ final class NamedFiles {
           .setParent(parent == null ? TaggedTree.TOP : parent.id())
           .setOwner(node.owner)
           .setCreatedMillis(node.createdMillis)
+          .setInner(isInner())
           .build();
+    }
+
+    /** A put names only its top, and gives all its folders one date, which a move changes. */
+    private boolean isInner() {
+      return parent != null
+          && node.naming() == null
+          && (parent.node.createdMillis == node.createdMillis || parent.node.birth != 0);
     }
   }
 

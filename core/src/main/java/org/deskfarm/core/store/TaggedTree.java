@@ -33,14 +33,15 @@ public final class TaggedTree {
     return above.reversed();
   }
 
-  public String folderOf(TaggedFile file) {
-    return Paths.parent(pathOf(file));
+  public String pathOf(TaggedFile file) {
+    return pathOf(above(file), file.getName());
   }
 
-  public String pathOf(TaggedFile file) {
+  /** Of a name in the last of these folders, or of that folder if the name is empty. */
+  public static String pathOf(List<TaggedFolder> folders, String name) {
     var path = new StringBuilder();
-    above(file).forEach(folder -> path.append('/').append(folder.getName()));
-    return Paths.ROOT + String.join("/", Paths.names(path + "/" + file.getName()));
+    folders.forEach(folder -> path.append('/').append(folder.getName()));
+    return Paths.ROOT + String.join("/", Paths.names(path + "/" + name));
   }
 
   boolean isRemoved(TaggedFile file) {

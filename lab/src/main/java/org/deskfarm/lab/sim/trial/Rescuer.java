@@ -49,7 +49,7 @@ final class Rescuer {
               .or(survey::blank)
               .orElseThrow();
       office.trace.note("recovering from", source.peer().getName(), source.head().getPosition());
-      CatalogueCopy copy = open(source);
+      CatalogueCopy copy = open(source, survey);
       Recovery.Outcome outcome =
           user.await(
               "the recovery ended",
@@ -90,9 +90,11 @@ final class Rescuer {
     return reply;
   }
 
-  private CatalogueCopy open(Source source) {
+  private CatalogueCopy open(Source source, Survey survey) {
     if (source.isBlank()) {
-      var empty = new Witness(office, "it", new Coordinator(user.station.loop));
+      var coordinator = new Coordinator(user.station.loop);
+      coordinator.useLevel(survey.sharedLevel());
+      var empty = new Witness(office, "it", coordinator);
       return CatalogueCopy.newBuilder().addAllParts(empty.snapshot()).build();
     } else if (!source.sealed()) {
       return CatalogueCopy.getDefaultInstance();

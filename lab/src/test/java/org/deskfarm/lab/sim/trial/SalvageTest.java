@@ -606,6 +606,25 @@ class SalvageTest {
     assertThat(office.contents.holders(chunk)).as("holders of the purged file").isEmpty();
   }
 
+  @Test
+  void aGapIsNamedAtTheTopOfItsPutAndInEveryFolderThatWaitsForIt() {
+    var scene = new Scene(1, PCS);
+    List<Long> data = putFolder(scene, "/all/first", List.of("2025/x", "2026/y"));
+    putFolder(scene, "/all/inbox", List.of("a", "b"));
+    move(scene.user, "/all/first", "/all/data");
+    move(scene.user, "/all/inbox/a", "/all/data/a");
+    put(scene, "/all/data/note", 1);
+    put(scene, "/all/inbox/note", 1);
+    List<Long> other = put(scene, "/all/other", 1);
+    scene.office.runFor(CALM_MILLIS);
+    scene.office.contents.destroyEverywhere(data.getLast());
+
+    Rescuer admin = loseCatalogue(scene.office, List.of());
+
+    assertThat(chunks(admin, "/recovered/all")).isEqualTo(other);
+    assertThat(admin.salvage(false).incomplete()).containsExactly("/all/data", "/all/inbox");
+  }
+
   private static Map<Pc, VirtualSeatDisk> backUp(Office office) {
     Map<Pc, VirtualSeatDisk> backups = new HashMap<>();
     office.pcs.forEach(pc -> backups.put(pc, pc.seatDisk.image()));
@@ -628,8 +647,11 @@ class SalvageTest {
   }
 
   private static List<Long> putFolder(Scene scene, String name) {
+    return putFolder(scene, name, List.of("a", "b", "c", "d", "e", "f", "g/h", "g/i"));
+  }
+
+  private static List<Long> putFolder(Scene scene, String name, List<String> files) {
     scene.office.history.letFork();
-    List<String> files = List.of("a", "b", "c", "d", "e", "f", "g/h", "g/i");
     List<Long> objects = new ArrayList<>();
     scene.user.<Reply>await("it is put", done -> scene.user.putFolder(name, files, objects, done));
     scene.office.runFor(CALM_MILLIS);
