@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.deskfarm.client.salvage.Commit.Link;
+import org.deskfarm.core.store.RecoveredFolders;
 import org.deskfarm.core.store.SameReadings;
 import org.deskfarm.core.store.TaggedTree;
 import org.deskfarm.format.wire.Chunk;
@@ -124,6 +125,10 @@ final class Jigsaw {
 
     /** A note by itself would pass for the output that it was added to, so it waits too. */
     List<Commit> commits() {
+      commits.stream()
+          .flatMap(Commit::files)
+          .filter(file -> !RecoveredFolders.fits(tree.pathOf(file)))
+          .forEach(this::noteGap);
       for (int known = 0; known < gapped.size(); ) {
         known = gapped.size();
         commits.replaceAll(this::heldBackIfInAGap);

@@ -81,6 +81,14 @@ class JigsawTest {
   }
 
   @Test
+  void aFileThatIsTooDeepToKeepItsPathLeavesAGapThatIsNamed() {
+    add(1, part(100, 1).setName("deep/".repeat(62) + "file"), 100);
+
+    assertThat(solve(_ -> true).incomplete()).containsExactly("/out");
+    assertThat(files(solve(_ -> true), true)).hasSize(1);
+  }
+
+  @Test
   void theLatestNameCounts() {
     add(1, file("first", 100, 2), 100);
     add(3, file("third", 100, 2), 100);

@@ -103,7 +103,7 @@ public final class RecoveredFolders {
   /** A file whose path is taken, or has grown too long, is named for its first object. */
   private void add(Inode tops, String top, TaggedTree tree, TaggedFile file, Inode node) {
     String path = top + tree.pathOf(file);
-    if (fits(path) && tops.vacant(Paths.names(path))) {
+    if (fits(tree.pathOf(file)) && tops.vacant(Paths.names(path))) {
       String above = top;
       for (TaggedFolder folder : tree.above(file)) {
         above = Paths.join(above, folder.getName());
@@ -128,9 +128,10 @@ public final class RecoveredFolders {
     tops.attach(Paths.names(path), node, Inode.SHARED, catalogue.clock.date);
   }
 
-  private static boolean fits(String path) {
+  /** Whether a file can come back with this path below any of these folders. */
+  public static boolean fits(String path) {
     try {
-      Paths.tidy(stage(0) + path);
+      Paths.tidy(stage(0) + INCOMPLETE_TRASH + path);
       return true;
     } catch (Refused _) {
       return false;
