@@ -6,7 +6,7 @@
 
 **Cause.** The transport bars certificates that are older than a revocation. The leader went by the name alone.
 
-**Fix.** A link tells the generation of the certificate that was shown. If that is later than the name's revocation, the leader lets the PC or person in, and logs that the name has a holder again. The revocation stays, for the older certificate. This needs feature level 2.
+**Fix.** A link tells the generation of the certificate that was shown. If that is later than a revocation [from before the recovery](revoked_user_readmitted_by_clock.md), the leader lets the PC or person in, and logs that the name has a holder again. The revocation stays, for the older certificate. This needs feature level 2.
 
 **Test.** `RevocationsTest.aRevokedNameIsAMemberAgainOnlyWithACertificateFromAfterItsRevocation`.
 

@@ -124,10 +124,21 @@ public final class PrincipalRegistry {
     return revocation != null && !revocation.getReadmitted() && !holders.containsKey(identity);
   }
 
-  /** Whether a certificate of this generation was issued after its name's last revocation. */
+  public void recovered() {
+    if (catalogue.rules().atLeast(2)) {
+      revocations.replaceAll((_, old) -> old.toBuilder().setBeforeRecovery(true).build());
+    }
+  }
+
+  /**
+   * Whether a certificate of this generation is from a lost history that followed its name's
+   * revocation. Against a revocation that came after that history, it shows only a fast clock.
+   */
   boolean outdatesRevocation(Identity identity, long certified) {
     Revocation revocation = revocations.get(identity);
-    return revocation != null && certified > revocation.getGeneration();
+    return revocation != null
+        && revocation.getBeforeRecovery()
+        && certified > revocation.getGeneration();
   }
 
   private void readmit(Revocation shown) {

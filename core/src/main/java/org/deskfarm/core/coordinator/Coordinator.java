@@ -159,6 +159,7 @@ public final class Coordinator implements Replica {
     catalogue.recovered(loop.random());
     jobs.recovered(time, loop.random());
     quarantine.recovered();
+    register.recovered();
   }
 
   @Override

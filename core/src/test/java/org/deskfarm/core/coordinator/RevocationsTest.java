@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.StoreRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationsTest {
@@ -93,8 +94,9 @@ class RevocationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRevokedNameIsAMemberAgainOnlyWithACertificateFromAfterItsRevocation(boolean later) {
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void aRevokedNameIsAMemberAgainOnlyWithACertificateFromAfterItsRevocation(
+      boolean later, boolean recovered) {
     var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
     seat.have(ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
     seat.commit(joined("9"), _ -> {});
@@ -103,12 +105,16 @@ class RevocationsTest {
     seat.have(ADMIN, revoke("9"));
     int members = seat.members();
 
-    // A recovery has lost the record of its second join.
+    // A recovery has lost the record of its second join. With none, a clock was fast.
+    if (recovered) {
+      seat.coordinator.recovered();
+    }
     seat.join("9", later ? seat.loop.wallClock() + 1 : before);
     seat.loop.run(1_000);
 
-    assertThat(seat.members()).isEqualTo(members + (later ? 1 : 0));
-    assertThat(seat.objectionTo("9")).isEqualTo(later ? Objection.NONE : Objection.REVOKED);
+    assertThat(seat.members()).isEqualTo(members + (later && recovered ? 1 : 0));
+    assertThat(seat.objectionTo("9"))
+        .isEqualTo(later && recovered ? Objection.NONE : Objection.REVOKED);
   }
 
   @Test
