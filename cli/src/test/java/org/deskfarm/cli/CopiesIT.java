@@ -90,6 +90,9 @@ class CopiesIT extends OnOneFarm {
     rows("checked");
     long id = firstObjectOf("/checked");
     byte[] sound = forge(id, 0, 1);
+    farm.ok("rm", "/checked");
+    assertThat(farm.run("fsck").expect(1).out()).contains("trash or a job's data: the copies");
+    farm.ok("trash", "restore", "/checked");
 
     assertThat(farm.run("fsck").expect(1).out()).contains("/checked: the copies of a chunk differ");
     awaitThreeOf(sound, id);

@@ -129,11 +129,16 @@ public final class Store {
             .collect(groupingBy(id -> requireNonNull(paths.get(id)), TreeMap::new, toList()));
     for (Map.Entry<String, List<Long>> file : differing.entrySet()) {
       transfers.doubtCopies(file.getKey(), file.getValue());
-      damaged.addAll(file.getValue());
       report.addProblems(
           file.getKey()
               + ": the copies of a chunk differ, and any that fails its seal is being set aside");
     }
+    if (!paths.keySet().containsAll(check.differing())) {
+      report.addProblems(
+          "parity, trash or a job's data: the copies of a chunk differ. A wrong one is replaced"
+              + " when a job reads it, or when its file is restored and checked");
+    }
+    damaged.addAll(check.differing());
     report.setCorrupt(Math.max(report.getCorrupt(), damaged.size()));
     for (DamagedCopy copy : check.damaged()) {
       report.addProblems(
