@@ -8,7 +8,7 @@
 
 **Fix.** Two rules, both on Linux only.
 
-- An orphan that still holds the output 100 ms after the script's exit has its status judged as the script's. SIGTERM and SIGPIPE are excused, since scripts stop their servers so.
+- An orphan that still holds the output after the script's exit fails the attempt if a signal kills it, or if it is [a filter](heartbeat_fails_whole_output.md) with a bad status. SIGTERM and SIGPIPE are excused, since scripts stop their servers so.
   Judging every orphan was rejected: `kill -9 $!` as a last line, or `tee >(grep x > file)` with no match, would fail by chance.
 - An attempt is made again if the kernel's count of kills for lack of memory rose while the script ran. That is the one fault of a PC that picks a single process, and it covers the middle of a pipeline.
 

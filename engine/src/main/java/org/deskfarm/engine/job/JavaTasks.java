@@ -21,6 +21,7 @@ public final class JavaTasks {
     try (var uncaught = new UncaughtExceptions()) {
       TaskOutput output = runJob(workload, loader, context, threads);
       threads.requireNoLateWriter();
+      threads.awaitEnding();
       uncaught.requireNone();
       return output;
     }

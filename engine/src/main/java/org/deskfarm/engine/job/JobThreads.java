@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class JobThreads {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
+  private static final Set<String> LAST_STEPS =
+      Set.of("processWorkerExit", "dispatchUncaughtException");
 
   /** Null if the job's code can start no thread. */
   private final @Nullable Set<Thread> earlier;
@@ -59,16 +61,35 @@ final class JobThreads {
             + " fields.");
   }
 
-  private void awaitNo(Supplier<Optional<Thread>> suspect, String message) {
+  /** A pool counts as ended a moment before its last thread hands over what it threw. */
+  void awaitEnding() {
+    var _ = outlasting(() -> find((thread, frames) -> isNew(thread) && isEnding(frames)));
+  }
+
+  private static boolean isEnding(StackTraceElement[] frames) {
+    return Arrays.stream(frames).anyMatch(frame -> LAST_STEPS.contains(frame.getMethodName()))
+        || (!isIdle(frames) && areTheJdks(frames));
+  }
+
+  private static void awaitNo(Supplier<Optional<Thread>> suspect, String message) {
+    Optional<Thread> found = outlasting(suspect);
+    if (found.isPresent()) {
+      throw new TaskException(Blame.PROGRAM, message.formatted(found.get().getName()));
+    }
+  }
+
+  /** The suspect, if there still is one when patience ends. */
+  private static Optional<Thread> outlasting(Supplier<Optional<Thread>> suspect) {
     long start = System.nanoTime();
     long pause = BETWEEN_LOOKS.toNanos();
     for (Optional<Thread> found = suspect.get(); found.isPresent(); found = suspect.get()) {
       if (System.nanoTime() - start > PATIENCE.toNanos()) {
-        throw new TaskException(Blame.PROGRAM, message.formatted(found.get().getName()));
+        return found;
       }
       LockSupport.parkNanos(pause);
       pause += pause / 4;
     }
+    return Optional.empty();
   }
 
   private Optional<Thread> find(BiPredicate<Thread, StackTraceElement[]> wanted) {
@@ -117,8 +138,10 @@ final class JobThreads {
 
   /** It is blocked in a native method, and all of its frames are the JDK's, which has modules. */
   private static boolean isIdle(StackTraceElement[] frames) {
-    return frames.length > 0
-        && frames[0].isNativeMethod()
-        && Arrays.stream(frames).allMatch(frame -> frame.getModuleName() != null);
+    return frames.length > 0 && frames[0].isNativeMethod() && areTheJdks(frames);
+  }
+
+  private static boolean areTheJdks(StackTraceElement[] frames) {
+    return Arrays.stream(frames).allMatch(frame -> frame.getModuleName() != null);
   }
 }

@@ -1,8 +1,13 @@
 package org.deskfarm.engine.job;
 
 import java.io.Closeable;
+import java.io.InterruptedIOException;
 import java.lang.Thread.UncaughtExceptionHandler;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileLockInterruptionException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.deskfarm.engine.TaskException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * go on without those threads' records.
  */
 final class UncaughtExceptions implements Closeable {
+  /** Causes can form a ring. */
+  private static final int MOST_CAUSES = 20;
+
   /** Under {@code LocalJob} several tasks share a JVM, so each thread remembers whose it is. */
   private static final InheritableThreadLocal<@Nullable UncaughtExceptions> OF_TASK =
       new InheritableThreadLocal<>();
@@ -20,8 +28,7 @@ final class UncaughtExceptions implements Closeable {
     @Override
     public void uncaughtException(Thread thread, Throwable thrown) {
       UncaughtExceptions task = OF_TASK.get();
-      // An interrupt is how a job tells a thread that it is no longer wanted.
-      if (task != null && !(thrown.getCause() instanceof InterruptedException)) {
+      if (task != null && !isInterrupt(thrown)) {
         String subject = "its thread \"" + thread.getName() + "\"";
         task.first.compareAndSet(null, Thrown.failure("The job", subject, thrown));
       }
@@ -42,6 +49,18 @@ final class UncaughtExceptions implements Closeable {
       Thread.setDefaultUncaughtExceptionHandler(new Handler(earlier));
     }
     OF_TASK.set(this);
+  }
+
+  /** That is how a job tells a thread that it is no longer wanted. */
+  private static boolean isInterrupt(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(MOST_CAUSES)
+        .anyMatch(
+            cause ->
+                cause instanceof InterruptedException
+                    || cause instanceof ClosedByInterruptException
+                    || cause instanceof FileLockInterruptionException
+                    || cause.getClass() == InterruptedIOException.class);
   }
 
   void requireNone() {

@@ -178,6 +178,16 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public Optional<String> inputPipe(ProcessHandle process) {
+    try {
+      return Optional.of(Files.readSymbolicLink(proc(process, "fd/0")).toString())
+          .filter(name -> name.startsWith("pipe:"));
+    } catch (IOException closedOrEnded) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
   public long outOfMemoryKills() {
     return figure(Path.of("/proc/vmstat"), "oom_kill");
   }

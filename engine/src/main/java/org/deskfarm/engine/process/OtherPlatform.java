@@ -118,6 +118,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public Optional<String> inputPipe(ProcessHandle process) {
+    return Optional.empty();
+  }
+
+  @Override
   public long outOfMemoryKills() {
     return 0;
   }

@@ -114,6 +114,9 @@ public interface Platform {
    */
   OptionalInt exitStatus(ProcessHandle orphan);
 
+  /** What tells the pipe at a process's standard input from others; empty if none is known. */
+  Optional<String> inputPipe(ProcessHandle process);
+
   /** How many processes the system has killed for lack of memory; 0 if it doesn't say. */
   long outOfMemoryKills();
 

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,6 +24,7 @@ public final class ProcessFamily implements Closeable {
 
   private final Process head;
   private final String mark;
+  private final Optional<String> input;
   private final OutputPipe output;
   private final OutputPipe errors;
 
@@ -39,6 +41,7 @@ public final class ProcessFamily implements Closeable {
       throw e;
     }
     Platform.CURRENT.endWithThisProcess(head.pid(), true);
+    input = Platform.CURRENT.inputPipe(head.toHandle());
   }
 
   /** What the members write to their standard output. */
@@ -72,6 +75,12 @@ public final class ProcessFamily implements Closeable {
     return Platform.CURRENT.children(ProcessHandle.current()).stream()
         .filter(child -> child.pid() != head.pid() && output.isHeldBy(child))
         .toList();
+  }
+
+  /** Whether it reads what another member writes, as in {@code exec > >(sort)}. */
+  public boolean isFilter(ProcessHandle member) {
+    Optional<String> its = Platform.CURRENT.inputPipe(member);
+    return its.isPresent() && !its.equals(input);
   }
 
   public boolean holdsMoreThan(long bytes) {

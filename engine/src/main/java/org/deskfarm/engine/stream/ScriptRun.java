@@ -5,7 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -160,10 +161,14 @@ final class ScriptRun {
    * >(sort)}, or may only be holding the pipe open. It is waited for while it writes or computes.
    * After that, nobody can tell whether the output is whole.
    *
-   * @return the processes that were waited for
+   * @return the processes that were waited for, and whether each is a filter
    */
-  private Set<ProcessHandle> awaitEndOfOutput(Thread reader) throws InterruptedException {
-    Set<ProcessHandle> writers = new LinkedHashSet<>();
+  private Map<ProcessHandle, Boolean> awaitEndOfOutput(Thread reader) throws InterruptedException {
+    Map<ProcessHandle, Boolean> writers = new LinkedHashMap<>();
+    // The others get a moment, in which one that the script has just killed goes unnoticed.
+    family.orphanedWriters().stream()
+        .filter(family::isFilter)
+        .forEach(filter -> writers.put(filter, true));
     Duration computed = Duration.ZERO;
     int idleLooks = 0;
     while (!reader.join(Duration.ofMillis(WATCH_MILLIS))) {
@@ -175,7 +180,7 @@ final class ScriptRun {
                 + " wait for that process, or send that one's output to /dev/null.");
       }
       watch();
-      writers.addAll(family.orphanedWriters());
+      family.orphanedWriters().forEach(writer -> writers.computeIfAbsent(writer, family::isFilter));
       Duration computedNow = family.processorTime();
       boolean idle = !handlingOutput && !sawOutput && computedNow.equals(computed);
       idleLooks = idle ? idleLooks + 1 : 0;
@@ -185,10 +190,13 @@ final class ScriptRun {
     return writers;
   }
 
-  /** The script could not see how these ended, so their statuses count as its own. */
-  private void judge(Set<ProcessHandle> writers) throws InterruptedException {
+  /**
+   * The script could not see how these ended. A filter's status counts as the script's own. Any
+   * other may be a heartbeat that ends with 1 as its script goes, so only a signal counts.
+   */
+  private void judge(Map<ProcessHandle, Boolean> writers) throws InterruptedException {
     long deadline = System.nanoTime() + LAST_WORDS.toNanos();
-    for (ProcessHandle writer : writers) {
+    for (ProcessHandle writer : writers.keySet()) {
       OptionalInt ended = Platform.CURRENT.exitStatus(writer);
       while (ended.isEmpty() && writer.isAlive() && System.nanoTime() - deadline < 0) {
         LockSupport.parkNanos(TRICKLE_PAUSE_NANOS);
@@ -199,7 +207,9 @@ final class ScriptRun {
         // So a script stops a server that it started. But so, too, a PC leaves.
         ProcessTree.allowForDeparture(status);
         watch();
-      } else if (isFailure(status) && status != BROKEN_PIPE) {
+      } else if (isFailure(status)
+          && status != BROKEN_PIPE
+          && (isSignal(status) || writers.getOrDefault(writer, false))) {
         throw badExit(subject + " left a process writing its output, which", status);
       }
     }

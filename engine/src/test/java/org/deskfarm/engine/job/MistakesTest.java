@@ -3,11 +3,15 @@ package org.deskfarm.engine.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.api.BadRecordException;
@@ -121,6 +125,37 @@ class MistakesTest {
             pool.execute(work);
           }
         }
+        case "daemons" -> {
+          var slowToEnd =
+              new ThreadPoolExecutor(
+                  1,
+                  1,
+                  0,
+                  TimeUnit.SECONDS,
+                  new LinkedBlockingQueue<>(),
+                  Thread.ofPlatform()
+                      .daemon()
+                      .uncaughtExceptionHandler(
+                          (thread, thrown) -> {
+                            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
+                            thread.getThreadGroup().uncaughtException(thread, thrown);
+                          })
+                      .factory());
+          try (slowToEnd) {
+            slowToEnd.execute(
+                () -> {
+                  throw new IllegalStateException("no rate");
+                });
+          }
+        }
+        case "channel" ->
+            Thread.ofPlatform()
+                .start(
+                    () -> {
+                      throw new IllegalStateException(
+                          new UncheckedIOException(new ClosedByInterruptException()));
+                    })
+                .join();
         default -> Thread.ofPlatform().start(work).join();
       }
     }
@@ -128,12 +163,13 @@ class MistakesTest {
 
   @Test
   void anExceptionThatEndsOneOfItsThreadsFailsTheTaskUnlessItIsAnInterrupt() throws Exception {
-    for (String how : new String[] {"thread", "virtual", "pool"}) {
+    for (String how : new String[] {"thread", "virtual", "pool", "daemons"}) {
       assertThatThrownBy(() -> LocalJob.of(Stumbling.class).parameter("how", how).run(), how)
           .hasMessageContaining("threw java.lang.IllegalStateException: no rate");
     }
     assertThat(LocalJob.of(Stumbling.class).parameter("how", "interrupted").run().lines())
         .containsExactly("7");
+    assertThat(LocalJob.of(Stumbling.class).parameter("how", "channel").run().lines()).isEmpty();
   }
 
   public static final class Late extends GeneratorJob {

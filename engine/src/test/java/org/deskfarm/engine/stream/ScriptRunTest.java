@@ -14,9 +14,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -78,10 +81,27 @@ class ScriptRunTest {
 
   @ParameterizedTest
   @EnabledOnOs(OS.LINUX)
-  @CsvSource({"kill -9 $$, status 137", "exit 1, status 1"})
-  void aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt(String end, String status) {
-    assertThatThrownBy(() -> linesOf("sh -c 'echo half; sleep 3; " + end + "' &", () -> 0))
+  @CsvSource({
+    "sh -c \"echo half; sleep 3; kill -9 \\$\\$\" &, status 137",
+    "echo half | { cat; sleep 3; exit 1; } &, status 1"
+  })
+  void aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt(String script, String status) {
+    assertThatThrownBy(() -> linesOf(script, () -> 0))
         .hasMessageContaining("left a process writing its output, which exited with " + status);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @KnownBug(
+      slug = "quick_background_writer_failure_commits",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A job commits without some records if a script doesn't wait for a background process,"
+              + " and that fails before the script ends, feeds another, or reads no pipe.",
+      failsWith = "Expecting code to raise a throwable")
+  void aWriterThatFeedsAnotherIsJudgedToo() {
+    assertThatThrownBy(() -> linesOf("echo half | { cat; sleep 1; exit 1; } | sort &", () -> 0))
+        .isInstanceOf(TaskException.class);
   }
 
   @Test
@@ -91,6 +111,7 @@ class ScriptRunTest {
         """
         sh -c 'trap "sleep 0.5; exit 143" TERM; while :; do sleep 0.1; done' & server=$!
         sh -c 'sleep 0.7; exit 1' >/dev/null &
+        (sleep 0.7; exit 1) &
         sleep 600 >/dev/null &
         sleep 0.3; echo whole; kill $server
         """;
