@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.Program;
@@ -31,6 +33,7 @@ class DivertedSharedMemoryTest {
   private Path scratch;
   private LocalWorkloads workloads;
   private Workers workers;
+  private final CompletableFuture<Boolean> written = new CompletableFuture<>();
 
   @BeforeEach
   void start() throws IOException {
@@ -90,8 +93,8 @@ class DivertedSharedMemoryTest {
       Files.writeString(real, "the PC's");
       String swap =
           """
-          import os, sys
-          path, new = sys.argv[1:]
+          import os, sys, time
+          path, new, go = sys.argv[1:]
           try:
               print(open(path).read())
           except PermissionError:
@@ -99,16 +102,20 @@ class DivertedSharedMemoryTest {
           file = os.open(path, os.O_RDWR | os.O_CREAT)
           print(os.read(file, 99))
           os.pwrite(file, new.encode(), 0)
-          if new == "gone":
-              os.unlink(path)
+          os.write(2, b"reporter:status:written\\n")
+          while not os.path.exists(go):
+              time.sleep(0.01)
+          print(os.read(os.open(path, os.O_RDWR), 99))
+          os.unlink(path)
           """;
+      Path go = folder.resolve("go");
+      var anns = new FutureTask<>(() -> python("ann", "-c", swap, real + "", "hers", go + ""));
+      Thread.ofPlatform().daemon().start(anns);
+      written.get();
 
-      // A job's first task runs again, in a worker that no later one uses.
-      python("ann", "-c", swap, real + "", "gone");
-
-      assertThat(python("ann", "-c", swap, real + "", "hers")).isEqualTo("b''");
-      assertThat(python("bob", "-c", swap, real + "", "gone")).isEqualTo("b''");
-      assertThat(python("ann", "-c", swap, real + "", "more")).isEqualTo("b'hers'");
+      assertThat(python("bob", "-c", swap, real + "", "his", folder + "")).isEqualTo("b''\nb'his'");
+      Files.createFile(go);
+      assertThat(anns.get()).isEqualTo("b''\nb'hers'");
       assertThat(real).hasContent("the PC's");
     } finally {
       Files.delete(real);
@@ -183,7 +190,14 @@ class DivertedSharedMemoryTest {
     Files.createSymbolicLink(usual, own);
     workload.setScratch(own.toString());
 
-    TaskResult result = workers.run(workload.build(), (_, _) -> {});
+    TaskResult result =
+        workers.run(
+            workload.build(),
+            (_, status) -> {
+              if (status.equals("written")) {
+                written.complete(true);
+              }
+            });
 
     assertThat(result.hasOutput()).as(result.toString()).isTrue();
     var bytes = new ByteArrayOutputStream();
