@@ -8,7 +8,9 @@ enum Need {
   LAST_MAP_OUTPUT,
   /** It is read by day, and a few more departures would put it out of reach. */
   THIN_COVER,
-  /** Fewer than three copies, counting those that are away unless someone waits for them. */
+  /** The answer to its commit waits for another present copy. */
+  AWAITED_COPY,
+  /** Fewer than three copies, counting those that are away unless a drain or a purge waits. */
   LOST_COPY,
   /** One copy is present, and a job that is due would have to rebuild it if that one went. */
   COVERED_LAST_COPY,
@@ -25,7 +27,10 @@ enum Need {
 
   /** Whether it has a share of each link that no other work can use up. */
   boolean urgent() {
-    return this == LAST_COPY || this == LAST_MAP_OUTPUT || this == THIN_COVER;
+    return this == LAST_COPY
+        || this == LAST_MAP_OUTPUT
+        || this == THIN_COVER
+        || this == AWAITED_COPY;
   }
 
   /** Whether it makes up for an absence or a loss. */

@@ -204,7 +204,12 @@ final class RedundancyMonitor {
       present = counted(holders, members::here);
     }
     Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
-    if ((need == null || !need.urgent()) && holdsSomeoneUp(id, present)) {
+    if (need != Need.LAST_COPY
+        && demands.awaited.test(id)
+        && (present > 0 || locator.rebuildable(id))) {
+      return Need.AWAITED_COPY;
+    }
+    if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
       return Need.LOST_COPY;
     }
     if (committed && (need == null || need == Need.EXTRA_COPY) && overdrawn(id, present)) {
@@ -214,15 +219,11 @@ final class RedundancyMonitor {
     return need != null || !committed ? need : misplacement(id, demand, holders, present);
   }
 
-  /**
-   * A drain, a purge or a commit waits for copies that can be read, and absent holders may take
-   * days.
-   */
-  private boolean holdsSomeoneUp(long id, int present) {
+  /** A drain or a purge waits for copies that can be read, and absent holders may take days. */
+  private boolean holdsUpARemoval(long id, int present) {
     Group group = table.group(id);
     boolean awaited =
-        demands.awaited.test(id)
-            || (present < COPIES && table.anyHolder(id, holder -> !holder.stays()))
+        (present < COPIES && table.anyHolder(id, holder -> !holder.stays()))
             || (present == 0 && group != null && catalogue.holdings.groups.isBroken(group));
     return awaited && (present > 0 || locator.rebuildable(id));
   }

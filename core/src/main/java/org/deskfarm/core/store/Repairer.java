@@ -425,7 +425,7 @@ final class Repairer {
   private boolean yields(RepairQueue.Line line) {
     long sinceLull = loop.now() - lullAt;
     return switch (line.need) {
-      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, LOST_COPY, SURPLUS -> false;
+      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, AWAITED_COPY, LOST_COPY, SURPLUS -> false;
       case COVERED_LAST_COPY -> shuffling;
       case EXTRA_COPY, PARITY ->
           line.demand != Demand.RESULT

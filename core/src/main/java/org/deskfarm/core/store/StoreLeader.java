@@ -59,7 +59,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final ReplicaReports replicaReports;
   private final Decisions decisions;
   private final MemoryLimit memory;
-  private final Demands demands;
+  final Demands demands;
   private final SealChecks seals;
   private long tickedAt;
   private long unloggedMillis;

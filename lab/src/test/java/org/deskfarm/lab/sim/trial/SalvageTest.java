@@ -625,6 +625,26 @@ class SalvageTest {
     assertThat(admin.salvage(false).incomplete()).containsExactly("/all/data", "/all/inbox");
   }
 
+  @Test
+  @KnownBug(
+      slug = "one_gap_holds_back_upgraded_tree",
+      rank = Rank.OUTAGE,
+      summary =
+          "After the catalogue is lost, a gap in a put that an earlier release stored holds back,"
+              + " until `--incomplete`, every other put in the folders that it made on its way.",
+      failsWith = "the later put")
+  void aGapInAPutFromBeforeAnUpgradeHoldsBackNoOtherPut() {
+    var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
+    List<Long> first = putFolder(scene, "/claims/jan", List.of("a", "b"));
+    upgrade(scene.office, scene.office.pcs);
+    List<Long> later = putFolder(scene, "/claims/feb", List.of("a", "b"));
+    scene.office.contents.destroyEverywhere(first.getLast());
+
+    Rescuer admin = loseCatalogue(scene.office, List.of());
+
+    assertThat(chunks(admin, "/recovered/claims/feb")).as("the later put").isEqualTo(later);
+  }
+
   private static Map<Pc, VirtualSeatDisk> backUp(Office office) {
     Map<Pc, VirtualSeatDisk> backups = new HashMap<>();
     office.pcs.forEach(pc -> backups.put(pc, pc.seatDisk.image()));

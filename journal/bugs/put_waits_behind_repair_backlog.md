@@ -1,0 +1,13 @@
+# A put's answer waited behind all other repair
+
+**Found by** a model, as tester of [the wait for three tagged copies](holder_absent_at_commit_has_no_tag.md), on real processes. That fix caused it.
+
+**How it showed.** During a drain, a 4.5 MB put of which one holder left took 30 s, or exited 3 after 68 s.
+
+**Cause.** The copy that it awaited joined the line of all lost copies.
+
+**Fix.** Such copies have a line of their own, in the urgent share of the links, behind last copies.
+
+**Test.** `AwaitedCopiesTest`.
+
+**Cost.** A put still exits 3 if last copies, or a large commit, take all of that share for longer than the client waits.
