@@ -105,6 +105,33 @@ class HeadersTest {
         .endsWith("|20|");
   }
 
+  @Test
+  @KnownBug(
+      slug = "r_row_names_shift_columns",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A file from R's `write.table` whose last column is empty has its columns shifted, if its"
+              + " row names are words or have no quotes.",
+      failsWith = "Expecting code to raise a throwable")
+  void norAreRowNamesThatAreWords() {
+    String text = "\"paid\",\"closed\"\n\"north\",10,\n\"south\",20,\n";
+    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", text)))
+        .hasMessageContaining("as R's does");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "pandas_margins_double_the_sum",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "pandas's last row `All` is read as data if it holds means, or ends a table of over 64"
+              + " rows.",
+      failsWith = "Expecting code to raise a throwable")
+  void aLastRowOfMeansIsRefused() {
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", "a,b\nx,1\nz,3\nAll,2\n")))
+        .hasMessageContaining("--skip-prefix");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"1,10,\n2,20,\n", "\"P1\",10,\n\"P2\",20,\n", "\"71\",\"10\",\n\"72\",\"20\",\n"})
