@@ -6,8 +6,8 @@
 
 **Cause.** The copy that it awaited joined the line of all lost copies.
 
-**Fix.** Such copies have a line of their own, in the urgent share of the links, behind last copies.
+**Fix.** Such copies have a line of their own, the first in the share of each link that is not kept for last copies. A first try put it in the urgent share, and the put still exited 3.
 
 **Test.** `AwaitedCopiesTest`.
 
-**Cost.** A put still exits 3 if last copies, or a large commit, take all of that share for longer than the client waits.
+**Cost.** A put still exits 3 if one of its own chunks is a last copy and waits behind many others, or if it waits that long behind a large commit.

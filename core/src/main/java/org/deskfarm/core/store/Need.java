@@ -27,10 +27,7 @@ enum Need {
 
   /** Whether it has a share of each link that no other work can use up. */
   boolean urgent() {
-    return this == LAST_COPY
-        || this == LAST_MAP_OUTPUT
-        || this == THIN_COVER
-        || this == AWAITED_COPY;
+    return this == LAST_COPY || this == LAST_MAP_OUTPUT || this == THIN_COVER;
   }
 
   /** Whether it makes up for an absence or a loss. */
