@@ -48,3 +48,12 @@ The seven bugs of restored seats, clones and recovery were not tried.
 
 `GatheringTest` made a range's file by hand, and waited for the gathering to delete it. If the range was released before the gathering's thread had once planned for it, the gathering knew of no such file, and the test timed out.
 A real file is written only by a read that was planned. The test now waits for one round of planning before it makes the file. Its assertions and its time limit are unchanged.
+
+## Tests that changed with the fixes to bookmarks, tags and writers
+
+A model that wrote none of them read each change. These are not as strict as before.
+
+- `SeatMovesTest`: a moved seat that a majority needs now votes only after `peer moved`. `BookmarkTest` takes even a tidy move for a copy. Nothing on a PC tells a move from a restore.
+- `UpgradeTest` counts the logs that are marked against the older release, and no seat goes back in it. That 0.2.0 refuses such a log was shown only by hand, by its author and by a tester.
+- `JigsawTest` accepts a late part as an incomplete commit. `SalvageTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` is stricter than the old test.
+- `ScriptRunTest`'s failing writer that reads no pipe, and `BookmarkTest`'s later backup that is put back in place, are expected failures.

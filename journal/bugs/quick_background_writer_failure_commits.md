@@ -8,6 +8,6 @@
 
 **Fix.** **Narrowed, and open.** Filters are now noted at the moment that the script ends. A filter that the shell has already cleared away left its status with the shell alone. One that feeds another looks just like a helper that talks to its script over two pipes and exits with 1 when they close. Judging more processes was tried, and [failed sound jobs](heartbeat_fails_whole_output.md). A script that waits for what it starts, or uses a pipeline with `pipefail`, is safe.
 
-**Test.** `ScriptRunTest.aWriterThatFeedsAnotherIsJudgedToo`, expected to fail.
+**Test.** `ScriptRunTest.everyWriterInTheBackgroundIsJudged`, expected to fail.
 
 **Cost.** None.

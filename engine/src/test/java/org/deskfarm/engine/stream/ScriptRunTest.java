@@ -99,7 +99,9 @@ class ScriptRunTest {
           "A job commits without some records if a script doesn't wait for a background process,"
               + " and that fails before the script ends, feeds another, or reads no pipe.",
       failsWith = "Expecting code to raise a throwable")
-  void aWriterThatFeedsAnotherIsJudgedToo() {
+  void everyWriterInTheBackgroundIsJudged() {
+    assertThatThrownBy(() -> linesOf("sh -c 'echo half; sleep 3; exit 1' &", () -> 0))
+        .isInstanceOf(TaskException.class);
     assertThatThrownBy(() -> linesOf("echo half | { cat; sleep 1; exit 1; } | sort &", () -> 0))
         .isInstanceOf(TaskException.class);
   }

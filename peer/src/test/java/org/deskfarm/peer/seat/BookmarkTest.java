@@ -17,6 +17,8 @@ import org.deskfarm.core.seats.SeatDisk;
 import org.deskfarm.core.seats.SeatDisk.Condition;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVote;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,6 +174,18 @@ class BookmarkTest {
     assertThat(load()).isEqualTo(Condition.COPIED);
     hardware = new Hardware("tuesday", hardware.networkCards());
     assertThat(load()).isEqualTo(Condition.COPIED);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "stale_bookmark_vouches_for_backup",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A seat's backup that was made while it ran without its bookmark, and is written back"
+              + " into the same file, passes for the original, as a disk image does.",
+      failsWith = "but was: ORIGINAL")
+  void soIsOneThatWasMadeLaterAndPutBackInPlace() throws Exception {
+    aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark(true, true);
   }
 
   @Test
