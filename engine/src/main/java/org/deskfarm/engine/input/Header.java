@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.wire.TextOptions;
 
 /**
@@ -72,12 +73,17 @@ record Header(
       // The reader that owns the row reports it.
     }
     int width =
-        !quoted || !rowNames.areLikely()
+        !quoted || !rowNames.areLikely() || Allowance.TRAILING.isIn(options)
             ? width(names, sample)
             : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));
     return new Header(
         names, declared, width, padded, filter.isRuled(), first.line(), bodyLine, sample);
+  }
+
+  /** Whether the rows were taken to start with R's row names, though each ends with a delimiter. */
+  boolean mayHaveTrailingDelimiters() {
+    return width(names, sample) > width;
   }
 
   /** What the reader took for the header, and what to do if that is wrong. */

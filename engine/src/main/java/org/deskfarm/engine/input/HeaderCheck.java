@@ -29,7 +29,7 @@ final class HeaderCheck {
   /** What MapReduce calls its output, here and in Hadoop. It rarely has a header. */
   private static final Pattern PART_FILE = Pattern.compile("(?s).*[/\\\\]part(-[mr])?-\\d{5}");
 
-  private static final String NO_HEADER =
+  static final String NO_HEADER =
       "name its columns with --columns, or with --output-columns in the job that writes it; if the"
           + " row is a header, give --has-header";
 
@@ -41,7 +41,8 @@ final class HeaderCheck {
     sample = header.sample().stream().filter(row -> row.size() == header.width()).toList();
   }
 
-  static void check(Header header, String path) {
+  /** False if the row passes only because nothing speaks against it. */
+  static boolean proves(Header header, String path) {
     var check = new HeaderCheck(header);
     List<String> names = header.names();
     if (check.looksLikeTitle()) {
@@ -49,7 +50,7 @@ final class HeaderCheck {
           "the first row, %s, looks like a title; leave it out with --skip-rows, or give --has-header"
               .formatted(header.shown()));
     } else if (check.columns().anyMatch(c -> standsOut(names.get(c), check.values(c, 0)))) {
-      return;
+      return true;
     } else if (check.columns().anyMatch(check::looksLikeValue)) {
       throw new BadRecordException(
           "the first row, %s, looks like data, not a header; %s"
@@ -59,6 +60,7 @@ final class HeaderCheck {
           "this looks like a job's output, and nothing shows that its first row, %s, is a header; %s"
               .formatted(header.shown(), NO_HEADER));
     }
+    return false;
   }
 
   /** Either the next row is more like a header, or columns that have values have no name. */

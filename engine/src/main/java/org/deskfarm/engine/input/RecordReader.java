@@ -97,6 +97,11 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
     return record.file() + ", line " + record.lineNumber();
   }
 
+  /** Once the records have been read, whether they were the file's last. */
+  final boolean endsFile() {
+    return opened.span().endsFile().getAsBoolean();
+  }
+
   final void noteEncoding(Text value) {
     encoding.feed(value.bytes(), value.offset(), value.offset() + value.length());
     encoding.end();

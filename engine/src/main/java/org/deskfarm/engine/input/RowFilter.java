@@ -34,9 +34,6 @@ final class RowFilter {
       Pattern.compile(
           "(?=[TGS])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe)?|totaal) ?:?");
 
-  /** What pandas calls a total. It is a common value too, so only its figures give it away. */
-  private static final Text MARGIN = Text.of("All");
-
   /** An accountant's zero, a currency sign, or a spreadsheet's error. */
   private static final Pattern NO_FIGURE = Pattern.compile("[\\p{Sc}\\p{Pd}\\h]+|#[A-Z/0]+[!?]?");
 
@@ -53,7 +50,6 @@ final class RowFilter {
   private final boolean namesHaveFigures;
   private final UsualValues usual;
   private final boolean mayHaveBareTotals;
-  private final List<String> margin;
   private final List<byte[]> prefixes;
   private final Text value = new Text();
 
@@ -71,16 +67,11 @@ final class RowFilter {
     namesHaveFigures = headers.haveFigures();
     usual = new UsualValues(header);
     mayHaveBareTotals = !Allowance.TOTALS.isIn(options) && usual.mayHaveBareTotals();
-    margin =
-        Allowance.TOTALS.isIn(options)
-            ? List.of()
-            : usual.margin(MARGIN.toString(), options.getDecimalMark());
     prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
     "-TGS".chars().forEach(initial -> doubtful[initial] = true);
-    doubtful[MARGIN.byteAt(0)] |= !margin.isEmpty();
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
   }
 
@@ -120,7 +111,6 @@ final class RowFilter {
         int at =
             firstFilled(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value));
         if (mayBeLabel(value, at)
-            || isMargin(value)
             || (at + 1 < value.length()
                 && value.byteAt(at) == '-'
                 && value.byteAt(at + 1) == '-')) {
@@ -276,9 +266,7 @@ final class RowFilter {
     if (field > 0
         && mayHaveBareTotals
         && usual.isBareTotal(Header.values(splitter), options.getDecimalMark())) {
-      throw total(splitter.window.end);
-    } else if (field == 0 && isMargin(value) && Header.values(splitter).equals(margin)) {
-      throw total(splitter.window.end);
+      throw total(splitter.window, splitter.window.end);
     } else if (!mayBeLabel(value, at)) {
       return false;
     } else if (Delimiters.namedBy(written()) != null) {
@@ -291,14 +279,13 @@ final class RowFilter {
         && values.stream().skip(field + 1).anyMatch(HeaderCheck::isFigure)
         && IntStream.range(field + 1, values.size()).allMatch(c -> fitsTotal(c, values.get(c)))) {
       // With its delimiter, the label Total isn't the start of "Total loss".
-      throw total(splitter.start(field + 1));
+      throw total(splitter.window, splitter.start(field + 1));
     }
     return false;
   }
 
   /** Advises the row's text up to here, which must be enough to tell it from data. */
-  private BadRecordException total(int prefixEnd) {
-    Window window = splitter.window;
+  static BadRecordException total(Window window, int prefixEnd) {
     var prefix = new String(window.bytes, window.start, prefixEnd - window.start, UTF_8);
     return new BadRecordException(
         "the row looks like a total of other rows; leave it out with --skip-prefix '%s'%s, or give --allow totals if it is data"
@@ -341,10 +328,6 @@ final class RowFilter {
       at++;
     }
     return at;
-  }
-
-  private boolean isMargin(Text text) {
-    return !margin.isEmpty() && text.equals(MARGIN);
   }
 
   private static boolean mayBeLabel(Text text, int from) {

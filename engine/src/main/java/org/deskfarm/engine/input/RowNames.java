@@ -13,7 +13,6 @@ final class RowNames {
   private final Set<String> seen = new HashSet<>();
   private boolean quotedAndUnique = true;
   private boolean counting = true;
-  private boolean numbers = true;
   private boolean otherValuesAreBare;
 
   void add(RowSplitter row) {
@@ -21,14 +20,13 @@ final class RowNames {
     String first = values.getFirst();
     quotedAndUnique &= row.quotes(0) > 0 && seen.add(first);
     counting &= first.equals(Integer.toString(seen.size()));
-    numbers &= first.matches("[1-9]\\d*");
     otherValuesAreBare |=
         IntStream.range(1, values.size())
             .anyMatch(c -> row.quotes(c) == 0 && !values.get(c).isEmpty());
   }
 
-  /** R numbers its rows, and quotes those numbers though it quotes no others. */
+  /** R numbers its rows unless they have names, and quotes either, though it quotes no figure. */
   boolean areLikely() {
-    return quotedAndUnique && (counting || (numbers && otherValuesAreBare));
+    return quotedAndUnique && (counting || otherValuesAreBare);
   }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads a source's CSV rows, leaving out the header, the rows above it, and those with no data. */
 public final class RowReader extends RecordReader implements RowInput {
   private static final Pattern PART = Pattern.compile("(?s).*/part-\\d{5}[^/]*");
+  private static final String UNNAMED_COLUMN =
+      "If the header leaves a column unnamed, as R's does, give --skip-rows 1 and name them all"
+          + " with --columns";
 
   final Header header;
   final RowSplitter splitter;
@@ -33,9 +36,11 @@ public final class RowReader extends RecordReader implements RowInput {
 
   private final RowFilter filter;
   private final Guesses guesses;
+  private final Margins margins;
   private final int fieldCount;
   private final TableRows tableRows;
   private @Nullable PlainValues plainValues;
+  private @Nullable UnprovenNames unproven;
 
   /** A row of so many fields, on one line, needs no further check. -1 if every row does. */
   private final int regularFields;
@@ -67,6 +72,7 @@ public final class RowReader extends RecordReader implements RowInput {
     splitter = new RowSplitter(window, first.dialect());
     filter = new RowFilter(header, splitter, options);
     guesses = new Guesses(first, splitter, options);
+    margins = new Margins(header, splitter, options);
     window.dropsFiller = !options.hasOutput();
     fieldCount = header.names().size();
     regularFields = header.width() == fieldCount && !guesses.needWatching() ? fieldCount : -1;
@@ -96,6 +102,7 @@ public final class RowReader extends RecordReader implements RowInput {
     if (!window.isUsedUp() || !readTable(tableRows.table, this::isReadAlike)) {
       return null;
     }
+    margins.skipTable();
     tableRows.start(window.nextLine);
     window.nextLine += tableRows.table.lines();
     return tableRows;
@@ -111,6 +118,11 @@ public final class RowReader extends RecordReader implements RowInput {
       }
     } catch (BadRecordException e) {
       throw blame(e);
+    }
+    Margins.Suspect margin = margins.suspect();
+    if (margin != null && endsFile()) {
+      window.line = margin.line();
+      throw blame(margin.refusal());
     }
     reportEncoding();
     return false;
@@ -135,6 +147,10 @@ public final class RowReader extends RecordReader implements RowInput {
       return false;
     } else if (splitter.fields() != regularFields || splitter.spansLines()) {
       checkShape();
+    }
+    margins.checkRow();
+    if (unproven != null) {
+      unproven.check(splitter);
     }
     return true;
   }
@@ -242,8 +258,9 @@ public final class RowReader extends RecordReader implements RowInput {
       if (!known && !named.isEmpty() && header.sample().isEmpty()) {
         // With no row to map, the job would never find its columns missing.
         places.of(named.getFirst());
-      } else if (!known && !options.getHasHeader()) {
-        HeaderCheck.check(header, file());
+      } else if (!known && !options.getHasHeader() && !HeaderCheck.proves(header, file())) {
+        var names = new UnprovenNames(header);
+        unproven = names.needWatching() ? names : null;
       }
       if (!Allowance.LOOKALIKES.isIn(options) && new UsualValues(header).startsWithUnits()) {
         throw new BadRecordException(
@@ -292,6 +309,8 @@ public final class RowReader extends RecordReader implements RowInput {
         && !header.padded()
         && quotedAlike
         && guesses.holdFor(table)
+        && unproven == null
+        && margins.canSkip(table)
         && filter.isAllData(table);
   }
 
@@ -321,9 +340,11 @@ public final class RowReader extends RecordReader implements RowInput {
       return "If it is a footer or a note, give --skip-prefix; if empty last fields are left off,"
           + " --short-rows";
     }
+    if (header.mayHaveTrailingDelimiters()) {
+      return "If a delimiter ends each row, give --allow trailing. " + UNNAMED_COLUMN;
+    }
     return fields == fieldCount + 1 && fieldCount > 1
-        ? "If the header leaves a column unnamed, as R's does, give --skip-rows 1 and name them all"
-            + " with --columns"
+        ? UNNAMED_COLUMN
         : "If a title or notes come before the header, give --skip-rows or --skip-prefix";
   }
 

@@ -67,6 +67,11 @@ final class Slice extends BulkInputStream implements TableSource {
     return line;
   }
 
+  /** Once it has been read, whether a later slice has records. */
+  boolean leftRecords() {
+    return ended;
+  }
+
   @Override
   public int read(byte[] into, int at, int length) throws IOException {
     if (ended) {

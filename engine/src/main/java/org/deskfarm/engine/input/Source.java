@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.FileKind;
@@ -33,6 +34,7 @@ public final class Source {
    * @param offset where in the file they begin
    * @param line the number of the first line
    * @param head the file's first rows, or null if the bytes start with them
+   * @param endsFile once the bytes have been read, whether they were the file's last
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Span(
@@ -42,9 +44,10 @@ public final class Source {
       long line,
       byte @Nullable [] head,
       boolean startsFile,
+      BooleanSupplier endsFile,
       boolean wholeFile) {
     static Span ofWholeFile(InputStream bytes) {
-      return new Span(bytes, TableSource.NONE, 0, 1, null, true, true);
+      return new Span(bytes, TableSource.NONE, 0, 1, null, true, () -> true, true);
     }
   }
 

@@ -65,7 +65,15 @@ final class StoredSplit {
       var slice = new Slice(bodies, bodies, first, kind, from, to);
       boolean startsFile = slice.offset() == 0;
       byte[] head = startsFile && slices == 1 ? null : head(first, kind);
-      return new Source.Span(slice, slice, slice.offset(), slice.line(), head, startsFile, false);
+      return new Source.Span(
+          slice,
+          slice,
+          slice.offset(),
+          slice.line(),
+          head,
+          startsFile,
+          () -> split.getEndsFile() && !slice.leftRecords(),
+          false);
     } catch (IOException | RuntimeException e) {
       bodies.close();
       throw e;

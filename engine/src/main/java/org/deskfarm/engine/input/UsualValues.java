@@ -79,28 +79,22 @@ final class UsualValues {
     return false;
   }
 
-  /**
-   * The last of the first rows, if it alone has this label, and a figure that is the others' sum.
-   * Otherwise nothing.
-   */
-  List<String> margin(String label, String decimalMark) {
-    if (rows.size() <= LEAST_ROWS || width == 0 || !rows.getLast().getFirst().equals(label)) {
-      return List.of();
-    }
-    List<List<String>> others = rows.subList(0, rows.size() - 1);
-    for (int column = 1; column < width; column++) {
-      double sum = 0;
-      for (List<String> row : others) {
-        sum += amount(row.get(column), decimalMark);
+  /** Whether one of the first rows has the others' sum, in some column from this one on. */
+  boolean isSumOfOthers(List<String> total, int firstColumn, String decimalMark) {
+    for (int column = firstColumn; column < width; column++) {
+      double own = amount(total.get(column), decimalMark);
+      double sum = -own;
+      int terms = 0;
+      for (List<String> row : rows) {
+        double term = amount(row.get(column), decimalMark);
+        sum += term;
+        terms += term != 0 ? 1 : 0;
       }
-      double ratio = amount(rows.getLast().get(column), decimalMark) / sum;
-      if (ratio >= ROUNDED_DOWN && 1 / ratio >= ROUNDED_DOWN) {
-        return others.stream().anyMatch(row -> row.getFirst().equals(label))
-            ? List.of()
-            : rows.getLast();
+      if (terms > LEAST_ROWS && own / sum >= ROUNDED_DOWN && sum / own >= ROUNDED_DOWN) {
+        return true;
       }
     }
-    return List.of();
+    return false;
   }
 
   private static double amount(String written, String decimalMark) {

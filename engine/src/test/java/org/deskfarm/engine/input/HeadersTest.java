@@ -72,12 +72,33 @@ class HeadersTest {
   }
 
   @Test
+  void aFirstRowWhoseValueComesBackFarDownIsRefused() throws IOException {
+    String text = "Al,Bath\n" + "Bo,York\n".repeat(100) + "Cy,Bath\n";
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", text)))
+        .hasMessageContainingAll("line 102", "looks like data", "--columns", "--has-header");
+    assertThat(plainRows(HAS_HEADER, fetched("/a", text))).hasSize(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "word,kind|cat,noun|word,noun",
+        "Name,City|Bo,York|Name,City\nCy,Hull",
+        "Name,Age|Bo,7|Name,8"
+      })
+  void anOrdinaryNameMayComeBack(String parts) throws IOException {
+    String[] lines = parts.split("\\|", -1);
+    String text = lines[0] + "\n" + (lines[1] + "\n").repeat(100) + lines[2];
+    assertThat(plainRows(DEFAULTS, fetched("/a", text))).hasSize(101);
+  }
+
+  @Test
   @KnownBug(
       slug = "first_row_of_words_taken_for_header",
       rank = Rank.MISREAD_INPUT,
       summary =
           "Under `--csv`, a file of words alone that has no header loses its first row, unless"
-              + " `--columns` is given.",
+              + " `--columns` is given or a capitalised value of that row recurs in its column.",
       failsWith = "Expecting code to raise a throwable")
   void aFirstRowThatNothingShowsToBeAHeaderIsRefused() {
     assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", "al,bath\nbo,york\ncy,hull\n")))
@@ -89,13 +110,16 @@ class HeadersTest {
       strings = {
         "\"1\",10,\n\"2\",20,\n",
         "\"17\",10,\n\"4\",20,\n",
+        "\"north\",10,\n\"south\",20,\n",
         "\"1\",\"10\",\n\"2\",\"20\",\n"
       })
   void rowNamesOfRAreNotTakenForTheFirstColumn(String rows) throws IOException {
     String text = "\"paid\",\"closed\"\n" + rows;
     assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", text)))
-        .hasMessageContaining("as R's does");
+        .hasMessageContainingAll("as R's does", "--allow trailing");
 
+    var trailing = HAS_HEADER.toBuilder().addAllowed("trailing").build();
+    assertThat(plainRows(trailing, fetched("/a.csv", text))).last().asString().endsWith("|20");
     var named =
         TextOptions.newBuilder().setSkipRows(1).addAllColumns(List.of("n", "paid", "closed"));
     assertThat(plainRows(named.build(), fetched("/a.csv", text)))
@@ -110,31 +134,18 @@ class HeadersTest {
       slug = "r_row_names_shift_columns",
       rank = Rank.MISREAD_INPUT,
       summary =
-          "A file from R's `write.table` whose last column is empty has its columns shifted, if its"
-              + " row names are words or have no quotes.",
+          "A file from R's `write.table` whose last column is empty has its columns shifted, if it"
+              + " has no quotes, or has only text beside row names that don't count from 1.",
       failsWith = "Expecting code to raise a throwable")
-  void norAreRowNamesThatAreWords() {
-    String text = "\"paid\",\"closed\"\n\"north\",10,\n\"south\",20,\n";
-    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", text)))
+  void norAreRowNamesWithNoQuotes() {
+    assertThatThrownBy(
+            () -> plainRows(HAS_HEADER, fetched("/a.csv", "paid,closed\n1,10,\n2,20,\n")))
         .hasMessageContaining("as R's does");
-  }
-
-  @Test
-  @KnownBug(
-      slug = "pandas_margins_double_the_sum",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "pandas's last row `All` is read as data if it holds means, or ends a table of over 64"
-              + " rows.",
-      failsWith = "Expecting code to raise a throwable")
-  void aLastRowOfMeansIsRefused() {
-    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", "a,b\nx,1\nz,3\nAll,2\n")))
-        .hasMessageContaining("--skip-prefix");
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1,10,\n2,20,\n", "\"P1\",10,\n\"P2\",20,\n", "\"71\",\"10\",\n\"72\",\"20\",\n"})
+      strings = {"1,10,\n2,20,\n", "\"P1\",10,\n\"P1\",20,\n", "\"71\",\"10\",\n\"72\",\"20\",\n"})
   void otherRowsMayEndWithADelimiter(String rows) throws IOException {
     assertThat(plainRows(DEFAULTS, fetched("/a.csv", "\"id\",\"paid\"\n" + rows))).hasSize(2);
   }

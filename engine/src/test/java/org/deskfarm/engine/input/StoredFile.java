@@ -17,7 +17,6 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
-import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.Workload;
 
 /** A file as a put would store it, and its splits as the coordinator would make them. */
@@ -68,11 +67,8 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
             .getTaskBuilder()
             .getMapBuilder()
             .addSplits(
-                Split.newBuilder()
+                Splits.of(manifest, manifest.getChunksList(), i, kind)
                     .setPath(PATH)
-                    .setKey(KEY)
-                    .addAllChunks(chunks)
-                    .setWholeFile(manifest.getIndivisible())
                     .setSlice(slice)
                     .setSlices(slices));
       }

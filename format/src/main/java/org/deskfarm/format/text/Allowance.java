@@ -9,6 +9,8 @@ public enum Allowance {
   TOTALS,
   /** Rows that look like a header, a rule or units under one, a count of rows or a comment. */
   LOOKALIKES,
+  /** A delimiter at the end of each row, though the rows may start with R's row names. */
+  TRAILING,
   /** Text that is valid UTF-8, though another encoding was named. */
   UTF8;
 

@@ -62,10 +62,15 @@ public final class Splits {
   /** The same without its path, for a manifest whose chunks are kept apart from it. */
   public static Split.Builder of(
       Manifest manifest, List<Chunk> chunks, int index, RecordKind kind) {
+    List<Chunk> own = chunksOf(manifest, chunks, index, kind);
+    boolean endsFile =
+        index + own.size() == chunks.size()
+            && (own.size() == 1 || firstRecord(own.getLast(), kind) < 0);
     Split.Builder split =
         Split.newBuilder()
             .setKey(manifest.getKey())
-            .addAllChunks(chunksOf(manifest, chunks, index, kind))
+            .addAllChunks(own)
+            .setEndsFile(endsFile)
             .setWholeFile(manifest.getIndivisible())
             .setSlices(1);
     if (manifest.hasReading()) {
