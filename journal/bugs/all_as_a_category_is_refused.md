@@ -6,8 +6,8 @@
 
 **Cause.** The first fix for [pandas's margins](pandas_margins_double_the_sum.md) went by the label and the size alone.
 
-**Fix.** Only a small table's last row is refused, if it alone has the label and holds the others' sum.
+**Fix.** Only a last row is refused, in a table that has one row for each key.
 
 **Test.** `SameRowsTest.anOddRowIsJudgedAlikeWhereverItIs`. It was not run without the fix; the tester's script was.
 
-**Cost.** Other margins are read as data.
+**Cost.** None.

@@ -14,7 +14,13 @@ loses a row of the first or refuses the second, which is an ordinary file.
 | Pass only known names of columns | Refuses other languages and trades, and still loses a row that starts with `Company` |
 | Give the row to the script as data | A header is then counted as a record |
 | **Refuse a first value of a kind that no column is named by** | Built: mail addresses, links, UUIDs and digests, above more of their kind. Figures, numbered codes and values that recur were refused already |
+| **Look for its values in the whole file, not in 64 rows** | Built, as `UnprovenNames`, for values with a capital: `Al,Bath` is refused once `Bath` comes again. A name in lower case is left alone, since every dictionary under `word` has "word" in it |
 
 The first four were judged on paper. R's own data sets were tried as a sample, but their 12 tables with text are all told right already.
 
-**Test.** `HeadersTest.aFirstRowOfDataIsRefused` for the new kinds, and `aFirstRowThatNothingShowsToBeAHeaderIsRefused`, which is expected to fail.
+**Left:** a job that names no column, over one file (several must agree in their first rows), with no figure in its first row and no capitalised value of it that recurs.
+Take any such file, and put a fitting header above it, such as `pet,home`. The new file is of the same class, and is as ordinary as files get. So a rule that refuses the class refuses ordinary files.
+
+**Cost.** Such a file with a capitalised name is read as text, not by column. One that has a column's name among that column's values needs `--has-header`.
+
+**Test.** `HeadersTest.aFirstRowOfDataIsRefused`, `aFirstRowWhoseValueComesBackFarDownIsRefused`, `anOrdinaryNameMayComeBack`, and `aFirstRowThatNothingShowsToBeAHeaderIsRefused`, which is expected to fail.

@@ -4,12 +4,15 @@
 
 **How it showed.** The last row of `pivot_table(margins=True)` was read as data.
 
-**Cause.** `All` was not among the labels of totals.
+**Cause.** `All` was not among the labels of totals, and is too common a value to be one.
 
-**Fix.** The last of a file's first 64 rows is refused if it alone is labelled `All`, and has the others' sum. The label alone is too common a value.
+**Fix.** `Margins` goes by the table's shape, and needs no arithmetic. The row is refused if it is the file's last, has only figures after its label and the index's empty levels, and the first rows each have
+a key of their own, none of them `All`. A split is now told whether it ends its file. An `All` that was sorted to another place among the first rows is refused if it holds their sum.
 
-**Test.** `SameRowsTest.theOptionThatARefusalNamesSettlesIt`, and `anOddRowIsJudgedAlikeWhereverItIs` for a large claim.
+**Test.** `MarginsTest`, with a cut at every byte of the small tables. By hand: 61 pivot tables from pandas, of sums, means and distinct counts, with one or two levels, were all refused.
 
-**Cost.** Such a row of data needs `--allow totals`. A margin of means, or of a longer table, is still read as data.
+**Cost.** A table of keys whose last row of data is `All`, such as a price for all covers together, needs `--allow totals`: it is byte for byte a margin.
+A margin that has been renamed, moved far down or saved as Parquet is an ordinary row, like a total under any other label.
 
-**On the way.** The first fix refused any such row that was larger than the first rows together. A model, as its tester, showed that this stops a sorted file in which `All` is a category (`all_as_a_category_is_refused`).
+**On the way.** The first fix refused any such row that was larger than the first rows together, and [stopped a sorted file](all_as_a_category_is_refused.md). The second looked only at
+a file's first 64 rows, and only for a sum. Both took for granted that a reader can't know where its file ends.

@@ -1,4 +1,4 @@
-# R's row names shifted every column
+# R's row names shift every column (narrowed, still open)
 
 **Found by** a model, as tester of clients and connectors.
 
@@ -6,10 +6,21 @@
 
 **Cause.** R's header leaves out the row names, so each row has one field more. When that was empty, it passed for a delimiter that ends each row.
 
-**Fix.** That reading is refused if the header is in quotes, and the first fields are distinct whole numbers in quotes, and either count from 1 or stand beside values with no quotes. The message says how to name all columns.
+**Fix.** That reading is refused if the header is in quotes, and the first fields are distinct and in quotes, and either count from 1 or stand beside a value with no quotes. That is what R writes by default,
+with numbers or words for names. `--allow trailing` gives one reading, and `--skip-rows 1` with `--columns` the other.
 
-**Test.** `HeadersTest.rowNamesOfRAreNotTakenForTheFirstColumn` and `otherRowsMayEndWithADelimiter`.
+**Why the rest can't be fixed without refusing ordinary files.** It takes `na=""`, a last column with no value in the whole file, and one of these:
 
-**Cost.** A file with such ids and a delimiter after each row but the header needs `--skip-rows 1` and `--columns`. Row names that are words, or have no quotes, still can't be told from ids.
+| R writes | Which is byte for byte |
+|---|---|
+| With `quote=FALSE`: `id,paid` above `1,10,` and `2,20,` | A table of ids from any loop that prints a delimiter after each value |
+| From a frame of text alone, with named rows: `"id","kind"` above `"P1","roof",` | The same from a program that quotes every value |
 
-**On the way.** The first fix didn't look at the header. A model, as its tester, showed that it refused an export that quotes only its values (`quoted_ids_taken_for_row_names`).
+A reader gives the same bytes the same verdict. The files on the right are common, the manual promises to read them, and 0.2.0 does. The columns' names don't help, since R's frames start with `id` too.
+One value in the last column, anywhere in the file, gets it refused.
+
+**Test.** `HeadersTest.rowNamesOfRAreNotTakenForTheFirstColumn` and `otherRowsMayEndWithADelimiter`. `norAreRowNamesWithNoQuotes` is expected to fail.
+
+**Cost.** An export with a quoted header, quoted ids, bare figures and a delimiter after each row but the header needs `--allow trailing`.
+
+**On the way.** The first fix didn't look at the header, and [refused an export that quotes only its values](quoted_ids_taken_for_row_names.md). The second took only numbers for names.
