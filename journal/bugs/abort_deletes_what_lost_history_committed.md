@@ -8,6 +8,6 @@
 
 **Fix.** So have uncommitted objects that leave the catalogue, and copies that were set aside.
 
-**Test.** `SalvageTest.abortingAPutThatALostHistoryCommittedDeletesNothing`. Copies that were set aside have none.
+**Test.** `LostHistoriesTest.abortingAPutThatALostHistoryCommittedDeletesNothing`. Copies that were set aside have none.
 
 **Cost.** One round trip before those are deleted.

@@ -8,4 +8,4 @@
 
 **Fix.** Each job's parts have [their own ring](../rings.md), wherever they were moved.
 
-**Test.** `SalvageTest.partsOfTwoJobsComeBackFromOneFolder`.
+**Test.** `RecoveredFoldersTest.partsOfTwoJobsComeBackFromOneFolder`.

@@ -8,6 +8,6 @@
 
 **Fix.** The answer waits until three holders of each object have synced its tag (`Errand`), and repair makes up for any that is absent, hung or fails the write. Meanwhile the leader tells the client that the work is going forward. Refusing the commit until all holders are present was rejected: among 4,000 PCs one leaves every few seconds, so a large put might never be taken. Tags on PCs that hold no copy were too: the promise is about holders.
 
-**Test.** `SalvageTest.aHolderThatLeftBeforeTheCommitIsEnough`, `aPutIsAnsweredOnlyOnceThreeHoldersHaveWrittenItsTag` and `aClientWaitsBeyondItsPatienceWhileTagsAreOnTheirWay`.
+**Test.** `ConfirmationsTest.aHolderThatLeftBeforeTheCommitIsEnough`, `aPutIsAnsweredOnlyOnceThreeHoldersHaveWrittenItsTag` and `aClientWaitsBeyondItsPatienceWhileTagsAreOnTheirWay`.
 
 **Cost.** The answer is later by those copies. With 15% of PCs gone since they took their chunks, that is 39% of a put, by arithmetic. If no PC can take them, the put exits 3 although its name is there. [A job waits only 3 s](output_acknowledged_without_tags.md).

@@ -8,4 +8,4 @@
 
 **Why it is open.** The catalogue is the same as if `/claims` had been put with `jan` in it, and then a missing file could be anywhere below `/claims`. Guessing the other way shows a folder with a gap that is not named, which is worse. Nothing is lost.
 
-**Test.** `SalvageTest.aGapInAPutFromBeforeAnUpgradeHoldsBackNoOtherPut`, expected to fail.
+**Test.** `RecoveredFoldersTest.aGapInAPutFromBeforeAnUpgradeHoldsBackNoOtherPut`, expected to fail.

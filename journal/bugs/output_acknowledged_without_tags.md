@@ -8,4 +8,4 @@
 
 **Why it is open.** The answer is the job's status. Holding it back would make `job status` and `job wait` exit 3 for as long as the disks are full. A fix needs a state between running and committed, which the log and every client would have to learn. It was not tried.
 
-**Test.** `SalvageTest.anOutputIsReportedOnlyOnceItsHoldersHaveTags`, expected to fail.
+**Test.** `ConfirmationsTest.anOutputIsReportedOnlyOnceItsHoldersHaveTags`, expected to fail.

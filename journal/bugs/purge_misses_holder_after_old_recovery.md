@@ -8,4 +8,4 @@
 
 **Why it is open.** The same tag could be of a file that was committed after the backup, under a lease number that restored seats have used again. Deleting on it would trade this for a loss. Purge the file again when it shows below `/recovered`.
 
-**Test.** `SalvageTest.aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder`, expected to fail.
+**Test.** `LostHistoriesTest.aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder`, expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A tag carries the era of its file's commit, not of its sealing. A history that has the commit knows the object, whoever sealed the tag. A file from before feature level 2 counts as of the first era, so [one case is left](purge_misses_holder_after_old_recovery.md).
 
-**Test.** `SalvageTest.aPurgeAfterARecoveryReachesAnAbsentHolder`, and `aPurgeReachesAnAbsentHolderAfterAllSeatsWerePutBackToABackup` for its twin with no recovery.
+**Test.** `LostHistoriesTest.aPurgeAfterARecoveryReachesAnAbsentHolder`, and `aPurgeReachesAnAbsentHolderAfterAllSeatsWerePutBackToABackup` for its twin with no recovery.
 
 **Cost.** Each file keeps its commit's number.

@@ -8,6 +8,6 @@
 
 **Fix.** A tag [describes the folders above its file](../rings.md). Those above something in the trash may be gone, so they are made as shared ones.
 
-**Test.** `SalvageTest.aFolderComesBackToItsOwner`.
+**Test.** `RecoveredFoldersTest.aFolderComesBackToItsOwner`.
 
 **Cost.** About 40 bytes and a name for each folder, in each file's first tag.

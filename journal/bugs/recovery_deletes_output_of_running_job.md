@@ -8,6 +8,6 @@
 
 **Fix.** It marks them first. It also marks closed leases that still have uncommitted chunks, as those of a resumed put or a suspended job do.
 
-**Test.** `SalvageTest.anOutputOutlivesARecoveryFromBeforeItsCommit`.
+**Test.** `LostHistoriesTest.anOutputOutlivesARecoveryFromBeforeItsCommit`.
 
 **Cost.** What a running job had written of its output stays on the disks until `--discard-unnamed`.

@@ -8,6 +8,6 @@
 
 **Fix.** A tag says which folders are inside a put, and the gap is that of the put's top. A commit that waits makes gaps in its other folders, until no more arise. Going by dates alone was rejected: a move changes the top's, and the parents that a first put makes share it, so one gap would hold back every later put there.
 
-**Test.** `SalvageTest.aGapIsNamedAtTheTopOfItsPutAndInEveryFolderThatWaitsForIt`.
+**Test.** `RecoveredFoldersTest.aGapIsNamedAtTheTopOfItsPutAndInEveryFolderThatWaitsForIt`.
 
 **Cost.** Folders from before feature level 2 can only be judged by their dates, so a gap there may hold back more than it must, or be named too low if the put was moved before the upgrade.

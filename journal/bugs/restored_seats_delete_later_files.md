@@ -8,6 +8,6 @@
 
 **Fix.** Garbage that an inventory shows is deleted only once its tags have been read. An object with a tag of [another history](../tags.md#what-the-simulator-found) is logged as doubted, and `admin recover` can bring it back.
 
-**Test.** `SalvageTest.seatsThatAreAllPutBackToABackupDeleteNoLaterFile`, and the seeds from 4,000,000.
+**Test.** `LostHistoriesTest.seatsThatAreAllPutBackToABackupDeleteNoLaterFile`, and the seeds from 4,000,000.
 
 **Cost.** A round trip before such garbage goes, and one log record for each leader.

@@ -8,6 +8,6 @@
 
 **Fix.** It is tried again every 5 s, and before each answer. Until it is read the peer says that it is unsure: the leader then deletes nothing that seems to have no tag, the report names the PC, and `--discard-unnamed` refuses.
 
-**Test.** `TagStoreTest.aFileThatFailsToBeReadIsOwnedUpToAndTriedAgain` and `SalvageTest.tagsThatCannotBeReadStopEveryDeletion`.
+**Test.** `TagStoreTest.aFileThatFailsToBeReadIsOwnedUpToAndTriedAgain` and `LostHistoriesTest.tagsThatCannotBeReadStopEveryDeletion`.
 
 **Cost.** A PC with a file of tags that never reads keeps some garbage.

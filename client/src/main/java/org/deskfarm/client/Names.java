@@ -106,7 +106,12 @@ public final class Names {
     return open(OpenFiles.newBuilder().setPath(path).setKeptStates(true).setUnpacked(true));
   }
 
-  /** With the stored text of compressed files, and once the names are as safe as a put's. */
+  /** With the stored text of compressed files. */
+  OpenedFiles openWithText(String path) throws Unreachable, InterruptedException {
+    return open(OpenFiles.newBuilder().setPath(path).setUnpacked(true));
+  }
+
+  /** Likewise, but only once the names and tags are as safe as a put's. */
   OpenedFiles openForPut(String path) throws Unreachable, InterruptedException {
     return open(OpenFiles.newBuilder().setPath(path).setUnpacked(true).setForPut(true));
   }

@@ -64,10 +64,13 @@ public final class Store {
   private Optional<PutResult> unchanged(Source source, String remote, PutOptions options)
       throws IOException, InterruptedException {
     try {
-      OpenedFiles stored = names.openForPut(remote);
-      return stored.getBase().equals(Paths.tidy(remote))
-          ? Comparison.unchanged(source, stored, options, transfers)
-          : Optional.empty();
+      OpenedFiles stored = names.openWithText(remote);
+      Optional<PutResult> same =
+          stored.getBase().equals(Paths.tidy(remote))
+              ? Comparison.unchanged(source, stored, options, transfers)
+              : Optional.empty();
+      // Only now: a file that lacks copies would never be safe, and is mended by this put.
+      return same.isPresent() && names.openForPut(remote).equals(stored) ? same : Optional.empty();
     } catch (Refused absent) {
       return Optional.empty();
     }

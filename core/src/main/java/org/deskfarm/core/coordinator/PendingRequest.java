@@ -177,7 +177,9 @@ final class PendingRequest implements Call {
             answer(reply);
           }
         };
-    leader.store().whenTagged(request, reply, new Waiter(over, this::encourage));
+    Consumer<Reply.Builder> instead =
+        other -> leader.log().whenKept(Stake.CATALOGUE, () -> answer(other));
+    leader.store().whenTagged(request, reply, new Waiter(over, this::encourage, instead));
     leader.log().whenKept(Stake.of(request, reply), over);
   }
 

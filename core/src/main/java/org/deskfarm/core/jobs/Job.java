@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.TaskMemory;
@@ -280,6 +281,12 @@ final class Job {
   /** Only the leader knows whether the parts' holders are present. */
   boolean awaitsCommitOrder() {
     return storage.rules().atLeast(2) && !winners.parts().isEmpty();
+  }
+
+  LongStream outputObjects() {
+    return winners.parts().stream()
+        .flatMap(part -> Tasks.objects(part.getOutput()).stream())
+        .mapToLong(Long::longValue);
   }
 
   private boolean safe(Winner part) {

@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
@@ -373,7 +374,8 @@ final class JobExecution implements Winners.Listener {
         && !awaitingLog
         && job.history.state() == JobState.RUNNING
         && !job.shuffle.legacy()
-        && job.ready()) {
+        && job.ready()
+        && context.store.readyToCommit(job.id(), job.outputObjects())) {
       awaitingLog = true;
       append(JobRecord.newBuilder().setCommit(true), () -> awaitingLog = false);
     }
@@ -382,6 +384,7 @@ final class JobExecution implements Winners.Listener {
   /** The job is over. */
   void close() {
     job.winners.watch(null);
+    context.store.readyToCommit(job.id(), LongStream.empty());
     List.copyOf(attempts.values()).forEach(this::remove);
     context
         .everyWorker()

@@ -68,7 +68,7 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
     retries = new Retries(jobs, principals, context, this::follow);
     chains = new Chains(jobs, admission, principals, retries, context, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
-    queries = new JobQueries(jobs, this::status);
+    queries = new JobQueries(jobs, this::status, store::asReported);
   }
 
   public void handle(JobRequest request, Call call) {

@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.JobStorage;
@@ -20,9 +21,15 @@ final class JobQueries {
   private final JobTable jobs;
   private final JobStorage storage;
   private final Function<JobHistory, JobStatus> current;
+  private final UnaryOperator<JobStatus> reported;
 
-  /** {@code current} adds what the leader sees of a job to what the log says. */
-  JobQueries(JobTable jobs, Function<JobHistory, JobStatus> current) {
+  /**
+   * {@code current} adds what the leader sees of a job to what the log says. A list can't wait for
+   * an output's tags, as one job's status does, so it goes by {@code reported}.
+   */
+  JobQueries(
+      JobTable jobs, Function<JobHistory, JobStatus> current, UnaryOperator<JobStatus> reported) {
+    this.reported = reported;
     this.jobs = jobs;
     this.current = current;
     storage = jobs.storage();
@@ -56,19 +63,19 @@ final class JobQueries {
       JobHistory job = found.next();
       JobStatus status = filter.getWithRecipes() ? withRecipe(job, caller) : current.apply(job);
       bytes += status.getSerializedSize();
-      page.addJobs(status).setNext(found.hasNext() ? job.id() : 0);
+      page.addJobs(reported.apply(status)).setNext(found.hasNext() ? job.id() : 0);
     }
     return page;
   }
 
-  private static boolean passes(JobHistory job, ListJobs filter, Identity caller) {
+  private boolean passes(JobHistory job, ListJobs filter, Identity caller) {
     return (filter.getBefore() == 0 || job.id() < filter.getBefore())
         && (filter.getUser().isEmpty() || filter.getUser().equals(job.user()))
         && (filter.getName().isEmpty() || filter.getName().equals(job.view().getName()))
         && (filter.getToken().isEmpty()
             || (job.belongsTo(caller) && filter.getToken().equals(job.token())))
         && (filter.getStatesCount() == 0
-            || filter.getStatesList().contains(JobStates.word(job.view())))
+            || filter.getStatesList().contains(JobStates.word(reported.apply(job.status()))))
         && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
   }
 

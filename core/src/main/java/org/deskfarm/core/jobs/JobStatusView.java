@@ -66,6 +66,9 @@ final class JobStatusView {
       return "finished work is on PCs that are away, and is done again if none is back soon: "
           + String.join(", ", holders.stream().limit(NAMED).toList());
     }
+    if (run.job.winners.complete() && !context.store.obstacleToCommit(run.job.id()).isEmpty()) {
+      return context.store.obstacleToCommit(run.job.id());
+    }
     String refusal = context.store.writeRefusal();
     long since = context.now() - STORING_MILLIS;
     boolean refused =

@@ -188,9 +188,9 @@ public final class Catalogue implements JobStorage {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
       case COMMIT_PUT -> {
-        String path = puts.commit(record.getCommitPut(), user, record.getOwned());
-        if (path != null && rules.atLeast(2)) {
-          reply.getStoreBuilder().setCommitted(path);
+        long number = puts.commit(record.getCommitPut(), user, record.getOwned());
+        if (number != 0) {
+          reply.getStoreBuilder().setCommitted(number);
         }
       }
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
@@ -201,6 +201,7 @@ public final class Catalogue implements JobStorage {
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> leases.discardUnknown();
       case ERA -> holdings.eras.begin(record.getEra());
+      case TAGGED -> holdings.untagged.remove(record.getTagged());
       case DOUBTED -> {
         record.getDoubted().getObjectsList().forEach(leases::doubt);
         holdings.eras.newEdition(holdings.eras.now().getMark());

@@ -29,12 +29,17 @@ final class Eras {
     }
   }
 
-  /** Numbers a commit of these files. */
-  void countCommit(Stream<Inode> files) {
+  boolean anyBegun() {
+    return !begun.isEmpty();
+  }
+
+  /** Numbers a commit of these files, and returns the number: 0 before the first era. */
+  long countCommit(Stream<Inode> files) {
     if (!begun.isEmpty()) {
       commits++;
       files.forEach(file -> file.birth = commits);
     }
+    return commits;
   }
 
   /**

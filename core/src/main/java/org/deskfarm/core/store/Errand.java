@@ -5,14 +5,14 @@ import static org.deskfarm.format.Replication.COPIES;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.deskfarm.core.env.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one commit's tags onto three holders of each of its objects. The disk of a holder that left
+ * Gets some files' tags onto three holders of each of their objects. The disk of a holder that left
  * before the commit shows nothing of it, so repair must first make up for that holder.
  */
 final class Errand {
@@ -22,12 +22,10 @@ final class Errand {
   private static final int LOOKS_PER_MILLI_OF_REST = 100;
 
   private final Catalogue catalogue;
-  private final Members members;
   private final Loop loop;
   private final TagCourier courier;
-  private final LongConsumer repair;
-  private final String path;
-  private final Inode node;
+  private final Shortfalls shortfalls;
+  private final Supplier<Deque<NamedFiles.Named>> files;
 
   /** How many holders have synced each tag of this round. */
   private Long2IntOpenHashMap synced = new Long2IntOpenHashMap();
@@ -39,40 +37,44 @@ final class Errand {
   private long restUntil = Long.MIN_VALUE;
   private long progressAt;
 
-  /** {@code repair} is told of the objects that may need another copy. */
+  /**
+   * {@code files} finds them wherever they are now. It is for all their objects, or {@code only}.
+   */
   Errand(
       Catalogue catalogue,
-      Members members,
       Loop loop,
       TagCourier courier,
-      LongConsumer repair,
-      String path) {
+      Shortfalls shortfalls,
+      Supplier<Deque<NamedFiles.Named>> files,
+      @Nullable LongSet only) {
     this.catalogue = catalogue;
-    this.members = members;
     this.loop = loop;
     this.courier = courier;
-    this.repair = repair;
-    this.path = path;
-    node = catalogue.names.get(path);
+    this.shortfalls = shortfalls;
+    this.files = files;
     progressAt = loop.now();
-    round = courier.new Round(TagWalk.of(catalogue, path), this::synced);
+    if (only == null) {
+      beginRound();
+    } else {
+      lack(only);
+    }
   }
 
   boolean done() {
-    return lacking != null && lacking.isEmpty();
-  }
-
-  /** Whether every present holder has been tried, and no answer is awaited. */
-  boolean resting() {
-    return round == null;
+    return round == null && lacking().isEmpty();
   }
 
   long progressAt() {
     return progressAt;
   }
 
-  boolean awaitsACopyOf(long object) {
-    return lacking != null && lacking.contains(object) && holders(object).size() < COPIES;
+  /** As of the last round. */
+  LongSet lacking() {
+    return lacking == null ? LongSet.of() : lacking;
+  }
+
+  void giveUp() {
+    lack(LongSet.of());
   }
 
   /** Returns whether there is more to do at once. */
@@ -96,12 +98,21 @@ final class Errand {
 
   private void look(LongSet objects) {
     restUntil = loop.now() + objects.size() / LOOKS_PER_MILLI_OF_REST;
-    objects.removeIf((long object) -> !catalogue.objects.contains(object));
-    if (objects.longStream().anyMatch(object -> holders(object).size() >= COPIES)) {
-      boolean moved = !node.equals(catalogue.names.find(path));
-      TagWalk walk = moved ? TagWalk.ofAll(catalogue) : TagWalk.of(catalogue, path);
-      round = courier.new Round(walk, this::synced);
+    if (!objects.longStream().allMatch(this::isHeld)) {
+      lack(LongOpenHashSet.toSet(objects.longStream().filter(this::isHeld)));
     }
+    if (!lacking().longStream().allMatch(shortfalls::isShort)) {
+      beginRound();
+    }
+  }
+
+  /** A purged chunk may stay in the table for the sake of its group, but nothing repairs it. */
+  private boolean isHeld(long object) {
+    return catalogue.objects.contains(object) && catalogue.objects.holds(object) > 0;
+  }
+
+  private void beginRound() {
+    round = courier.new Round(new TagWalk(catalogue, files.get()), this::synced);
   }
 
   private List<Member> recipients(long object) {
@@ -109,7 +120,7 @@ final class Errand {
       return List.of();
     }
     synced.put(object, 0);
-    List<Member> holders = holders(object);
+    List<Member> holders = shortfalls.holders(object);
     return lacking == null || holders.size() >= COPIES ? holders : List.of();
   }
 
@@ -127,20 +138,16 @@ final class Errand {
             each -> {
               if (each.getIntValue() < COPIES) {
                 left.add(each.getLongKey());
-                repair.accept(each.getLongKey());
               }
             });
-    lacking = left;
+    lack(left);
     synced = new Long2IntOpenHashMap();
     round = null;
     restUntil = loop.now() + 1 + left.size() / LOOKS_PER_MILLI_OF_REST;
   }
 
-  private List<Member> holders(long object) {
-    return catalogue.objects.holders(object).stream()
-        .map(peer -> members.named(peer.name()))
-        .filter(Objects::nonNull)
-        .filter(courier::serves)
-        .toList();
+  private void lack(LongSet objects) {
+    shortfalls.replace(lacking(), objects);
+    lacking = objects;
   }
 }

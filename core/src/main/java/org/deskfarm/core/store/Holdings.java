@@ -35,6 +35,7 @@ final class Holdings {
   final Groups groups;
   final DeferredWork deferred;
   final Eras eras = new Eras();
+  final UntaggedCommits untagged = new UntaggedCommits();
   private long repairBytes;
   private @Nullable Watcher watcher;
 
@@ -102,6 +103,17 @@ final class Holdings {
 
   boolean isCommitted(long id) {
     return table.contains(id) && table.kind(id) != Kind.UNCOMMITTED;
+  }
+
+  /** Whether no PC has it, present or away, and parity can't give it. */
+  boolean isLost(long id) {
+    if (hasCopy(id)) {
+      return false;
+    }
+    Group group = table.group(id);
+    return group == null
+        || IntStream.range(0, group.blocks()).filter(block -> hasCopy(group.id(block))).count()
+            < group.width();
   }
 
   void hold(long id) {
@@ -202,6 +214,7 @@ final class Holdings {
     deferred.save(out);
     out.add(StoreFact.newBuilder().setRepairBytes(repairBytes));
     eras.save(out);
+    untagged.save(out);
   }
 
   void load(Snapshot.Reader in) {
@@ -210,6 +223,11 @@ final class Holdings {
     deferred.load(in);
     repairBytes = in.next().getRepairBytes();
     eras.load(in);
+    untagged.load(in);
+  }
+
+  private boolean hasCopy(long id) {
+    return table.contains(id) && table.copies(id) > 0;
   }
 
   private void gain(long id, Peer peer) {

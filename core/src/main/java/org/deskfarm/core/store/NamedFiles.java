@@ -1,8 +1,12 @@
 package org.deskfarm.core.store;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
 import org.deskfarm.format.wire.TaggedFolder;
+import org.deskfarm.format.wire.UntaggedCommit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,38 +58,58 @@ final class NamedFiles {
     }
   }
 
-  private NamedFiles() {}
+  private final Predicate<Inode> wanted;
+  private final Deque<Named> files = new ArrayDeque<>();
 
-  /** At or under this path. */
-  static Deque<Named> at(String path, Namespace names) {
-    var folder = new Folder(null, "", names.get(Paths.ROOT));
-    for (String name : Paths.names(Paths.parent(path))) {
-      folder = new Folder(folder, name, folder.node.child(name));
-    }
-    Deque<Named> files = new ArrayDeque<>();
-    add(folder, Paths.name(path), names.get(path), files);
-    return files;
+  private NamedFiles(Predicate<Inode> wanted) {
+    this.wanted = wanted;
+  }
+
+  /** What is left of a commit. All names are searched only if some of it has left its place. */
+  static Deque<Named> of(UntaggedCommit commit, Namespace names) {
+    Predicate<Inode> wanted = file -> file.birth == commit.getNumber();
+    Deque<Named> files = at(commit.getPath(), names, wanted);
+    return files.size() == commit.getFiles() ? files : all(names, wanted);
+  }
+
+  /** What is left of these files' commits. The ring of a part would pass for the whole. */
+  static Deque<Named> committedWith(List<Inode> files, Namespace names) {
+    var dates = LongOpenHashSet.toSet(files.stream().mapToLong(file -> file.createdMillis));
+    return all(names, file -> dates.contains(file.createdMillis));
   }
 
   /** In the tree and in the trash. */
-  static Deque<Named> all(Namespace names) {
-    Deque<Named> files = new ArrayDeque<>();
-    addChildren(new Folder(null, "", names.get(Paths.ROOT)), files);
+  static Deque<Named> all(Namespace names, Predicate<Inode> wanted) {
+    var found = new NamedFiles(wanted);
+    found.addChildren(new Folder(null, "", names.get(Paths.ROOT)));
     var trash = new Folder(null, "", Inode.folder(Inode.SHARED, 0));
     trash.id = TaggedTree.TRASH;
-    names.trash.items().forEach(item -> add(trash, item.path(), item.node(), files));
-    return files;
+    names.trash.items().forEach(item -> found.add(trash, item.path(), item.node()));
+    return found.files;
   }
 
-  private static void add(Folder parent, String name, Inode node, Deque<Named> files) {
+  private static Deque<Named> at(String path, Namespace names, Predicate<Inode> wanted) {
+    var found = new NamedFiles(wanted);
+    Inode node = names.find(path);
+    if (node != null) {
+      var folder = new Folder(null, "", names.get(Paths.ROOT));
+      for (String name : Paths.names(Paths.parent(path))) {
+        folder = new Folder(folder, name, folder.node.child(name));
+      }
+      found.add(folder, Paths.name(path), node);
+    }
+    return found.files;
+  }
+
+  private void add(Folder parent, String name, Inode node) {
     if (node.isFolder()) {
-      addChildren(new Folder(parent, name, node), files);
-    } else if (!node.isKeptState()) {
+      addChildren(new Folder(parent, name, node));
+    } else if (!node.isKeptState() && wanted.test(node)) {
       files.add(new Named(parent, name, node));
     }
   }
 
-  private static void addChildren(Folder folder, Deque<Named> files) {
-    folder.node.children().forEach((name, child) -> add(folder, name, child, files));
+  private void addChildren(Folder folder) {
+    folder.node.children().forEach((name, child) -> add(folder, name, child));
   }
 }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -78,7 +77,8 @@ final class Outputs {
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
     chunks.forEach(holdings::hold);
     holdings.protect(chunks, Kind.OUTPUT, legacy);
-    holdings.eras.countCommit(folder.files());
+    long number = holdings.eras.countCommit(folder.files());
+    holdings.untagged.add(number, reservation.getJob(), path, folder);
     names.attach(path, folder, legacy ? Inode.SHARED : owner, true);
   }
 
@@ -90,21 +90,7 @@ final class Outputs {
   boolean hasLostChunks(String path) {
     var chunks = new LongArrayList();
     names.get(path).files().forEach(file -> file.packed().forEachObject(chunks::add));
-    return chunks.longStream().anyMatch(this::isLost);
-  }
-
-  private boolean isLost(long id) {
-    if (hasCopy(id)) {
-      return false;
-    }
-    Group group = table.group(id);
-    return group == null
-        || IntStream.range(0, group.blocks()).filter(block -> hasCopy(group.id(block))).count()
-            < group.width();
-  }
-
-  private boolean hasCopy(long id) {
-    return table.contains(id) && table.copies(id) > 0;
+    return chunks.longStream().anyMatch(holdings::isLost);
   }
 
   long writerOf(String path) {

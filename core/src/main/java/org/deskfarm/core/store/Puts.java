@@ -143,8 +143,8 @@ final class Puts {
     }
   }
 
-  /** Returns the name that it made, if any. */
-  @Nullable String commit(CommitPut request, Identity user, boolean owned) {
+  /** Returns the number of the commit, or 0 if it has none. */
+  long commit(CommitPut request, Identity user, boolean owned) {
     Put put = live(request.getLease(), user);
     if (request.getEarlierParts() != put.parts.size()) {
       throw new Refused(INVALID, "the names of the put of " + put.path() + " came out of turn");
@@ -152,15 +152,14 @@ final class Puts {
     if (request.getPart()) {
       put.heard = clock.elapsed;
       put.parts.add(request.toByteString());
-    } else {
-      var whole = CommitPut.newBuilder();
-      put.partsOf(request).forEach(part -> whole.clearReading().mergeFrom(part));
-      commit(put, whole.build(), user, owned);
+      return 0;
     }
-    return request.getPart() || put.request.getCode() ? null : put.path();
+    var whole = CommitPut.newBuilder();
+    put.partsOf(request).forEach(part -> whole.clearReading().mergeFrom(part));
+    return commit(put, whole.build(), user, owned);
   }
 
-  private void commit(Put put, CommitPut request, Identity user, boolean owned) {
+  private long commit(Put put, CommitPut request, Identity user, boolean owned) {
     checkVacant(put.request, user);
     String owner = owned ? names.ownerAt(put.path(), put.owner) : put.owner;
     Inode node = put.assemble(request, owner, clock.date);
@@ -189,12 +188,14 @@ final class Puts {
     }
     byLease.remove(put.lease);
     leases.close(put.lease);
+    long number = 0;
     if (put.request.getCode()) {
       code.add(put.path(), node.manifest());
     } else {
       names.attach(put.path(), node, owned ? owner : Inode.SHARED, false);
       holdings.protect(ids, Kind.PUT, !owned);
-      holdings.eras.countCommit(node.files());
+      number = holdings.eras.countCommit(node.files());
+      holdings.untagged.add(number, 0, put.path(), node);
     }
     for (Put rival : byLease.values()) {
       if (rival.path().equals(put.path())) {
@@ -202,6 +203,7 @@ final class Puts {
         empty(rival);
       }
     }
+    return number;
   }
 
   @Nullable Put find(int lease) {

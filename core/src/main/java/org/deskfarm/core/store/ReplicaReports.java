@@ -52,7 +52,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     atLevelTwo = catalogue.rules.atLeast(2);
     this.moreCopiesCount = moreCopiesCount;
     tagger = new Tagger(catalogue, sessionManager, members, recorder, this::suspect);
-    demands.awaited = tagger::awaitsACopyOf;
+    demands.awaited = tagger.shortfalls::awaitsACopyOf;
     repairer =
         new Repairer(
             recorder.loop(), catalogue, members, locator, placer, demands, this::reconciler);

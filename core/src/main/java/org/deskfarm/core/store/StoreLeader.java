@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -21,7 +22,6 @@ import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
@@ -101,7 +101,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     catalogue.holdings.watch(null);
     catalogue.memoryLimit = null;
     queries.close();
-    replicaReports.tagger.close();
+    replicaReports.tagger.confirmations.close();
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
@@ -116,6 +116,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         throw new Refused(INVALID, "that needs feature level 2; first upgrade every PC");
       }
     }
+    replicaReports.tagger.beginEra();
     var record = StoreRecord.newBuilder();
     switch (request.getKindCase()) {
       case BEGIN_PUT -> change(call, record.setBeginPut(request.getBeginPut()));
@@ -152,18 +153,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   /** Answers once the holders have the tags of any put or output that the reply tells of. */
   public void whenTagged(Request request, ReplyOrBuilder reply, Waiter waiter) {
-    JobStatus job = reply.getJob().getStatus();
-    if (reply.getStore().hasCommitted()) {
-      var put = new Tagger.Commit(request.getStore().getCommitPut().getLease(), 0);
-      replicaReports.tagger.whenTagged(
-          put, reply.getStore().getCommitted(), request.getId(), waiter);
-    } else if (job.getState() == JobState.COMMITTED
-        && catalogue.writerOf(job.getOutput()) == job.getJob()) {
-      replicaReports.tagger.whenTagged(
-          new Tagger.Commit(0, job.getJob()), job.getOutput(), request.getId(), waiter);
-    } else {
-      waiter.answer().run();
-    }
+    replicaReports.tagger.confirmations.whenTagged(request, reply, waiter);
   }
 
   /** To be called every 100 ms. */
@@ -280,6 +270,22 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         .filter(peer -> members.reconciled(peer) == null)
         .map(Peer::name)
         .toList();
+  }
+
+  @Override
+  public boolean readyToCommit(long job, LongStream output) {
+    return replicaReports.tagger.readyToCommit(job, output);
+  }
+
+  @Override
+  public String obstacleToCommit(long job) {
+    Shortfalls shortfalls = replicaReports.tagger.shortfalls;
+    return shortfalls.of(job).isEmpty() ? "" : shortfalls.explain(shortfalls.of(job));
+  }
+
+  @Override
+  public JobStatus asReported(JobStatus job) {
+    return replicaReports.tagger.confirmations.asReported(job);
   }
 
   @Override

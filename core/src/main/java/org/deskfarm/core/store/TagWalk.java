@@ -31,19 +31,15 @@ final class TagWalk {
   private final Rings rings = new Rings();
   private @Nullable Beginning current;
 
-  private TagWalk(Catalogue catalogue, Deque<Named> files) {
+  /** A commit's files must all be there, or none. */
+  TagWalk(Catalogue catalogue, Deque<Named> files) {
     table = catalogue.objects;
     edition = catalogue.holdings.eras.edition();
     unlinked = files;
   }
 
-  /** Of a file, or all that is under a folder. */
-  static TagWalk of(Catalogue catalogue, String path) {
-    return new TagWalk(catalogue, NamedFiles.at(path, catalogue.names));
-  }
-
   static TagWalk ofAll(Catalogue catalogue) {
-    return new TagWalk(catalogue, NamedFiles.all(catalogue.names));
+    return new TagWalk(catalogue, NamedFiles.all(catalogue.names, _ -> true));
   }
 
   boolean done() {

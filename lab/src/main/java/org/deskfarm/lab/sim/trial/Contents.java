@@ -3,9 +3,11 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
@@ -24,6 +26,7 @@ final class Contents {
   private final Office office;
   private final Map<Long, Content> contents = new LinkedHashMap<>();
   private final Map<Long, Integer> destroyed = new HashMap<>();
+  private final Map<Long, Set<String>> taggedOn = new HashMap<>();
 
   Contents(Office office) {
     this.office = office;
@@ -71,6 +74,15 @@ final class Contents {
   /** Intact copies, running or not. A PC and its clone count as one. */
   int copies(long object) {
     return (int) holders(object).stream().map(Pc::name).distinct().count();
+  }
+
+  void tagged(long object, String pc) {
+    taggedOn.computeIfAbsent(object, _ -> new HashSet<>()).add(pc);
+  }
+
+  /** How many PCs have ever synced a tag for it. */
+  int tags(long object) {
+    return taggedOn.getOrDefault(object, Set.of()).size();
   }
 
   /** A fault has taken one copy. */

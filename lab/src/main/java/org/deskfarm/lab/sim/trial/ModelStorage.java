@@ -38,7 +38,8 @@ final class ModelStorage implements Storage {
     this.station = station;
     this.disk = disk;
     this.events = events;
-    tags = new ModelTags(station.loop, disk, events);
+    tags =
+        new ModelTags(station.loop, disk, events, id -> station.office.contents.tagged(id, name));
     identity = Copy.newBuilder().setPeer(name).setDisk(disk.id).build();
     station.loop.after(SCRUB_MILLIS, this::scrub);
   }

@@ -2,6 +2,7 @@ package org.deskfarm.lab.sim.trial;
 
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.StoreEvent;
@@ -11,7 +12,7 @@ import org.deskfarm.format.wire.TagList;
 import org.deskfarm.format.wire.TagOrder;
 
 /** A peer's tags, after {@code TagStore}. An order that a crash overtakes is lost. */
-record ModelTags(Loop loop, ObjectDisk disk, Consumer<StoreEvent> events) {
+record ModelTags(Loop loop, ObjectDisk disk, Consumer<StoreEvent> events, LongConsumer synced) {
   private static final long SYNC_MILLIS = 2;
 
   void execute(TagOrder order) {
@@ -27,6 +28,7 @@ record ModelTags(Loop loop, ObjectDisk disk, Consumer<StoreEvent> events) {
         for (SealedTag tag : batch.getTagsList()) {
           if (!disk.failsTags) {
             disk.tags.put(tag.getObject(), batch.toBuilder().clearTags().addTags(tag).build());
+            synced.accept(tag.getObject());
           }
           event.setKept(event.getKept() + tag.getDigest());
         }

@@ -96,13 +96,12 @@ final class Owner {
         reply -> {
           JobState state = reply.getJob().getStatus().getState();
           if (state == JobState.COMMITTED) {
-            long toldAt = office.now();
             user.ask(
                 StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(output.name())),
                 granted(
                     opened -> {
                       output.chunks.addAll(User.chunksIn(opened));
-                      receipts.acknowledged(output, opened, office.now() - toldAt);
+                      receipts.acknowledged(output, opened);
                     }));
           } else if (state == JobState.RUNNING && !reply.hasRefusal()) {
             watch(job, output);

@@ -23,9 +23,6 @@ final class Receipt {
   /** Its removal was acknowledged. */
   boolean removed;
 
-  /** Whether, at the acknowledgement, every chunk had a holder that was sure to be present. */
-  boolean inReach;
-
   Receipt(String name) {
     names.add(name);
   }

@@ -13,9 +13,6 @@ import org.deskfarm.format.wire.StoreRequest;
 
 /** Holds an office to what its clients were told, whichever history it now has. */
 final class Receipts {
-  /** Ample for a running peer on a sound network to find the leader. */
-  private static final long PRESENT_MILLIS = 5_000;
-
   final List<Receipt> all = new ArrayList<>();
   private final Office office;
   private Position lastChange = Position.getDefaultInstance();
@@ -47,35 +44,24 @@ final class Receipts {
   }
 
   void acknowledged(Receipt receipt, Reply reply) {
-    acknowledged(receipt, reply, 0);
-  }
-
-  void acknowledged(Receipt receipt, Reply reply, long millisAgo) {
     told(reply);
     office.trace.note(receipt, "is acknowledged");
     receipt.promised = true;
     receipt.settled = true;
-    long steady = PRESENT_MILLIS + millisAgo;
-    receipt.inReach =
-        office.wiring.soundMillis() >= steady
-            && receipt.chunks.stream()
-                .allMatch(
-                    id ->
-                        office.contents.holders(id).stream()
-                            .anyMatch(pc -> pc.steadyMillis() >= steady));
+    office.trace.require(
+        receipt.chunks.stream().allMatch(id -> office.contents.tags(id) >= 3),
+        "promise 1: three holders have no tag for each chunk of the acknowledged",
+        receipt);
   }
 
-  /**
-   * What only tags can bring back is lost if faults have taken every holder that has one, or none
-   * was present at the acknowledgement.
-   */
+  /** What only tags can bring back is lost if faults have taken every holder that has one. */
   void excuseUntagged() {
     for (Receipt receipt : all) {
       for (long id : receipt.chunks) {
         if (receipt.promised
             && office.contents.holders(id).stream().noneMatch(pc -> tagged(pc, id))) {
           office.trace.require(
-              !receipt.inReach || office.contents.harmed(id),
+              office.contents.harmed(id),
               "promise 1: no holder has a tag for",
               Trace.object(id),
               "of the acknowledged",

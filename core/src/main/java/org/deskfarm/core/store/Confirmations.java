@@ -1,0 +1,235 @@
+package org.deskfarm.core.store;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.format.wire.JobReply;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.UntaggedCommit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * No client is told that something is stored until three holders of each of its objects have synced
+ * a tag. No length of waiting excuses that: a put goes unanswered, and a job shows as running.
+ */
+final class Confirmations {
+  /** A job's status must be had even while its output gets nowhere for this long. */
+  private static final long STALL_MILLIS = 3_000;
+
+  /** Or a client that waits for a stalled job would ask without a pause. */
+  private static final long LEAST_HOLD_MILLIS = 1_000;
+
+  /** A client that still waits repeats its request far more often. */
+  private static final long ABANDONED_MILLIS = 60_000;
+
+  private static final long ENCOURAGE_MILLIS = 2_000;
+
+  /** {@code job} is the status that the answer has, if any. */
+  private record Asker(Waiter waiter, long since, @Nullable JobStatus job) {}
+
+  /** What is at a path, for a put that found it unchanged. */
+  private record Version(String path, long version) {}
+
+  private static final class Wait {
+    final Errand errand;
+    final Map<RequestId, Asker> askers = new LinkedHashMap<>();
+    long askedAt;
+    boolean logging;
+
+    Wait(Errand errand) {
+      this.errand = errand;
+    }
+
+    void answer() {
+      askers.values().forEach(asker -> asker.waiter.answer().run());
+    }
+  }
+
+  private final Catalogue catalogue;
+  private final UntaggedCommits untagged;
+  private final Recorder recorder;
+  private final Loop loop;
+  private final TagCourier courier;
+  private final Shortfalls shortfalls;
+  private final Map<Long, Wait> commits = new LinkedHashMap<>();
+  private final Map<Version, Wait> versions = new LinkedHashMap<>();
+  private long encouragedAt;
+  private boolean advanceDue;
+  private boolean closed;
+
+  Confirmations(Catalogue catalogue, Recorder recorder, TagCourier courier, Shortfalls shortfalls) {
+    this.catalogue = catalogue;
+    this.recorder = recorder;
+    this.courier = courier;
+    this.shortfalls = shortfalls;
+    untagged = catalogue.holdings.untagged;
+    loop = recorder.loop();
+    encouragedAt = loop.now();
+  }
+
+  void whenTagged(Request request, ReplyOrBuilder reply, Waiter waiter) {
+    JobStatus job = reply.getJob().hasStatus() ? reply.getJob().getStatus() : null;
+    UntaggedCommit commit =
+        job == null ? untagged.numbered(reply.getStore().getCommitted()) : commitOf(job);
+    Wait wait;
+    if (commit != null) {
+      wait = waitFor(commit);
+    } else if (request.getStore().getOpen().getForPut()
+        && reply.getStore().hasOpened()
+        && catalogue.holdings.eras.anyBegun()) {
+      wait = waitFor(reply.getStore().getOpened().getBase());
+    } else {
+      waiter.answer().run();
+      return;
+    }
+    wait.askedAt = loop.now();
+    wait.askers.put(request.getId(), new Asker(waiter, loop.now(), job));
+    advanceSoon();
+  }
+
+  /** What clients may be told of a job that the log says this of. */
+  JobStatus asReported(JobStatus job) {
+    UntaggedCommit commit = commitOf(job);
+    if (commit == null) {
+      return job;
+    }
+    JobStatus.Builder reported = job.toBuilder().setState(JobState.RUNNING);
+    Wait wait = commits.get(commit.getNumber());
+    if (wait == null || !isStalled(wait)) {
+      return reported.build();
+    }
+    LongSet lacking = wait.errand.lacking();
+    if (lacking.longStream().anyMatch(catalogue.holdings::isLost)) {
+      reported
+          .setState(JobState.FAILED)
+          .setFailure("every copy of a part of its output was lost as it was being committed")
+          .setNotRetryable("remove " + job.getOutput() + ", which lacks that part");
+    } else {
+      reported.getStallBuilder().setObstacle(shortfalls.explain(lacking));
+    }
+    return reported.build();
+  }
+
+  void tick() {
+    untagged.all().forEach(this::waitFor);
+    long now = loop.now();
+    versions.values().removeIf(wait -> now - wait.askedAt > ABANDONED_MILLIS && giveUp(wait));
+    commits.values().stream().filter(this::isStalled).toList().forEach(this::tellOfStall);
+    advanceSoon();
+    encourage();
+  }
+
+  void advanceSoon() {
+    if (!advanceDue && !(commits.isEmpty() && versions.isEmpty())) {
+      advanceDue = true;
+      loop.execute(this::advance);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private @Nullable UntaggedCommit commitOf(JobStatus job) {
+    return job.getState() == JobState.COMMITTED ? untagged.ofJob(job.getJob()) : null;
+  }
+
+  private Wait waitFor(UntaggedCommit commit) {
+    return commits.computeIfAbsent(
+        commit.getNumber(), _ -> begin(() -> NamedFiles.of(commit, catalogue.names), null));
+  }
+
+  /** These files may be from before tags, or their tagged holders may have been replaced. */
+  private Wait waitFor(String path) {
+    return versions.computeIfAbsent(
+        new Version(path, catalogue.version(path)),
+        _ -> {
+          List<Inode> files = catalogue.names.get(path).files().toList();
+          var objects = new LongOpenHashSet();
+          files.forEach(file -> file.packed().forEachObject(objects::add));
+          return begin(() -> NamedFiles.committedWith(files, catalogue.names), objects);
+        });
+  }
+
+  private Wait begin(Supplier<Deque<NamedFiles.Named>> files, @Nullable LongSet only) {
+    return new Wait(new Errand(catalogue, loop, courier, shortfalls, files, only));
+  }
+
+  private void advance() {
+    advanceDue = false;
+    if (closed) {
+      return;
+    }
+    for (long number : List.copyOf(commits.keySet())) {
+      Wait wait = requireNonNull(commits.get(number));
+      if (!wait.logging && isOver(wait)) {
+        // Logged first, or a later leader could show as running a job that this one reported.
+        wait.logging = true;
+        recorder.append(
+            StoreRecord.newBuilder().setTagged(number),
+            () -> {
+              commits.remove(number);
+              wait.answer();
+            });
+      }
+    }
+    for (Version version : List.copyOf(versions.keySet())) {
+      if (isOver(requireNonNull(versions.get(version)))) {
+        requireNonNull(versions.remove(version)).answer();
+      }
+    }
+  }
+
+  private boolean isOver(Wait wait) {
+    if (wait.errand.advance()) {
+      advanceSoon();
+    }
+    return wait.errand.done();
+  }
+
+  private static boolean giveUp(Wait wait) {
+    wait.errand.giveUp();
+    return true;
+  }
+
+  private boolean isStalled(Wait wait) {
+    return !wait.errand.done() && loop.now() - wait.errand.progressAt() >= STALL_MILLIS;
+  }
+
+  private void tellOfStall(Wait wait) {
+    for (var each : List.copyOf(wait.askers.entrySet())) {
+      Asker asker = each.getValue();
+      if (asker.job != null && loop.now() - asker.since >= LEAST_HOLD_MILLIS) {
+        wait.askers.remove(each.getKey());
+        var status = JobReply.newBuilder().setStatus(asReported(asker.job));
+        asker.waiter.instead().accept(Reply.newBuilder().setJob(status));
+      }
+    }
+  }
+
+  /** A large commit may take longer than a client waits for a coordinator that is silent. */
+  private void encourage() {
+    long now = loop.now();
+    if (now - encouragedAt >= ENCOURAGE_MILLIS) {
+      encouragedAt = now;
+      Stream.concat(commits.values().stream(), versions.values().stream())
+          .filter(wait -> now - wait.errand.progressAt() < TagCourier.STUCK_MILLIS)
+          .flatMap(wait -> wait.askers.values().stream())
+          .forEach(asker -> asker.waiter.encourage().run());
+    }
+  }
+}
