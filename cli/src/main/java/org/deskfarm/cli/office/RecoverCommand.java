@@ -167,10 +167,15 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   private void salvageAfter(Rescue rescue, Survey survey) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
       if (awaitTags(cluster, survey.answers())) {
+        if (cluster.names().trash().stream().anyMatch(item -> item.getExpiresMillis() == 0)) {
+          terminal().result(SalvageReport.TRASH_IS_HELD);
+        }
         Salvager salvager = rescue.salvager(cluster.requests());
         Findings found = salvager.search();
         bringBack(salvager);
-        if (SalvageReport.showsLoss(found) || found.otherObjects() > 0) {
+        if (SalvageReport.showsLoss(found)
+            || found.otherObjects() > 0
+            || !found.absent().isEmpty()) {
           terminal()
               .result(SalvageReport.of(found, true, incomplete) + "\n" + SalvageReport.ADVICE);
         }

@@ -11,6 +11,10 @@ import org.deskfarm.core.store.RecoveredFolders;
 final class SalvageReport {
   static final String ADVICE = "PCs that are off may hold more. Run this again when they are back.";
 
+  static final String TRASH_IS_HELD =
+      "Anything that was restored lately may be in the trash again. What is there now stays until"
+          + " this is run with --discard-unnamed.";
+
   private static final int NAMES_SHOWN = 20;
 
   private SalvageReport() {}

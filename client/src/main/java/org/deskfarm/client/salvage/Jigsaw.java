@@ -115,11 +115,12 @@ final class Jigsaw {
       Link first = links.getFirst();
       boolean byFile = commits.size() - before > (rest.isEmpty() ? 0 : 1) || isLoneFile(first);
       for (Link link : links) {
-        if (!byFile) {
-          link.files().forEach(this::noteGap);
-        } else if (rest.containsKey(link.object()) || !isWhole(link)) {
+        if (byFile && (rest.containsKey(link.object()) || !isWhole(link))) {
           incomplete.add(tree.pathOf(link.files().getFirst()));
         }
+      }
+      if (!byFile) {
+        noteGaps(links.stream().flatMap(link -> link.files().stream()).toList());
       }
     }
 
@@ -128,7 +129,7 @@ final class Jigsaw {
       commits.stream()
           .flatMap(Commit::files)
           .filter(file -> !RecoveredFolders.fits(tree.pathOf(file)))
-          .forEach(this::noteGap);
+          .forEach(file -> noteGaps(List.of(file)));
       for (int known = 0; known < gapped.size(); ) {
         known = gapped.size();
         commits.replaceAll(this::heldBackIfInAGap);
@@ -157,26 +158,47 @@ final class Jigsaw {
           || commit.files().noneMatch(this::isInAGappedFolder)) {
         return commit;
       }
-      commit.files().filter(file -> !isInAGappedFolder(file)).forEach(this::noteGap);
+      noteGaps(commit.files().filter(file -> !isInAGappedFolder(file)).toList());
       return new Commit(commit.links(), true, false);
     }
 
-    /** What is missing may be anywhere below the top folder of its put. */
-    private void noteGap(TaggedFile file) {
-      List<TaggedFolder> above = tree.above(file);
-      while (above.size() > 1 && above.getLast().getInner()) {
-        above = above.subList(0, above.size() - 1);
+    /**
+     * What is missing may be anywhere below the top folder of these files' put, so that is named.
+     * For an earlier release's put it may only be a parent, which many other puts have filled. Then
+     * the gap holds back no more than the folder that has all the files that were found.
+     */
+    private void noteGaps(List<TaggedFile> files) {
+      Map<TaggedFolder, List<TaggedFolder>> gapsByTop = new LinkedHashMap<>();
+      for (TaggedFile file : files) {
+        List<TaggedFolder> above = tree.above(file);
+        List<TaggedFolder> top = above;
+        while (top.size() > 1 && top.getLast().getInner()) {
+          top = top.subList(0, top.size() - 1);
+        }
+        if (top.isEmpty()) {
+          incomplete.add(tree.pathOf(file));
+        } else {
+          if (!gapsByTop.containsKey(top.getLast())) {
+            incomplete.add(TaggedTree.pathOf(top, ""));
+          }
+          gapsByTop.merge(top.getLast(), file.getUnnumbered() ? above : top, Jigsaw::common);
+        }
       }
-      if (above.isEmpty()) {
-        incomplete.add(tree.pathOf(file));
-      } else if (gapped.add(above.getLast().getId())) {
-        incomplete.add(TaggedTree.pathOf(above, ""));
-      }
+      gapsByTop.values().forEach(gap -> gapped.add(gap.getLast().getId()));
     }
 
     private boolean isInAGappedFolder(TaggedFile file) {
       return tree.above(file).stream().anyMatch(folder -> gapped.contains(folder.getId()));
     }
+  }
+
+  /** Of two ways down from the top, both through one folder, the part that they share. */
+  private static List<TaggedFolder> common(List<TaggedFolder> one, List<TaggedFolder> other) {
+    int depth = one.size();
+    while (!other.contains(one.get(depth - 1))) {
+      depth--;
+    }
+    return depth == one.size() ? one : List.copyOf(one.subList(0, depth));
   }
 
   private static boolean isLoneFile(Link link) {

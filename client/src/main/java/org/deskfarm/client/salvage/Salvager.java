@@ -92,6 +92,11 @@ public final class Salvager {
   private final Jigsaw jigsaw = new Jigsaw();
   private final SortedSet<String> doubts = new TreeSet<>();
   private final SortedSet<String> unreadable = new TreeSet<>();
+
+  /** The objects of which a tag was passed over, and those of which one opened. */
+  private final Set<Long> distrusted = new HashSet<>();
+
+  private final Set<Long> opened = new HashSet<>();
   private final int requestBytes;
   private List<Commit> commits = List.of();
   private TaggedTree tree = new TaggedTree();
@@ -148,7 +153,23 @@ public final class Salvager {
           "nothing was discarded, since these could not read all their tags: %s. Run this again once their disks work, or switch them off to give up what they hold"
               .formatted(String.join(", ", unreadable)));
     }
+    distrusted.removeAll(opened);
+    if (!distrusted.isEmpty()) {
+      throw new Refused(
+          Refusal.Reason.UNAVAILABLE,
+          "nothing was discarded, since %d objects may belong to whole files, but all their tags were passed over. With --trust-revoked, what a revoked PC sealed comes back to be checked. To give them up, switch off: %s"
+              .formatted(distrusted.size(), String.join(", ", holdersOf(distrusted))));
+    }
     ask(StoreRequest.newBuilder().setDiscardUnnamed(true));
+  }
+
+  private List<String> holdersOf(Set<Long> objects) {
+    return objects.stream()
+        .flatMap(object -> holders.getOrDefault(object, List.of()).stream())
+        .map(Copy::getPeer)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private Stream<Commit> commits(boolean incomplete) {
@@ -228,8 +249,10 @@ public final class Salvager {
       piece.setContent(tag.getContent().toBuilder().setKey(batch.getKey()));
       try {
         jigsaw.add(batch.getLabel().getPosition(), Tag.parseFrom(opener.open(piece.build())));
-      } catch (Distrusted distrusted) {
-        doubts.add(String.valueOf(distrusted.getMessage()));
+        opened.add(tag.getObject());
+      } catch (Distrusted doubt) {
+        doubts.add(String.valueOf(doubt.getMessage()));
+        distrusted.add(tag.getObject());
       }
     }
   }

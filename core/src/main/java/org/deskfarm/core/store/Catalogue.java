@@ -93,6 +93,7 @@ public final class Catalogue implements JobStorage {
   public void recovered(RandomGenerator random) {
     leases.recovered(random);
     holdings.recovered();
+    trash.hold();
     holdings.eras.newEdition(random.nextLong());
   }
 
@@ -199,11 +200,15 @@ public final class Catalogue implements JobStorage {
       case RESTORE -> names.restore(record.getRestore(), user, record.getOwned());
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
-      case DISCARD_UNNAMED -> leases.discardUnknown();
+      case DISCARD_UNNAMED -> {
+        leases.discardUnknown();
+        trash.release();
+      }
       case ERA -> holdings.eras.begin(record.getEra());
       case TAGGED -> holdings.untagged.remove(record.getTagged());
       case DOUBTED -> {
         record.getDoubted().getObjectsList().forEach(leases::doubt);
+        trash.hold();
         holdings.eras.newEdition(holdings.eras.now().getMark());
       }
       case JOINED -> join(record.getJoined());

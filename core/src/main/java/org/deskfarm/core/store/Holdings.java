@@ -148,6 +148,17 @@ final class Holdings {
     }
   }
 
+  /**
+   * The tag of a file from before feature level 2 has no number, by which to tell that this history
+   * had the file. So its objects are remembered, or an absent holder's copy could pass for lost.
+   */
+  void release(Inode file) {
+    if (file.birth == 0 && !file.isKeptState() && eras.anyBegun()) {
+      file.packed().forEachObject(leases::settle);
+    }
+    file.packed().forEachObject(this::release);
+  }
+
   void release(Manifest file) {
     file.getChunksList().forEach(chunk -> release(chunk.getObject().getId()));
   }

@@ -51,7 +51,9 @@ final class Leases {
   /** Ranges that were unknown, until an administrator gave up what had no name. */
   private final NavigableMap<Integer, Integer> discarded = new TreeMap<>();
 
-  /** Objects that were undecided, and whose fate is this history's to decide after all. */
+  /**
+   * Objects that were undecided or could come to be, but whose fate is this history's to decide.
+   */
   private final LongSet adopted = new LongOpenHashSet();
 
   /** Objects of known leases that a lost history has named. */
@@ -123,6 +125,11 @@ final class Leases {
     return (isUnknown(ObjectIds.lease(object)) || doubted.contains(object)) && !isAdopted(object);
   }
 
+  /** Whether some PC may have an object that {@link #isUndecided}. */
+  boolean anyUndecided() {
+    return !unknown.isEmpty() || !doubted.isEmpty();
+  }
+
   /** Whether no lost history has a say in its fate any more. */
   boolean isSettled(long object) {
     return isAdopted(object) || isIn(discarded, ObjectIds.lease(object));
@@ -140,9 +147,14 @@ final class Leases {
 
   void adopt(long object) {
     if (isUndecided(object)) {
-      doubted.remove(object);
-      adopted.add(object);
+      settle(object);
     }
+  }
+
+  /** For an object that this history has committed. */
+  void settle(long object) {
+    doubted.remove(object);
+    adopted.add(object);
   }
 
   /** For an object that was still to be committed when the lost history went on. */

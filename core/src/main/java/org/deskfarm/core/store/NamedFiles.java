@@ -39,6 +39,11 @@ final class NamedFiles {
       return id;
     }
 
+    /** Whether it is in, or is, a folder in which a recovery gathers a large commit. */
+    boolean isStaged() {
+      return RecoveredFolders.isStage(node) || (parent != null && parent.isStaged());
+    }
+
     TaggedFolder describe() {
       return TaggedFolder.newBuilder()
           .setId(id())

@@ -197,11 +197,13 @@ final class Reconciler {
   }
 
   void deleteSetAsideUnlessDoubted(long id) {
-    tags.screen(member, LongList.of(id), own -> own.forEach(this::deleteSetAside), () -> {});
+    tags.screen(member, LongList.of(id), this::deleteSetAside, () -> {});
   }
 
-  void deleteSetAside(long id) {
-    recorder.log().whenAgreed(() -> order(DeleteObjects.newBuilder().addSetAside(id)));
+  void deleteSetAside(LongList ids) {
+    if (!ids.isEmpty()) {
+      recorder.log().whenAgreed(() -> order(DeleteObjects.newBuilder().addAllSetAside(ids)));
+    }
   }
 
   private void order(LongList objects) {

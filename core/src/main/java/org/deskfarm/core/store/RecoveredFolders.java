@@ -49,9 +49,13 @@ public final class RecoveredFolders {
         : OptionalLong.empty();
   }
 
+  static boolean isStage(Inode folder) {
+    return folder.owner.equals(STAGE_OWNER);
+  }
+
   void check(SalvagedFiles found) {
     Inode stage = names.find(stage(found.getResumes()));
-    if (found.getResumes() != 0 && (stage == null || !stage.owner.equals(STAGE_OWNER))) {
+    if (found.getResumes() != 0 && (stage == null || !isStage(stage))) {
       throw new Refused(CHANGED, stage(found.getResumes()) + " has gone meanwhile; run this again");
     }
     if (found.getNext() != 0) {

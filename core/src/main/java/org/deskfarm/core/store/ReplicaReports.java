@@ -20,7 +20,7 @@ import org.deskfarm.format.wire.StoreRecord;
 
 /** The leader's dealings with the peers as holders: admits them, hears their events, frees disk. */
 final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher {
-  private record Discarded(long id, List<Peer> holders, boolean uncommitted) {}
+  private record Discarded(long id, List<Peer> holders, Kind kind) {}
 
   private static final long BARRED_MILLIS = 100;
   private static final int DELETES_PER_TICK = 20_000;
@@ -110,19 +110,22 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   @Override
   public void discarded(long object, List<Peer> holders) {
     repairer.discarded(object);
-    discarded.add(
-        new Discarded(object, holders, catalogue.objects.kind(object) == Kind.UNCOMMITTED));
+    discarded.add(new Discarded(object, holders, catalogue.objects.kind(object)));
   }
 
   /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */
   void deleteDiscarded() {
     var deletes = new LinkedHashMap<Member, LongList>();
     var uncommitted = new LinkedHashMap<Member, LongList>();
+    var purged = new LongArrayList();
     for (int i = 0; i < DELETES_PER_TICK && !discarded.isEmpty(); i++) {
       Discarded object = discarded.remove();
       if (catalogue.leases.excludes(object.id) && !catalogue.objects.contains(object.id)) {
+        if (object.kind == Kind.PUT || object.kind == Kind.OUTPUT) {
+          purged.add(object.id);
+        }
         for (Member holder : members.reconciled(object.holders)) {
-          (object.uncommitted ? uncommitted : deletes)
+          (object.kind == Kind.UNCOMMITTED ? uncommitted : deletes)
               .computeIfAbsent(holder, _ -> new LongArrayList())
               .add(object.id);
         }
@@ -130,6 +133,12 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     }
     deletes.forEach((holder, objects) -> reconciler(holder).delete(objects));
     uncommitted.forEach((holder, objects) -> reconciler(holder).deleteUnlessDoubted(objects));
+    if (!purged.isEmpty()) {
+      // The catalogue doesn't list damaged copies, but most of their bytes can still be read.
+      members.everyReconciled().stream()
+          .filter(member -> member.session.disk().getSetAside() > 0)
+          .forEach(member -> reconciler(member).deleteSetAside(purged));
+    }
   }
 
   /** Makes the log say what the present peer of this name says of itself. */

@@ -96,7 +96,8 @@ final class Rings {
     if (object != first) {
       lastTaken.put(commit, object);
     }
-    return new Link(commit, sharers.files, next);
+    // What a recovery has gathered so far must not pass for a whole commit in the next one.
+    return new Link(commit, sharers.files, sharers.files.getFirst().folder().isStaged() ? 0 : next);
   }
 
   private Deque<Empty> carriedBy(long commit) {

@@ -142,6 +142,7 @@ final class TagWalk {
     return file.setName(named.name())
         .setParent(named.folder().id())
         .setOwner(named.file().owner)
+        .setUnnumbered(named.file().birth == 0)
         .setCreatedMillis(named.file().createdMillis)
         .setManifest(manifest)
         .build();

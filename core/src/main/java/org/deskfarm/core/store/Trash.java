@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TrashFact;
@@ -19,6 +20,9 @@ final class Trash {
 
   /** So that a job that replaces its output every few minutes doesn't fill the disks. */
   static final int REPLACED_VERSIONS = 2;
+
+  /** In place of a time, for an item that a lost history may have restored. Those come first. */
+  private static final long HELD = Long.MAX_VALUE;
 
   record Item(String path, Inode node, long expires, boolean replaced) {}
 
@@ -99,7 +103,7 @@ final class Trash {
     if (!node.isKeptState()) {
       inputs.finishPinning();
     }
-    node.files().forEach(file -> file.packed().forEachObject(holdings::release));
+    node.files().forEach(holdings::release);
     if (swept == null) {
       destroyed.accept(List.of(node));
     } else {
@@ -131,8 +135,22 @@ final class Trash {
   }
 
   void expire() {
-    inOneSweep(
-        items.stream().takeWhile(item -> item.expires <= clock.elapsed).toList(), this::purge);
+    var due = items.stream().dropWhile(item -> item.expires == HELD);
+    inOneSweep(due.takeWhile(item -> item.expires <= clock.elapsed).toList(), this::purge);
+  }
+
+  /** A lost history may have restored any of this, so only a user may discard it. */
+  void hold() {
+    if (rules.atLeast(2) && items.stream().anyMatch(item -> item.expires != HELD)) {
+      renew(item -> new Item(item.path, item.node, HELD, false));
+    }
+  }
+
+  /** Ends a {@link #hold}. Items expire in their order, so all have the full time again. */
+  void release() {
+    if (items.stream().anyMatch(item -> item.expires == HELD)) {
+      renew(item -> new Item(item.path, item.node, clock.elapsed + KEPT_MILLIS, item.replaced));
+    }
   }
 
   Listing list(String path) {
@@ -143,7 +161,8 @@ final class Trash {
             item ->
                 item.node
                     .toEntry(item.path)
-                    .setExpiresMillis(clock.date + item.expires - clock.elapsed))
+                    .setExpiresMillis(
+                        item.expires == HELD ? 0 : clock.date + item.expires - clock.elapsed))
         .forEach(listing::addEntries);
     return listing.build();
   }
@@ -160,6 +179,13 @@ final class Trash {
     while (in.at(StoreFact.KindCase.TRASH)) {
       TrashFact fact = in.next().getTrash();
       enter(new Item(fact.getPath(), Inode.load(in), fact.getExpires(), fact.getReplaced()));
+    }
+  }
+
+  private void renew(UnaryOperator<Item> change) {
+    for (Item item : List.copyOf(items)) {
+      take(item);
+      enter(change.apply(item));
     }
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.core.store;
 
 import static org.deskfarm.format.Replication.COPIES;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -53,7 +54,7 @@ final class Trimmer {
             readers,
             sound -> {
               if (sound && holder.reconciled) {
-                reconciler.deleteSetAside(id);
+                reconciler.deleteSetAside(LongList.of(id));
               }
             });
       }

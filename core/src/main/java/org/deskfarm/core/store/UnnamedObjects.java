@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Refused;
@@ -42,7 +41,7 @@ final class UnnamedObjects {
   /**
    * Refuses to give up these peers while a lost history's file may need them. Repair doesn't know
    * unnamed objects, so {@code copies} others must be present already. A peer that is absent may
-   * have what is missing from any of them.
+   * have every copy of a file that nothing else shows.
    */
   void requireSpare(List<String> leaving, int copies) {
     if (!catalogue.rules.atLeast(2)) {
@@ -59,11 +58,15 @@ final class UnnamedObjects {
               strays(catalogue, peer)
                   .forEach(id -> elsewhere.computeIfPresent(id, (_, n) -> n + 1)));
     }
+    boolean anyAbsent =
+        leaving.stream()
+            .map(catalogue.peers::named)
+            .anyMatch(peer -> peer != null && !members.counts(peer));
     if (elsewhere.values().intStream().anyMatch(count -> count < copies)
-        || (present.size() < Set.copyOf(leaving).size() && count(catalogue, members) > 0)) {
+        || (anyAbsent && catalogue.leases.anyUndecided())) {
       throw new Refused(
           UNAVAILABLE,
-          "files that the catalogue lost may still need %s. First run `deskfarm admin recover`, and once nothing is missing, again with --discard-unnamed. `peer revoke --force` doesn't wait"
+          "files that the catalogue lost may still need %s. First run `deskfarm admin recover` with every PC on that will return, and once nothing is missing, again with --discard-unnamed. `peer revoke --force` doesn't wait"
               .formatted(leaving.size() == 1 ? "peer " + leaving.getFirst() : "these PCs"));
     }
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.deskfarm.core.env.Identity;
@@ -120,6 +121,31 @@ class NamespaceTest {
     move(ANN, "/out", "/last");
     restore(ANN, "/out");
     assertThat(list("/out", false)).containsExactly("/out/night-3");
+  }
+
+  /** The lost history may have restored any of it. */
+  @Test
+  void whatARecoveryFindsInTheTrashStaysUntilUnnamedObjectsAreDiscarded() {
+    put(ANN, "/restored", "a");
+    remove(ANN, "/restored");
+    Runnable night =
+        () -> catalogue.publish(catalogue.reserve("/out", ANN, true), "ann", List.of());
+    night.run();
+    night.run();
+    var days =
+        StoreRecord.newBuilder()
+            .setTimePassed(TimePassed.newBuilder().setMillis(Trash.KEPT_MILLIS));
+
+    catalogue.recovered(new Random(1));
+    IntStream.range(0, 5).forEach(_ -> night.run());
+    apply(ADMIN, days);
+    assertThat(list("/", true)).containsExactly("/out", "/restored");
+
+    apply(ADMIN, StoreRecord.newBuilder().setDiscardUnnamed(true));
+    apply(ADMIN, StoreRecord.newBuilder().setTimePassed(TimePassed.newBuilder().setMillis(1)));
+    assertThat(list("/", true)).hasSize(2);
+    apply(ADMIN, days);
+    assertThat(list("/", true)).isEmpty();
   }
 
   @Test

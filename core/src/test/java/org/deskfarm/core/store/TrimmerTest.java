@@ -104,6 +104,20 @@ class TrimmerTest {
   }
 
   @Test
+  void aPurgeDoesNotWaitUntilADamagedCopyIsOffered() {
+    long id = office.put("/claims", 1).getFirst();
+    FakePeer holder = office.holders(id).getFirst();
+    holder.damage(id);
+    office.run(1_000);
+    assertThat(holder.setAside).contains(id);
+
+    office.purge("/claims");
+    office.run(1_000);
+
+    assertThat(holder.setAside).isEmpty();
+  }
+
+  @Test
   void aChunkWhoseHoldersDidNotAnswerACheckIsUnreachable() {
     List<String> holders =
         office.holders(office.put("/claims", 1).getFirst()).stream()

@@ -24,6 +24,10 @@ final class Rescuer {
   private static final int REQUEST_BYTES = 400;
 
   final User user;
+
+  /** As if whoever sealed the tags had been revoked. */
+  boolean distrustsTags;
+
   private final Office office;
   private final Recovery recovery;
 
@@ -68,7 +72,7 @@ final class Rescuer {
 
   /** A folder of a few files takes several requests, as a large one does in earnest. */
   Salvager.Findings salvage(boolean thenDiscard, Requests requests) {
-    var salvager = new Salvager(requests, Rescuer::unsealed, REQUEST_BYTES);
+    var salvager = new Salvager(requests, this::openTag, REQUEST_BYTES);
     try {
       Salvager.Findings found = salvager.search();
       office.trace.note("salvaging", found);
@@ -106,6 +110,13 @@ final class Rescuer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private ByteString openTag(CopyPiece tag) throws Salvager.Distrusted {
+    if (distrustsTags) {
+      throw new Salvager.Distrusted(new IOException("its sealer has been revoked"));
+    }
+    return unsealed(tag);
   }
 
   private static ByteString unsealed(CopyPiece piece) {

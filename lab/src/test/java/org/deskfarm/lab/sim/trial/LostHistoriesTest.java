@@ -28,8 +28,6 @@ import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What a catalogue that has gone back in time deletes, and what it must not. */
@@ -193,13 +191,6 @@ class LostHistoriesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "purge_misses_holder_after_old_recovery",
-      rank = Rank.SECURITY,
-      summary =
-          "After a recovery from a catalogue that is older than the office's upgrade, a file that"
-              + " is purged while a holder is off stays there, and `admin recover` brings it back.",
-      failsWith = "holders of the purged file")
   void aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder() {
     var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
     Office office = scene.office;

@@ -27,8 +27,6 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TagBatch;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A put or an output comes back from its tags whole, or waits. */
@@ -197,18 +195,10 @@ class RecoveredFoldersTest {
     var admin = new Rescuer(office);
     assertThat(admin.recover()).isPresent();
     office.runFor(CALM_MILLIS);
-    Requests cutShort =
-        request -> {
-          Reply reply = admin.ask(request);
-          if (request.getStore().hasSalvage()) {
-            throw new IllegalStateException("killed");
-          }
-          return reply;
-        };
 
     int runs = 0;
     for (; chunks(admin, "/recovered/tree").isEmpty() && runs < put.size(); runs++) {
-      assertThatThrownBy(() -> admin.salvage(false, cutShort)).hasMessage("killed");
+      assertThatThrownBy(() -> admin.salvage(false, cutShort(admin))).hasMessage("killed");
     }
 
     assertThat(runs).isGreaterThan(1);
@@ -236,13 +226,6 @@ class RecoveredFoldersTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "one_gap_holds_back_upgraded_tree",
-      rank = Rank.OUTAGE,
-      summary =
-          "After the catalogue is lost, a gap in a put that an earlier release stored holds back,"
-              + " until `--incomplete`, every other put in the folders that it made on its way.",
-      failsWith = "the later put")
   void aGapInAPutFromBeforeAnUpgradeHoldsBackNoOtherPut() {
     var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
     List<Long> first = putFolder(scene, "/claims/jan", List.of("a", "b"));
@@ -253,5 +236,39 @@ class RecoveredFoldersTest {
     Rescuer admin = loseCatalogue(scene.office, List.of());
 
     assertThat(chunks(admin, "/recovered/claims/feb")).as("the later put").isEqualTo(later);
+    assertThat(chunks(admin, "/recovered/claims/jan")).isEmpty();
+    assertThat(admin.salvage(false).incomplete()).containsExactly("/claims");
+  }
+
+  @Test
+  void aSecondLossWhileAFolderComesBackShowsNoPartAsWholeAndLosesNoFile() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = putFolder(scene, "/tree");
+    wipeSeats(office);
+    office.pcs.forEach(Pc::start);
+    var first = new Rescuer(office);
+    assertThat(first.recover()).isPresent();
+    office.runFor(CALM_MILLIS);
+    assertThatThrownBy(() -> first.salvage(false, cutShort(first))).hasMessage("killed");
+    assertThat(chunks(first, "/")).as("the staged part").isNotEmpty().hasSizeLessThan(put.size());
+    office.runFor(CALM_MILLIS);
+
+    Rescuer admin = loseCatalogue(office, List.of());
+
+    assertThat(chunks(admin, "/recovered")).doesNotContainAnyElementsOf(put);
+    assertThat(admin.salvage(true).incomplete()).contains("/tree");
+    assertThat(chunks(admin, "/recovered-incomplete")).containsExactlyInAnyOrderElementsOf(put);
+  }
+
+  /** The administrator's command dies once its first files have been taken. */
+  private static Requests cutShort(Rescuer admin) {
+    return request -> {
+      Reply reply = admin.ask(request);
+      if (request.getStore().hasSalvage()) {
+        throw new IllegalStateException("killed");
+      }
+      return reply;
+    };
   }
 }

@@ -113,6 +113,48 @@ class SalvageTest {
   }
 
   @Test
+  void aPcThatHasBeenOffSinceTheRecoveryIsNotSafeToWipe() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    office.runFor(CALM_MILLIS);
+    Pc restored = office.leader();
+    VirtualSeatDisk backup = restored.seatDisk.image();
+    long chunk = put(scene, "/later", 1).getFirst();
+    List<Pc> late = office.contents.holders(chunk);
+    wipeSeats(office);
+    restored.seatDisk = backup;
+    restored.disk.rot(chunk);
+    late = late.stream().filter(pc -> !pc.equals(restored)).toList();
+    Rescuer admin = recover(office, late);
+    assertThat(unnamed(admin)).isZero();
+    var drain = AccessRequest.newBuilder().setRelianceOn(late.getFirst().name());
+
+    assertThatThrownBy(() -> admin.ask(Request.newBuilder().setAccess(drain)))
+        .hasMessageContaining("admin recover");
+    admin.salvage(true);
+    assertThat(admin.ask(Request.newBuilder().setAccess(drain)).hasAccess()).isTrue();
+  }
+
+  @Test
+  void nothingIsDiscardedWhoseTagsWerePassedOver() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = put(scene, "/put", 1);
+    List<Pc> late = office.contents.holders(put.getFirst());
+    Rescuer admin = loseCatalogue(office, late);
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+
+    admin.distrustsTags = true;
+    assertThatThrownBy(() -> admin.salvage(true)).hasMessageContaining("--trust-revoked");
+    office.runFor(CALM_MILLIS);
+    admin.distrustsTags = false;
+    admin.salvage(true);
+
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+
+  @Test
   void anEmptyCatalogueInTheMiddleOfARolloutShutsNoPcOut() {
     Office office = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1).office;
     upgrade(office, office.pcs.subList(0, PCS - 1));
