@@ -143,6 +143,9 @@ public final class SessionClient implements Network.Receiver {
       resetSlots(self.getSlots(), TaskMemory.allowance(self));
     } else if (orders.getNumber() == nextOrders) {
       storage.officeIsAt(orders.getFeatureLevel());
+      if (!leaderIsOlder) {
+        storage.noteQuarantine(orders.getQuarantined() ? orders.getSeen().getEpoch() : 0);
+      }
       nextOrders++;
       heardAt = loop.now();
       if (orders.hasPolicy()) {

@@ -28,6 +28,11 @@ public interface Storage {
   /** The feature level in force, or 0 if the leader doesn't say. */
   default void officeIsAt(int featureLevel) {}
 
+  /**
+   * Keeps this for the {@link #state}, through restarts. It is 0 if the PC is not in quarantine.
+   */
+  default void noteQuarantine(long epoch) {}
+
   /** Called at each heartbeat while the peer has attempts, so that background work yields. */
   default void tasksAreRunning() {}
 

@@ -62,7 +62,12 @@ public final class QuarantineLeader {
 
   public Hello screen(Hello hello) {
     Hello.Builder screened = hello.toBuilder();
-    boolean held = holds(hello.getInfo().getContact().getName());
+    String peer = hello.getInfo().getContact().getName();
+    long noted = hello.getReport().getDisk().getQuarantinedInEpoch();
+    if (noted != 0 && noted != log.position().getEpoch() && !holds(peer)) {
+      impose(peer, "it was in quarantine before the coordinator was recovered");
+    }
+    boolean held = holds(peer);
     screened.getInfoBuilder().setQuarantined(held).setSlots(held ? 0 : hello.getInfo().getSlots());
     return screened.build();
   }
@@ -75,13 +80,7 @@ public final class QuarantineLeader {
     for (AttemptDone done : report.getDoneList()) {
       Optional<String> reason = evidence.weigh(peer.name(), done);
       if (reason.isPresent() && mayAddOne(peer.name(), members)) {
-        var change =
-            QuarantineChange.newBuilder().setPeer(peer.name()).setReason(reason.get()).build();
-        var record =
-            LogRecord.newBuilder()
-                .setTimeMillis(loop.wallClock())
-                .setAccess(AccessRequest.newBuilder().setQuarantine(change));
-        add(change, applied -> log.append(record.build(), applied), _ -> {});
+        impose(peer.name(), reason.get());
         return true;
       }
     }
@@ -112,6 +111,15 @@ public final class QuarantineLeader {
 
   public void describe(ClusterStatus.Builder status) {
     status.addAllQuarantined(quarantine.all());
+  }
+
+  private void impose(String peer, String reason) {
+    var change = QuarantineChange.newBuilder().setPeer(peer).setReason(reason).build();
+    var record =
+        LogRecord.newBuilder()
+            .setTimeMillis(loop.wallClock())
+            .setAccess(AccessRequest.newBuilder().setQuarantine(change));
+    add(change, applied -> log.append(record.build(), applied), _ -> {});
   }
 
   private boolean holds(String peer) {

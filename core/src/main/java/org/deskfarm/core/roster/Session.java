@@ -117,6 +117,7 @@ public final class Session {
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
             .setFeatureLevel(sessionManager.featureLevel)
+            .setQuarantined(info().getQuarantined())
             .setTrunkAllowance(sessionManager.trunkAllowances.getOrDefault(floor(), 0L));
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);

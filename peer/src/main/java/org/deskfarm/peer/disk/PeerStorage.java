@@ -45,6 +45,7 @@ public final class PeerStorage implements Storage, Closeable {
   private final Holders holders;
   private final OrderExecutor orders;
   private final TagStore tags;
+  private final QuarantineNote quarantine;
   final Rechecker rechecker;
   private final AtomicBoolean relabelling = new AtomicBoolean();
   private final ExecutorService background =
@@ -82,6 +83,7 @@ public final class PeerStorage implements Storage, Closeable {
     var tagFiles = new TagFiles(root.resolve("tags"), volume);
     tags = new TagStore(tagFiles, transport.notary()::bars, holdings::tell);
     orders = new OrderExecutor(store, tags, holdings, holders, background);
+    quarantine = new QuarantineNote(root, volume, background);
     rechecker = new Rechecker(store, folder, holdings);
   }
 
@@ -127,6 +129,7 @@ public final class PeerStorage implements Storage, Closeable {
   public DiskState state() {
     DiskState.Builder state =
         holdings.state().toBuilder().setTagsDigest(tags.digest()).setSetAside(store.aside.count());
+    state.setQuarantinedInEpoch(quarantine.epoch());
     return (store.readings.diskIsHung() ? state.clearFreeBytes() : state).build();
   }
 
@@ -148,6 +151,11 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public void avoid(String peer) {
     holders.avoid(peer);
+  }
+
+  @Override
+  public void noteQuarantine(long epoch) {
+    quarantine.set(epoch);
   }
 
   @Override

@@ -66,6 +66,11 @@ final class ModelStorage implements Storage {
   }
 
   @Override
+  public void noteQuarantine(long epoch) {
+    disk.quarantinedInEpoch = epoch;
+  }
+
+  @Override
   public void avoid(String peer) {
     station.avoid(peer);
   }

@@ -30,6 +30,8 @@ final class ObjectDisk {
   /** It fails to read or write any tag. */
   boolean failsTags;
 
+  long quarantinedInEpoch;
+
   long capacity = 100_000_000_000L;
 
   /** Each in a batch of its own. */
@@ -77,6 +79,7 @@ final class ObjectDisk {
     return DiskState.newBuilder()
         .setInventoryDigest(digest)
         .setTagsDigest(tags.values().stream().mapToLong(tag -> tag.getTags(0).getDigest()).sum())
+        .setQuarantinedInEpoch(quarantinedInEpoch)
         .setUsedBytes(used)
         .setFreeBytes(freeBytes())
         .build();

@@ -21,6 +21,7 @@ import java.util.List;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
@@ -152,6 +153,26 @@ class SalvageTest {
     admin.salvage(true);
 
     assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+
+  @Test
+  void aQuarantineOutlivesTheCatalogueUntilItIsCleared() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Pc> doubted = office.pcs.subList(PCS - 3, PCS);
+    doubted.forEach(pc -> scene.quarantine(pc.name()));
+    office.runFor(CALM_MILLIS);
+    doubted.getLast().crash();
+    scene.clear(doubted.getLast().name());
+    doubted.getLast().start();
+    office.runFor(CALM_MILLIS);
+
+    Rescuer admin = loseCatalogue(office, List.of());
+
+    var status = Request.newBuilder().setStatus(StatusRequest.getDefaultInstance());
+    assertThat(admin.ask(status).getStatus().getQuarantinedList())
+        .extracting(QuarantinedPeer::getPeer)
+        .containsExactlyInAnyOrder(doubted.get(0).name(), doubted.get(1).name());
   }
 
   @Test
