@@ -121,12 +121,14 @@ class ConfirmationsTest {
 
     for (Pc pc : office.pcs) {
       if (parts.stream().anyMatch(pc.disk::holdsIntact)) {
+        pc.crash();
         pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
       }
     }
     office.pcs.forEach(Pc::start);
 
-    assertThat(scene.awaitEnd(job).getFailure()).contains("was lost");
+    JobStatus end = scene.awaitEnd(job);
+    assertThat(end.getFailure()).as("of %s", end).contains("was lost");
   }
 
   @Test
