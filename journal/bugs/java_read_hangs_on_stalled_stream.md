@@ -1,13 +1,13 @@
-# A read into a stalled stream can't be ended
+# A read into a stalled socket couldn't be ended
 
 **Found by** a model, as tester of the day's fixes.
 
 **How it showed.** Neither an interrupt nor `close()` ended `Deskfarm.read` into a socket that took no more bytes.
 
-**Cause.** A read now [waits for the write that is under way](java_read_writes_after_it_threw.md), and such a stream ignores interrupts.
+**Cause.** A read [waits for the write that is under way](java_read_writes_after_it_threw.md), and on a platform thread a socket ignores interrupts.
 
-**Fix.** None is possible without the old bug, which was worse: a read that returns sooner leaves that write to land later. The stream's owner ends the read by closing the stream, as with `InputStream.transferTo`.
+**Fix.** `InterruptibleOutput` writes on a virtual thread. There the JDK ends a blocked write by closing the socket, so nothing can land later. We had wrongly held that no fix was possible.
 
-**Test.** `OrderedWriterTest.aLaterPiecesFailureWaitsForTheWriteThatIsUnderWay` pins the wait.
+**Test.** `InterruptibleOutputTest`.
 
-**Cost.** As above.
+**Cost.** A read that ends early while its socket is blocked closes that socket, as it already did a channel. A stream that Java can't interrupt on any thread, such as a pipe to a process, is still waited for: returning sooner would leave its write to land later.

@@ -10,6 +10,6 @@
 
 **Test.** `OrderedWriterTest`, for an interrupt and for a later chunk's failure.
 
-**Cost.** A read whose stream blocks and ignores interrupts ends only when that write does, as a model showed with a stalled socket (`java_read_hangs_on_stalled_stream`). Returning sooner would leave that write to land later, which is this bug.
+**Cost.** A read whose stream blocks and ignores interrupts ends only when that write does. [A socket](java_read_hangs_on_stalled_stream.md) is no longer such a stream. Returning sooner would leave that write to land later, which is this bug.
 
 **On the way.** Having every `Crew` wait would hang a failed put on a pipe that nobody writes to. The other crews write only to a draft, and the gateway writes on the request's thread.

@@ -66,7 +66,7 @@ public final class Crew implements AutoCloseable {
       throws IOException, InterruptedException {
     var share = new AtomicInteger(Math.clamp(cost, budget / MOST_TASKS, budget));
     free.acquire(share.get());
-    throwFailure();
+    rethrow(failure.get());
     threads.execute(
         () -> {
           try {
@@ -89,11 +89,12 @@ public final class Crew implements AutoCloseable {
   public void finish() throws IOException, InterruptedException {
     free.acquire(budget);
     free.release(budget);
-    throwFailure();
+    rethrow(failure.get());
   }
 
-  private void throwFailure() throws IOException {
-    switch (failure.get()) {
+  /** Throws what a task threw on another thread, if anything. */
+  static void rethrow(@Nullable Throwable thrown) throws IOException {
+    switch (thrown) {
       case null -> {}
       case IOException e -> throw e;
       case RuntimeException e -> throw e;

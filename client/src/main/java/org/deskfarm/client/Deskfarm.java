@@ -71,7 +71,7 @@ public final class Deskfarm implements AutoCloseable {
   public void read(String remote, OutputStream out) throws IOException, InterruptedException {
     ask(
         () -> {
-          cluster.store().cat(List.of(remote), out);
+          cluster.store().cat(List.of(remote), new InterruptibleOutput(out));
           return remote;
         });
   }

@@ -1,0 +1,62 @@
+package org.deskfarm.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class InterruptibleOutputTest {
+  @Test
+  void anInterruptEndsAWriteIntoAStalledSocket() throws Exception {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var near = new Socket(server.getInetAddress(), server.getLocalPort());
+        var far = server.accept()) {
+      OutputStream out = new InterruptibleOutput(near.getOutputStream());
+      var endless =
+          new FutureTask<Void>(
+              () -> {
+                while (true) {
+                  out.write(new byte[1 << 20]);
+                }
+              });
+      Thread writer = Thread.ofPlatform().daemon().start(endless);
+      assertThat(far.getInputStream().read()).isZero();
+
+      writer.interrupt();
+
+      assertThatThrownBy(() -> endless.get(60, TimeUnit.SECONDS))
+          .hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aWriteThatIgnoresItIsWaitedFor() throws IOException {
+    var written = new ByteArrayOutputStream();
+    var slow =
+        new FilterOutputStream(written) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            long end = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
+            while (System.nanoTime() - end < 0) {
+              Thread.onSpinWait();
+            }
+            written.write(bytes, offset, length);
+          }
+        };
+    Thread.currentThread().interrupt();
+
+    new InterruptibleOutput(slow).write('x');
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(written.size()).isOne();
+  }
+}
