@@ -7,6 +7,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.table.Cells;
@@ -32,14 +33,19 @@ final class RowFilter {
   /** With a capital, since a list of words has "total" and "sum" as data. */
   private static final Pattern TOTAL =
       Pattern.compile(
-          "(?=[TGS])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe)?|totaal) ?:?");
+          "(?=[EGST])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe|ergebnis)?|(eind)?totaal"
+              + "|total g.(n.)?ral|totale complessivo) ?:?");
+
+  /** What Excel puts after a group's name, in the row of its subtotal. */
+  private static final List<byte[]> ENDINGS =
+      Stream.of(" Total", " Ergebnis", " Totaal").map(each -> each.getBytes(UTF_8)).toList();
 
   /** An accountant's zero, a currency sign, or a spreadsheet's error. */
   private static final Pattern NO_FIGURE = Pattern.compile("[\\p{Sc}\\p{Pd}\\h]+|#[A-Z/0]+[!?]?");
 
   /** How each label of a total begins, and Excel's {@code sep=}. */
   private static final List<byte[]> OPENINGS =
-      List.of("tota", "grand t", "sub", "sum", "gesamt", "sep=").stream()
+      List.of("tota", "grand t", "sub", "sum", "gesamt", "eindt", "sep=").stream()
           .map(opening -> opening.getBytes(UTF_8))
           .toList();
 
@@ -71,7 +77,7 @@ final class RowFilter {
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
-    "-TGS".chars().forEach(initial -> doubtful[initial] = true);
+    "-EGST".chars().forEach(initial -> doubtful[initial] = true);
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
   }
 
@@ -83,7 +89,10 @@ final class RowFilter {
   /** Of the splitter's current row. */
   boolean isData() {
     Window window = splitter.window;
-    if (!doubtful[window.bytes[window.start] & 0xff] && splitter.fields() > 1 && hasFigure()) {
+    if (!doubtful[window.bytes[window.start] & 0xff]
+        && splitter.fields() > 1
+        && hasFigure()
+        && !endsLikeSubtotal(splitter.value(0, value))) {
       return true;
     } else if (options.hasOutput()) {
       return (window.start < window.end || header.names().size() == 1) && !isHeader();
@@ -273,7 +282,7 @@ final class RowFilter {
       return true;
     }
     List<String> values = Header.values(splitter);
-    if (TOTAL.matcher(values.get(field)).matches()
+    if ((endsLikeSubtotal(Text.of(values.get(field))) || TOTAL.matcher(values.get(field)).matches())
         && !Allowance.TOTALS.isIn(options)
         && !values.get(field).equals(name(field))
         && values.stream().skip(field + 1).anyMatch(HeaderCheck::isFigure)
@@ -340,6 +349,19 @@ final class RowFilter {
         same++;
       }
       if (same == opening.length) {
+        return true;
+      }
+    }
+    return endsLikeSubtotal(text);
+  }
+
+  private static boolean endsLikeSubtotal(Text text) {
+    int end = text.offset() + text.length();
+    for (int i = 0; i < ENDINGS.size(); i++) {
+      byte[] ending = ENDINGS.get(i);
+      if (text.length() > ending.length
+          && text.bytes()[end - ending.length] == ' '
+          && Arrays.equals(text.bytes(), end - ending.length, end, ending, 0, ending.length)) {
         return true;
       }
     }

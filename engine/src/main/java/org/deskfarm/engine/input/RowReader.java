@@ -262,7 +262,18 @@ public final class RowReader extends RecordReader implements RowInput {
         var names = new UnprovenNames(header);
         unproven = names.needWatching() ? names : null;
       }
-      if (!Allowance.LOOKALIKES.isIn(options) && new UsualValues(header).startsWithUnits()) {
+      var usual = new UsualValues(header);
+      if (Allowance.LOOKALIKES.isIn(options)) {
+        return;
+      } else if (usual.rowsOfLevelledHeader() > 0) {
+        throw new BadRecordException(
+            ("the header seems to have %d rows, as pandas writes columns that have levels; give"
+                 + " --skip-rows %d and name the columns with --columns, or --allow lookalikes if"
+                 + " the rows under the first are data")
+                .formatted(
+                    usual.rowsOfLevelledHeader(),
+                    header.line() - 1 + usual.rowsOfLevelledHeader()));
+      } else if (usual.startsWithUnits()) {
         throw new BadRecordException(
             "the row under the header has words where the next rows have figures; leave it out"
                 + " with --skip-prefix if it gives their units, or give --allow lookalikes if it is"

@@ -29,10 +29,13 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
   private static final Pattern ACCOUNTING_ZERO =
       Pattern.compile("\\h*\\p{Sc}?\\h*-\\h{2,}\\p{Sc}?\\h*");
 
-  /** Groups have three digits, or two as in India's 11,23,592. */
+  /**
+   * Groups have three digits, or two as in India's 11,23,592. An accounting format pads after its
+   * minus.
+   */
   private static Pattern pattern(String grouping, String decimal) {
     return Pattern.compile(
-        "\\h*+(?:\\p{Sc}\\h*+)?(?<sign>[-+\\u2212]|(?<bracket>\\())?(?:\\p{Sc}\\h*+)?(?<number>"
+        "\\h*+(?:\\p{Sc}\\h*+)?(?<sign>[-+\\u2212]|(?<bracket>\\())?(?:(?<!\\+)\\h++)?(?:\\p{Sc}\\h*+)?(?<number>"
             + "(?<whole>[1-9]\\d{0,2}(?:[\\h'\\u2019%s]\\d{3})+|".formatted(grouping)
             + (grouping.equals(",") ? "[1-9]\\d?(?:,\\d\\d)+,\\d{3}|" : "")
             + "\\d*)(?:%s(?<fraction>\\d*))?".formatted(decimal)

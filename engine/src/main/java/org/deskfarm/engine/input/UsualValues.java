@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -13,6 +14,8 @@ final class UsualValues {
   /** Fewer rows show nothing. */
   private static final int LEAST_ROWS = 2;
 
+  private static final int MOST_LEVELS = 4;
+
   /** A spreadsheet adds what it holds, and shows it rounded. */
   private static final double ROUNDED_DOWN = 0.99;
 
@@ -20,10 +23,12 @@ final class UsualValues {
   private static final Pattern UNIT = Pattern.compile("[^#\\d][^1-9]*");
 
   private final List<List<String>> rows;
+  private final List<String> names;
   private final int width;
 
   UsualValues(Header header) {
-    width = header.names().size();
+    names = header.names();
+    width = names.size();
     rows = header.sample().stream().filter(row -> row.size() >= width).toList();
   }
 
@@ -43,6 +48,23 @@ final class UsualValues {
                     UNIT.matcher(first.get(c)).matches()
                         && !HeaderCheck.isFigure(first.get(c))
                         && holdsFigures(beneath, c));
+  }
+
+  /**
+   * How many rows pandas's header has if its columns have levels, or else 0. The first repeats its
+   * names, and the last names only the index.
+   */
+  int rowsOfLevelledHeader() {
+    List<String> named = names.stream().filter(name -> !name.isEmpty()).toList();
+    if (Set.copyOf(named).size() == named.size() || !names.getFirst().isEmpty()) {
+      return 0;
+    }
+    return IntStream.range(1, Math.min(rows.size(), MOST_LEVELS))
+        .filter(
+            r -> columns().allMatch(c -> names.get(c).isEmpty() != rows.get(r).get(c).isEmpty()))
+        .map(r -> r + 2)
+        .findFirst()
+        .orElse(0);
   }
 
   /** False if no row can be {@link #isBareTotal such a total}. */

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +51,20 @@ class DisguisedFilesTest {
                 Records.lines(List.of(Source.ofBytes("claims.sqlite", database)), Records.DEFAULTS))
         .isInstanceOf(TaskException.class)
         .hasMessageContaining("claims.sqlite");
+  }
+
+  @Test
+  void soAreTheFilesOfSasAndAccess() {
+    for (String start :
+        List.of(
+            "\0".repeat(12) + "\u00c2\u00ea\u0081`",
+            "HEADER RECORD*******LIBRARY HEADER RECORD!!!!!!!",
+            "\0\1\0\0Standard ACE DB")) {
+      byte[] file = Arrays.copyOf(start.getBytes(ISO_8859_1), 4096);
+
+      assertThatThrownBy(() -> Records.lines(Records.local(file), Records.DEFAULTS))
+          .hasMessageContaining("binary");
+    }
   }
 
   @Test

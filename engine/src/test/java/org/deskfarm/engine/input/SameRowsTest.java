@@ -49,6 +49,13 @@ class SameRowsTest {
         "Total,550,roof and gutters of the hall|total of other rows",
         ",Total,550|total of other rows",
         "All,15000000000,|data",
+        "Fire Total,550,|total of other rows",
+        "\"2024 Ergebnis\",550,|total of other rows",
+        ",Fire Total,550|total of other rows",
+        "Gesamtergebnis,550,|total of other rows",
+        "Total général,550,|total of other rows",
+        "Fire Total,550,refinery|data",
+        "C1,550,Constructive Total|data",
         ",15000000000,|total of other rows",
         "\"\",\"15,000,000,000.00\",\"\"|total of other rows",
         ",550,|data",
@@ -327,6 +334,26 @@ class SameRowsTest {
     assertThat(rows(file, options().setDecimalMark(",").addNumberColumns("b")))
         .containsExactly(
             "1|-12", "2|-12", "3|12", "4|1234", "5|0", "6| 007", "7|2024-05-07", "8|-   ");
+  }
+
+  @Test
+  void anAccountingFormatMayPadAfterItsMinus() throws IOException {
+    String file = "a;b\n1;-   1.800,00 € \n2; (  12,50)\n3;-€   7,00 \n";
+
+    assertThat(rows(file, options().setDecimalMark(",")))
+        .containsExactly("1|-1800.00", "2|-12.50", "3|-7.00");
+  }
+
+  @Test
+  void theLevelsOfPandassColumnsAreNoData() throws IOException {
+    assertSettled(
+        ",paid,paid\nyear,2023,2024\nline,,\nfire,5,6\n",
+        options(),
+        "--skip-rows 3",
+        options().setSkipRows(3).addAllColumns(List.of("line", "before", "after")),
+        "fire|5|6");
+    assertThat(rows(",paid,due\nfire,5,6\nhome,,\n", options())).hasSize(2);
+    assertThat(rows(",paid,paid\nfire,5,6\nhome,7,\n", options())).hasSize(2);
   }
 
   @Test

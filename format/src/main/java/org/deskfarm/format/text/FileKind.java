@@ -37,8 +37,8 @@ public enum FileKind {
       "UTF-16 or UTF-32 without a byte order mark",
       "(\\x00{1,3}[^\\x00]){4}|([^\\x00]\\x00{1,3}){4}"),
   /**
-   * Most have no signature. These are ORC, R, SQLite, DuckDB, Stata, SPSS, Arrow, HDF5, NumPy and
-   * pickle.
+   * Most have no signature. These are ORC, R, SQLite, DuckDB, Stata, SPSS, Arrow, HDF5, NumPy,
+   * pickle, SAS and Access.
    */
   BINARY(
       "binary, not text",
@@ -46,7 +46,8 @@ public enum FileKind {
           + ")?[XB]\\n"
           + "\\x00*[\\x02\\x03]\\x00|SQLite format"
           + " 3\\x00|.{8}DUCK.\\x00|<stata_dta>|[q-s][\\x01\\x02]\\x01\\x00|\\$FL[23]@|ARROW1\\x00|\\x89HDF\\r"
-          + "|\\x93NUMPY|\\x80[\\x02-\\x05]"),
+          + "|\\x93NUMPY|\\x80[\\x02-\\x05]|\\x00{12}\\xc2\\xea\\x81|HEADER"
+          + " RECORD\\*{7}LIB|\\x00\\x01\\x00\\x00Standard (Jet|ACE) DB"),
   TEXT("text", "(?!)");
 
   /** How many bytes {@link #of} looks at. */

@@ -1,0 +1,13 @@
+# Excel's subtotals doubled the sum
+
+**Found by** a model, as tester of clients and connectors.
+
+**How it showed.** Only `Grand Total` was refused. With that left out as advised, `Fire Total` and `Home Total` were read, and 82 was committed for 41. `Gesamtergebnis` and `Total général` were never refused.
+
+**Cause.** A total's label had to be a whole value from a short list.
+
+**Fix.** A first value that ends in ` Total`, ` Ergebnis` or ` Totaal` is such a label too, and the list has Excel's grand totals in German, French, Spanish, Portuguese, Italian and Dutch. The rest of the row must still fit a total.
+
+**Test.** `SameRowsTest.anOddRowIsJudgedAlikeWhereverItIs`.
+
+**Cost.** A row of figures whose first value is `Constructive Total` needs `--allow totals`. Each subtotal takes a `--skip-prefix` of its own, so a large sheet is better saved without them. A label that comes first, as in French `Total Incendie`, can't be told from `Total loss`, and is data. The sheet's grand total is refused, which is the user's cue.
